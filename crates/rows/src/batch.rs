@@ -1,0 +1,110 @@
+//! One step's ids with duplicates removed, worked out once for prefetch, lookup and update.
+
+use crate::ids::{RowId, mix};
+use crate::lanes::accumulate;
+
+/// The distinct rows of a list of ids, in order of first occurrence.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    distinct: Vec<RowId>,
+    counts: Vec<u32>,
+    inverse: Vec<u32>,
+}
+
+impl Batch {
+    /// The most ids that a batch may hold.
+    pub const MAX_IDS: usize = 1 << 30;
+
+    /// Removes the duplicates from `ids`.
+    ///
+    /// # Panics
+    /// If there are more than [`Self::MAX_IDS`].
+    pub fn new(ids: &[RowId]) -> Self {
+        assert!(ids.len() <= Self::MAX_IDS, "a batch holds at most {} ids", Self::MAX_IDS);
+        // Open addressing, at most a quarter full: collisions cost a mispredicted branch each.
+        let mask = (ids.len() * 4).next_power_of_two() - 1;
+        let mut places = vec![u32::MAX; mask + 1];
+        let mut distinct = vec![RowId(0); ids.len()];
+        let mut counts = vec![0; ids.len()];
+        let mut found = 0;
+        let inverse = ids.iter().map(|&id| {
+            // Writing the id ahead makes "new" and "seen" the same case, with no branch between.
+            distinct[found as usize] = id;
+            let mut slot = mix(id.0) as usize & mask;
+            while distinct[places[slot].min(found) as usize] != id {
+                slot = (slot + 1) & mask;
+            }
+            let place = places[slot].min(found);
+            places[slot] = place;
+            counts[place as usize] += 1;
+            found += u32::from(place == found);
+            place
+        });
+        let inverse = inverse.collect();
+        distinct.truncate(found as usize);
+        counts.truncate(found as usize);
+        Self { distinct, counts, inverse }
+    }
+
+    /// Each row once.
+    pub fn distinct(&self) -> &[RowId] {
+        &self.distinct
+    }
+
+    /// How often each distinct row occurs.
+    pub fn counts(&self) -> &[u32] {
+        &self.counts
+    }
+
+    /// For each of the original ids, its place in [`Self::distinct`].
+    pub fn inverse(&self) -> &[u32] {
+        &self.inverse
+    }
+
+    /// Copies one line of `width` per distinct row into one line per original id.
+    pub fn expand<T: Copy>(&self, per_row: &[T], width: usize, per_id: &mut [T]) {
+        assert_eq!((per_row.len(), per_id.len()), (self.distinct.len() * width, self.inverse.len() * width));
+        for (line, &place) in per_id.chunks_exact_mut(width).zip(&self.inverse) {
+            line.copy_from_slice(&per_row[place as usize * width..][..width]);
+        }
+    }
+
+    /// Sums one gradient per original id into one per distinct row.
+    pub fn sum(&self, per_id: &[f32], dim: usize) -> Vec<f32> {
+        assert_eq!(per_id.len(), self.inverse.len() * dim);
+        let mut per_row = vec![0.0; self.distinct.len() * dim];
+        for (gradient, &place) in per_id.chunks_exact(dim).zip(&self.inverse) {
+            accumulate(&mut per_row[place as usize * dim..][..dim], gradient, 1.0);
+        }
+        per_row
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn expanding_the_distinct_rows_gives_back_the_ids(
+            ids in prop::collection::vec(prop_oneof![0..40u64, Just(u64::MAX), any::<u64>()], 0..300),
+        ) {
+            let ids: Vec<_> = ids.into_iter().map(RowId).collect();
+            let batch = Batch::new(&ids);
+            let mut expanded = vec![RowId(1); ids.len()];
+            batch.expand(batch.distinct(), 1, &mut expanded);
+            prop_assert_eq!(&expanded, &ids);
+            for (id, &count) in batch.distinct().iter().zip(batch.counts()) {
+                prop_assert_eq!(ids.iter().filter(|other| *other == id).count(), count as usize);
+            }
+        }
+    }
+
+    #[test]
+    fn gradients_of_duplicates_are_summed() {
+        let batch = Batch::new(&[RowId(7), RowId(0), RowId(7)]);
+        assert_eq!(batch.sum(&[1.0, 2.0, 3.0, 4.0, 5.0, 6.0], 2), [6.0, 8.0, 3.0, 4.0]);
+    }
+}

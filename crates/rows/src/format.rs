@@ -1,0 +1,169 @@
+//! How a row's values or its gradient are written on the wire and in the log.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
+
+use crate::lanes::{largest_magnitude, random_bits, unit, vectorised};
+use crate::table::Invalid;
+
+/// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
+const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+
+/// The encoding of a line of floats. Shards always keep `f32`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// Exact.
+    #[default]
+    F32,
+    /// A two-byte scale, then a byte for each float, rounded up or down at random without bias.
+    Int8,
+}
+
+impl Format {
+    /// Bytes in a line of `dim` floats.
+    #[inline]
+    pub fn line_bytes(self, dim: usize) -> usize {
+        match self {
+            Self::F32 => 4 * dim,
+            Self::Int8 => 2 + dim,
+        }
+    }
+
+    /// Appends finite `floats` to `out`. `noise` decides the rounding: give each line new random bits.
+    #[inline]
+    pub fn encode(self, floats: &[f32], noise: u64, out: &mut Vec<u8>) {
+        match self {
+            Self::F32 => out.extend_from_slice(floats.as_bytes()),
+            Self::Int8 => {
+                // Rounded up, with room to spare, so that the largest float stays below 127 steps.
+                let least = (largest_magnitude(floats) / 126.99).max(f32::MIN_POSITIVE);
+                let scale = ((least.to_bits() + 0xffff) >> 16) as u16;
+                out.extend_from_slice(&scale.to_le_bytes());
+                let inverse = widen(scale).recip();
+                let start = out.len();
+                out.resize(start + floats.len(), 0);
+                vectorised!({
+                    for (lane, (byte, x)) in out[start..].iter_mut().zip(floats).enumerate() {
+                        let nudge = unit(random_bits(noise, lane)) - 0.5;
+                        *byte = (x * inverse + nudge + ROUNDER).to_bits() as u8;
+                    }
+                });
+            }
+        }
+    }
+
+    /// Reads one line of [`Self::line_bytes`] into `floats`.
+    #[inline]
+    pub fn decode(self, line: &[u8], floats: &mut [f32]) {
+        match self {
+            Self::F32 => floats.as_mut_bytes().copy_from_slice(line),
+            Self::Int8 => {
+                assert_eq!(line.len(), self.line_bytes(floats.len()));
+                let scale = scale_of(line);
+                vectorised!({
+                    floats
+                        .iter_mut()
+                        .zip(&line[2..])
+                        .for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale)
+                });
+            }
+        }
+    }
+
+    /// Whether every float in whole `lines` of `dim` is sure to be finite and within `limit`.
+    pub fn is_within(self, lines: &[u8], dim: usize, limit: f32) -> bool {
+        match self {
+            Self::F32 => vectorised!({
+                let magnitudes = lines.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x).abs().to_bits());
+                magnitudes.fold(0, u32::max) <= limit.to_bits()
+            }),
+            Self::Int8 => lines.chunks_exact(2 + dim).all(|line| scale_of(line).abs() * 128.0 <= limit),
+        }
+    }
+}
+
+const _: () = assert!(cfg!(target_endian = "little"), "floats are copied to the wire as they lie in memory");
+
+#[inline]
+fn scale_of(line: &[u8]) -> f32 {
+    widen(u16::from_le_bytes([line[0], line[1]]))
+}
+
+#[inline]
+fn widen(upper_half: u16) -> f32 {
+    f32::from_bits(u32::from(upper_half) << 16)
+}
+
+impl FromStr for Format {
+    type Err = Invalid;
+
+    fn from_str(name: &str) -> Result<Self, Invalid> {
+        match name {
+            "f32" => Ok(Self::F32),
+            "int8" => Ok(Self::Int8),
+            _ => Err(Invalid(format!("wire must be \"f32\" or \"int8\"; got {name:?}"))),
+        }
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::F32 => "f32",
+            Self::Int8 => "int8",
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::mix;
+
+    fn round_trip(format: Format, floats: &[f32], noise: u64) -> Vec<f32> {
+        let (mut line, mut decoded) = (Vec::new(), vec![f32::NAN; floats.len()]);
+        format.encode(floats, noise, &mut line);
+        format.decode(&line, &mut decoded);
+        decoded
+    }
+
+    proptest! {
+        #[test]
+        fn f32_is_exact_and_int8_is_within_one_step(
+            floats in prop::collection::vec(-1.0..1.0f32, 1..100), exponent in -30..30, noise: u64,
+        ) {
+            let floats: Vec<_> = floats.iter().map(|x| x * 10f32.powi(exponent)).collect();
+            prop_assert_eq!(&round_trip(Format::F32, &floats, noise), &floats);
+            let step = largest_magnitude(&floats) / 125.0;
+            for (found, sent) in round_trip(Format::Int8, &floats, noise).iter().zip(&floats) {
+                prop_assert!((found - sent).abs() <= step);
+            }
+        }
+    }
+
+    #[test]
+    fn int8_rounds_without_bias() {
+        let floats = [1.0, 0.001, -0.0021, 0.0, -1.0];
+        let mut sums = [0.0; 5];
+        for draw in 0..100_000 {
+            let decoded = round_trip(Format::Int8, &floats, mix(draw));
+            sums.iter_mut().zip(decoded).for_each(|(sum, x)| *sum += f64::from(x));
+        }
+        for (sum, sent) in sums.iter().zip(floats) {
+            assert!((sum / 1e5 - f64::from(sent)).abs() < 5e-5, "{sums:?}");
+        }
+    }
+
+    #[test]
+    fn lines_that_are_not_finite_are_noticed() {
+        assert!(Format::F32.is_within([1.0f32, -2.0].as_bytes(), 2, 2.0));
+        assert!(!Format::F32.is_within([1.0, f32::NAN].as_bytes(), 2, 2.0));
+        assert!(!Format::Int8.is_within(&[0xc0, 0x7f, 0, 0], 2, 2.0));
+    }
+}

@@ -1,0 +1,111 @@
+//! A row's first value: a function of the table's seed and the id, so it never crosses the wire.
+
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::RowId;
+use crate::lanes::{random_bits, unit, vectorised};
+use crate::table::{Invalid, require};
+
+/// How the rows of a table start.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are the usual parameters")]
+pub enum Init {
+    /// All zero.
+    Zeros,
+    /// Uniform between `low` and `high`.
+    Uniform { low: f32, high: f32, seed: u64 },
+    /// Normal, cut off at 3.7 standard deviations.
+    Normal { mean: f32, std: f32, seed: u64 },
+}
+
+const MAX_PARAMETER: f32 = 1e12;
+const QUANTILE_BITS: u32 = 12;
+
+/// Evenly spaced quantiles of the standard normal. Interpolating in them is many times faster than
+/// Box-Muller, and half of all lookups can be of rows that were never written.
+static QUANTILES: LazyLock<Vec<f32>> = LazyLock::new(|| {
+    let count = (1 << QUANTILE_BITS) + 1;
+    let quantile = |share: f64| {
+        let below = |x: f64| libm::erfc(-x / std::f64::consts::SQRT_2) / 2.0 < share;
+        (0..26).fold(0.0, |x, halving| x + if below(x) { 2.0 } else { -2.0 } / f64::from(1 << halving))
+    };
+    (0..count).map(|place| quantile((f64::from(place) + 0.5) / f64::from(count)) as f32).collect()
+});
+
+impl Init {
+    /// Writes the first values of row `id`.
+    #[inline]
+    pub fn fill(&self, id: RowId, values: &mut [f32]) {
+        match *self {
+            Self::Zeros => values.fill(0.0),
+            Self::Uniform { low, high, seed } => {
+                draw(id.salted(seed), values, |bits| low + (high - low) * unit(bits));
+            }
+            Self::Normal { mean, std, seed } => {
+                let quantiles = QUANTILES.as_slice();
+                draw(id.salted(seed), values, |bits| {
+                    let place = (bits >> (32 - QUANTILE_BITS)) as usize;
+                    let (from, to) = (quantiles[place], quantiles[place + 1]);
+                    mean + std * (from + (to - from) * unit(bits << QUANTILE_BITS))
+                });
+            }
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Invalid> {
+        let (first, second, ordered) = match *self {
+            Self::Zeros => return Ok(()),
+            Self::Uniform { low, high, .. } => (low, high, low <= high),
+            Self::Normal { mean, std, .. } => (mean, std, std >= 0.0),
+        };
+        require!(
+            ordered && first.abs() <= MAX_PARAMETER && second.abs() <= MAX_PARAMETER,
+            "an initialiser needs low <= high or std >= 0, each within {MAX_PARAMETER:e}; got {self:?}"
+        );
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn draw(key: u64, values: &mut [f32], shape: impl Fn(u32) -> f32) {
+    vectorised!({
+        values.iter_mut().enumerate().for_each(|(lane, value)| *value = shape(random_bits(key, lane)))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn moments(init: Init) -> [f64; 3] {
+        let mut values = vec![0.0; 640_000];
+        values.chunks_mut(64).zip(0..).for_each(|(row, id)| init.fill(RowId(id), row));
+        [1, 2, 4].map(|power| values.iter().map(|&x| f64::from(x).powi(power)).sum::<f64>() / 640_000.0)
+    }
+
+    #[test]
+    fn draws_have_the_moments_of_their_distribution() {
+        for (init, expected) in [
+            (Init::Normal { mean: 0.0, std: 1.0, seed: 1 }, [0.0, 1.0, 3.0]),
+            (Init::Uniform { low: -1.0, high: 1.0, seed: 1 }, [0.0, 1.0 / 3.0, 0.2]),
+        ] {
+            for (found, expected) in moments(init).into_iter().zip(expected) {
+                assert!((found - expected).abs() < 0.005 + 0.02 * expected, "{init:?}: {found}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_row_depends_on_its_id_and_the_seed_alone() {
+        let row = |seed, id| {
+            let mut values = [0.0; 5];
+            Init::Normal { mean: 0.0, std: 1.0, seed }.fill(RowId(id), &mut values);
+            values
+        };
+        assert_eq!(row(1, 2), row(1, 2));
+        assert_ne!(row(1, 2), row(1, 3));
+        assert_ne!(row(1, 2), row(2, 1));
+    }
+}

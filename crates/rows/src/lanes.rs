@@ -1,0 +1,56 @@
+//! Loops that the compiler can vectorise without changing their result.
+
+/// Runs a block compiled for the widest vectors that this processor has.
+///
+/// Rust never fuses or reorders floating-point operations, so every width gives the same bits.
+macro_rules! vectorised {
+    ($body:block) => {
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+pub(crate) use vectorised;
+
+const LANES: usize = 8;
+
+/// `sum += scale * addend`.
+#[inline]
+pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
+    debug_assert_eq!(sum.len(), addend.len());
+    vectorised!({ sum.iter_mut().zip(addend).for_each(|(sum, addend)| *sum += scale * addend) })
+}
+
+/// The largest absolute value: NaN if there is one, and 0 for no floats.
+#[inline]
+pub fn largest_magnitude(floats: &[f32]) -> f32 {
+    // Without their signs, floats sort as their bits do, with NaN above infinity.
+    vectorised!({ f32::from_bits(floats.iter().fold(0, |most, x| most.max(x.abs().to_bits()))) })
+}
+
+/// The mean of `term` over the floats, summed in an order that is the same on every processor.
+#[inline(always)]
+pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32) -> f32 {
+    let (groups, rest) = floats.as_chunks::<LANES>();
+    let mut sums = [0.0; LANES];
+    for group in groups {
+        sums.iter_mut().zip(group).for_each(|(sum, &x)| *sum += term(x));
+    }
+    sums.iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>() / floats.len() as f32
+}
+
+/// The `lane`th of a stream of random bits named by `key`.
+#[inline(always)]
+pub(crate) fn random_bits(key: u64, lane: usize) -> u32 {
+    let x = (key as u32).wrapping_add((lane as u32).wrapping_mul(0x9e37_79b9));
+    let x = (x ^ (x >> 16)).wrapping_mul(0x7feb_352d) ^ (key >> 32) as u32;
+    let x = (x ^ (x >> 15)).wrapping_mul(0x846c_a68b);
+    x ^ (x >> 16)
+}
+
+/// Random bits as a float in [0, 1).
+#[inline(always)]
+pub(crate) fn unit(bits: u32) -> f32 {
+    (bits >> 8) as i32 as f32 / (1 << 24) as f32
+}

@@ -1,0 +1,26 @@
+//! What a row is, and all the arithmetic that is done on one.
+//!
+//! Replicas apply the same pushes and must agree to the bit, on different processors. So nothing
+//! here fuses a multiply with an add, reorders a sum or calls the platform's math library.
+//!
+//! A *row* is `dim` values followed by its optimizer's state: [`TableSpec::row_floats`] in all.
+
+mod batch;
+mod format;
+mod ids;
+mod init;
+mod lanes;
+mod optimizer;
+mod staleness;
+mod table;
+mod window;
+
+pub use batch::Batch;
+pub use format::Format;
+pub use ids::{RowId, ShardId, TableId, Version, mix};
+pub use init::Init;
+pub use lanes::{accumulate, largest_magnitude};
+pub use optimizer::{MAX_GRADIENT, MAX_PUSHED_GRADIENT, MAX_RATE, Optimizer, check_gradients, check_rate};
+pub use staleness::{Allowance, Bounds, Staleness};
+pub use table::{Invalid, MAX_DIM, TableSpec};
+pub use window::{Overlap, Window};

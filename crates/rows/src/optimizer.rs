@@ -1,0 +1,275 @@
+//! The optimizers, as the shard steps them and as a worker previews them.
+//!
+//! No row can overflow. Gradients and rates are capped on the way in, squares saturate, and a sum of
+//! `f32` stops growing at 2^25 times its largest term, which the caps keep far below `f32::MAX`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::lanes::{accumulate, largest_magnitude, mean_of, vectorised};
+use crate::table::{Invalid, require};
+
+/// The largest magnitude allowed in one update's gradient.
+pub const MAX_GRADIENT: f32 = 1e12;
+/// The largest magnitude allowed in a push, which may be a sum of any number of updates.
+pub const MAX_PUSHED_GRADIENT: f32 = 1e20;
+/// The largest learning rate allowed.
+pub const MAX_RATE: f32 = 1e6;
+
+const MAX_SQUARE: f32 = 1e30;
+const MIN_EPS: f32 = 1e-20;
+
+/// How a gradient changes a row. `lr` is the default rate; each push names its own.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are named as in PyTorch")]
+pub enum Optimizer {
+    /// As `torch.optim.SGD` without momentum.
+    Sgd { lr: f32 },
+    /// As `torch.optim.Adagrad`: one sum of squares for each value.
+    Adagrad { lr: f32, eps: f32, initial_accumulator: f32 },
+    /// Adagrad with one sum for the row, of the gradient's mean square.
+    RowwiseAdagrad { lr: f32, eps: f32, initial_accumulator: f32 },
+    /// As `torch.optim.SparseAdam`, except that each row corrects its bias by its own count of steps.
+    Adam { lr: f32, beta1: f32, beta2: f32, eps: f32 },
+}
+
+/// Refuses gradients that are not finite, or so large that they could overflow a row.
+pub fn check_gradients(gradients: &[f32]) -> Result<(), Invalid> {
+    let largest = largest_magnitude(gradients);
+    require!(
+        largest <= MAX_GRADIENT,
+        "gradients must be finite and at most {MAX_GRADIENT:e} in magnitude, but one is {largest:e}: \
+         clip them, or skip this step"
+    );
+    Ok(())
+}
+
+/// Refuses a learning rate that is negative, not finite or absurd.
+pub fn check_rate(rate: f32) -> Result<(), Invalid> {
+    require!((0.0..=MAX_RATE).contains(&rate), "lr must be from 0 to {MAX_RATE:e}; got {rate}");
+    Ok(())
+}
+
+impl Optimizer {
+    /// The table's default learning rate.
+    pub fn lr(&self) -> f32 {
+        let (Self::Sgd { lr }
+        | Self::Adagrad { lr, .. }
+        | Self::RowwiseAdagrad { lr, .. }
+        | Self::Adam { lr, .. }) = *self;
+        lr
+    }
+
+    /// Whether two steps equal one step on their sum. If so, windows are moot and previews exact.
+    pub fn is_linear(&self) -> bool {
+        matches!(self, Self::Sgd { .. })
+    }
+
+    /// Floats of state that follow a row's `dim` values.
+    pub fn state_floats(&self, dim: usize) -> usize {
+        match self {
+            Self::Sgd { .. } => 0,
+            Self::Adagrad { .. } => dim,
+            Self::RowwiseAdagrad { .. } => 1,
+            // One minus each beta to the power of the step count, then both moments.
+            Self::Adam { .. } => 2 + 2 * dim,
+        }
+    }
+
+    /// Writes the state of a row that has taken no step.
+    #[inline]
+    pub fn reset(&self, state: &mut [f32]) {
+        state.fill(self.first_squares());
+    }
+
+    /// Takes one step on `row`, which holds as many values as `gradient` and then the state.
+    #[inline]
+    pub fn step(&self, row: &mut [f32], gradient: &[f32], rate: f32) {
+        let (values, state) = row.split_at_mut(gradient.len());
+        match *self {
+            Self::Sgd { .. } => accumulate(values, gradient, -rate),
+            Self::Adagrad { eps, .. } => vectorised!({
+                for ((value, squares), &g) in values.iter_mut().zip(state).zip(gradient) {
+                    *squares += square(g);
+                    *value -= rate * (g / (squares.sqrt() + eps));
+                }
+            }),
+            Self::RowwiseAdagrad { eps, .. } => vectorised!({
+                state[0] += mean_of(gradient, square);
+                let scale = rate / (state[0].sqrt() + eps);
+                values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
+            }),
+            Self::Adam { beta1, beta2, eps, .. } => vectorised!({
+                let (corrections, moments) = state.split_at_mut(2);
+                corrections[0] += (1.0 - beta1) * (1.0 - corrections[0]);
+                corrections[1] += (1.0 - beta2) * (1.0 - corrections[1]);
+                let scale = rate * corrections[1].sqrt() / corrections[0];
+                let (means, squares) = moments.split_at_mut(gradient.len());
+                for (((value, mean), squares), &g) in values.iter_mut().zip(means).zip(squares).zip(gradient)
+                {
+                    *mean += (1.0 - beta1) * (g - *mean);
+                    *squares += (1.0 - beta2) * (square(g) - *squares);
+                    *value -= scale * (*mean / (squares.sqrt() + eps)).clamp(-MAX_RATE, MAX_RATE);
+                }
+            }),
+        }
+    }
+
+    /// The one number about a row's `state` that a worker needs for [`Self::preview`]: the mean
+    /// square that the optimizer divides by.
+    #[inline]
+    pub fn squares(&self, state: &[f32]) -> f32 {
+        let mean = |squares| vectorised!({ mean_of(squares, |x| x.min(MAX_SQUARE)) });
+        match self {
+            Self::Sgd { .. } => 0.0,
+            Self::Adagrad { .. } => mean(state),
+            Self::RowwiseAdagrad { .. } => state[0],
+            Self::Adam { .. } => mean(&state[1 + state.len() / 2..]) / state[1].max(f32::EPSILON),
+        }
+    }
+
+    /// [`Self::squares`] of a row that was never written.
+    pub fn first_squares(&self) -> f32 {
+        match *self {
+            Self::Adagrad { initial_accumulator, .. } | Self::RowwiseAdagrad { initial_accumulator, .. } => {
+                initial_accumulator
+            }
+            Self::Sgd { .. } | Self::Adam { .. } => 0.0,
+        }
+    }
+
+    /// Moves a copy's `values` about as the shard will when it gets `gradient`.
+    ///
+    /// Exact under SGD. Otherwise the gradient's own square joins `squares` in the divisor, which
+    /// keeps the move within about `rate` even on a new row.
+    #[inline]
+    pub fn preview(&self, values: &mut [f32], squares: f32, gradient: &[f32], rate: f32) {
+        let mut each_value = |rate: f32, eps: f32| {
+            vectorised!({
+                for (value, &g) in values.iter_mut().zip(gradient) {
+                    *value -= rate * (g / ((squares + square(g)).sqrt() + eps));
+                }
+            })
+        };
+        match *self {
+            Self::Sgd { .. } => accumulate(values, gradient, -rate),
+            Self::Adagrad { eps, .. } => each_value(rate, eps),
+            Self::RowwiseAdagrad { eps, .. } => {
+                let squares = squares + vectorised!({ mean_of(gradient, square) });
+                accumulate(values, gradient, -rate / (squares.sqrt() + eps));
+            }
+            // Momentum lets only this share of a gradient into the next step.
+            Self::Adam { beta1, eps, .. } => each_value(rate * (1.0 - beta1), eps),
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), Invalid> {
+        check_rate(self.lr())?;
+        if let Self::Adagrad { eps, .. } | Self::RowwiseAdagrad { eps, .. } | Self::Adam { eps, .. } = *self {
+            require!((MIN_EPS..=1.0).contains(&eps), "eps must be from {MIN_EPS:e} to 1; got {eps}");
+        }
+        if let Self::Adam { beta1, beta2, .. } = *self {
+            require!(
+                [beta1, beta2].iter().all(|beta| (0.0..1.0).contains(beta)),
+                "betas must be at least 0 and below 1; got ({beta1}, {beta2})"
+            );
+        }
+        let first = self.first_squares();
+        require!(
+            (0.0..=MAX_SQUARE).contains(&first),
+            "initial_accumulator must be from 0 to {MAX_SQUARE:e}; got {first}"
+        );
+        Ok(())
+    }
+}
+
+#[inline(always)]
+fn square(x: f32) -> f32 {
+    let square = x * x;
+    if square < MAX_SQUARE { square } else { MAX_SQUARE }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    pub(crate) const ALL: [Optimizer; 4] = [
+        Optimizer::Sgd { lr: 0.1 },
+        Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
+        Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
+        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS },
+    ];
+
+    /// The textbook formulas, in double precision.
+    fn reference(optimizer: Optimizer, gradients: &[Vec<f32>], place: usize) -> f64 {
+        let (mut value, mut mean, mut squares) = (0.0, 0.0, 0.0);
+        for (gradient, step) in gradients.iter().zip(1..) {
+            let g = f64::from(gradient[place]);
+            let direction = match optimizer {
+                Optimizer::Sgd { .. } => g,
+                Optimizer::Adagrad { .. } => {
+                    squares += g * g;
+                    g / squares.sqrt()
+                }
+                Optimizer::RowwiseAdagrad { .. } => {
+                    squares +=
+                        gradient.iter().map(|&g| f64::from(g * g)).sum::<f64>() / gradient.len() as f64;
+                    g / squares.sqrt()
+                }
+                Optimizer::Adam { .. } => {
+                    (mean, squares) = (0.9 * mean + 0.1 * g, 0.999 * squares + 0.001 * g * g);
+                    mean / (1.0 - 0.9f64.powi(step)) / (squares / (1.0 - 0.999f64.powi(step))).sqrt()
+                }
+            };
+            value -= 0.1 * direction;
+        }
+        value
+    }
+
+    proptest! {
+        #[test]
+        fn steps_follow_the_textbook(
+            gradients in prop::collection::vec(prop::collection::vec(-2.0..2.0f32, 11), 1..50),
+        ) {
+            for optimizer in ALL {
+                let mut row = vec![0.0; 11 + optimizer.state_floats(11)];
+                gradients.iter().for_each(|gradient| optimizer.step(&mut row, gradient, 0.1));
+                for (place, &value) in row[..11].iter().enumerate() {
+                    prop_assert!((f64::from(value) - reference(optimizer, &gradients, place)).abs() < 1e-4);
+                }
+            }
+        }
+
+        #[test]
+        fn no_allowed_push_poisons_a_row(
+            sizes in prop::collection::vec(
+                prop::sample::select(vec![0.0, 1e-44, 1e-23, 1.0, MAX_PUSHED_GRADIENT, -MAX_PUSHED_GRADIENT]),
+                1..40,
+            ),
+        ) {
+            for optimizer in ALL {
+                let mut row = vec![0.0; 2 + optimizer.state_floats(2)];
+                sizes.iter().for_each(|&size| optimizer.step(&mut row, &[size, 0.0], MAX_RATE));
+                prop_assert!(row.iter().all(|x| x.is_finite()), "{optimizer:?}: {row:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_preview_on_a_new_row_is_bounded() {
+        for optimizer in &ALL[1..] {
+            let mut values = [0.0; 4];
+            optimizer.preview(&mut values, 0.0, &[1e9, 0.0, 1e-9, -3.0], 0.1);
+            assert!(largest_magnitude(&values) <= 0.201, "{optimizer:?}: {values:?}");
+        }
+    }
+
+    #[test]
+    fn gradients_that_are_not_finite_or_too_large_are_refused() {
+        for bad in [f32::NAN, -f32::NAN, f32::NEG_INFINITY, 3e38] {
+            assert!(check_gradients(&[0.0, bad, 1.0]).is_err());
+        }
+        assert!(check_gradients(&[-MAX_GRADIENT]).is_ok());
+    }
+}
