@@ -1,0 +1,96 @@
+//! The names of a cluster's parts, and the two pieces of its map that travel furthest.
+
+use embank_rows::{Bounds, ShardId, TableId, TableSpec, number};
+use serde::{Deserialize, Serialize};
+
+number! {
+    /// Drawn at random when a cluster is created, so that disks and workers cannot stray into another.
+    ClusterId(u64)
+}
+
+number! {
+    /// A server, as long as its data folder lasts.
+    ServerId(u32)
+}
+
+number! {
+    /// Raised with every change to who holds a shard.
+    Epoch(u64)
+}
+
+number! {
+    /// An entry's place in a shard's log, from 1. As a position: just after that entry.
+    LogIndex(u64)
+}
+
+number! {
+    /// Raised by a restore or an accepted loss. Nothing of an older history may touch a newer one.
+    History(u64)
+}
+
+/// A table as the whole cluster knows it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    /// What messages call it.
+    pub id: TableId,
+    /// What people call it.
+    pub name: String,
+    /// Fixed at creation.
+    pub spec: TableSpec,
+    /// Its limits on staleness.
+    pub bounds: Bounds,
+    /// The [`Catalog::revision`] at which `bounds` were set. Readers name it, so that none relies
+    /// on marks that the shard no longer makes.
+    pub revision: u64,
+    /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.
+    pub loading: bool,
+}
+
+/// All tables. The map owns it, and each primary copies every new revision into its log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Raised with every change.
+    pub revision: u64,
+    /// The history that the tables' rows belong to.
+    pub history: History,
+    /// The newest id ever given out. A missing table up to this one was dropped.
+    pub last_table: TableId,
+    /// In order of id.
+    pub tables: Vec<Table>,
+}
+
+impl Catalog {
+    /// The table with this id, loading or not.
+    pub fn table(&self, id: TableId) -> Option<&Table> {
+        self.tables.iter().find(|table| table.id == id)
+    }
+
+    /// The table that workers get under this name.
+    pub fn named(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name && !table.loading)
+    }
+}
+
+/// Where each shard is served. All that a worker needs of the map, and small enough to send to a
+/// thousand workers at every failover.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routes {
+    /// Whose routes these are.
+    pub cluster: ClusterId,
+    /// The revision of the map that they come from. Older routes are ignored.
+    pub revision: u64,
+    /// The current history.
+    pub history: History,
+    /// The addresses of servers.
+    pub addresses: Vec<String>,
+    /// For each shard, its primary's place in `addresses`, unless it has none.
+    pub primaries: Vec<Option<u32>>,
+}
+
+impl Routes {
+    /// Where to send requests for `shard`.
+    pub fn address(&self, shard: ShardId) -> Option<&str> {
+        let place = (*self.primaries.get(shard.0 as usize)?)?;
+        self.addresses.get(place as usize).map(String::as_str)
+    }
+}

@@ -1,0 +1,36 @@
+//! The columns that rows travel in: ids of eight bytes, and counts of as few as they need.
+
+use embank_rows::RowId;
+
+use crate::frame::Malformed;
+
+#[inline]
+pub(crate) fn put(column: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        column.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    column.push(number as u8);
+}
+
+#[inline]
+pub(crate) fn take(column: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = *column.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+#[inline]
+pub(crate) fn ids(column: &[u8]) -> impl ExactSizeIterator<Item = RowId> + Clone + '_ {
+    column.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id)))
+}
+
+pub(crate) fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Malformed> {
+    if holds { Ok(()) } else { Err(Malformed::Content(otherwise)) }
+}

@@ -1,0 +1,140 @@
+//! The frame: a version, a capped length and a checksum around one value.
+//!
+//! ```text
+//! "eb" | protocol: u16 | length: u32 | CRC-32C of the body: u32 | body (postcard)
+//! ```
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Raised with every change to any message. Processes that differ in it refuse each other.
+pub const PROTOCOL: u16 = 1;
+/// Bytes before the body.
+pub const HEADER_BYTES: usize = 12;
+/// The largest body allowed.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+
+const MAGIC: [u8; 2] = *b"eb";
+
+/// Why bytes from a peer or a disk were rejected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// They are not a frame at all.
+    #[error("the peer does not speak embank's protocol: check the address, and that both sides agree on TLS")]
+    Foreign,
+    /// They are of another protocol version.
+    #[error("the peer speaks protocol {0} and this process {PROTOCOL}: run the same embank release on both")]
+    Protocol(u16),
+    /// The body is longer than the reader allows.
+    #[error("a frame of {bytes} bytes is over the limit of {limit}")]
+    #[allow(missing_docs)]
+    Oversized { bytes: usize, limit: usize },
+    /// The body was damaged on the way.
+    #[error("a frame failed its checksum")]
+    Checksum,
+    /// The body is intact but makes no sense.
+    #[error("malformed message: {0}")]
+    Content(&'static str),
+}
+
+/// A header that has passed its checks.
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    /// How many bytes follow.
+    pub body_bytes: usize,
+    checksum: u32,
+}
+
+impl Header {
+    /// Checks a header before any room is set aside for its body, which may have `limit` bytes.
+    pub fn parse(bytes: &[u8; HEADER_BYTES], limit: usize) -> Result<Self, Malformed> {
+        let [m0, m1, p0, p1, l0, l1, l2, l3, checksum @ ..] = *bytes;
+        let protocol = u16::from_le_bytes([p0, p1]);
+        let body_bytes = u32::from_le_bytes([l0, l1, l2, l3]) as usize;
+        if [m0, m1] != MAGIC {
+            Err(Malformed::Foreign)
+        } else if protocol != PROTOCOL {
+            Err(Malformed::Protocol(protocol))
+        } else if body_bytes > limit {
+            Err(Malformed::Oversized { bytes: body_bytes, limit })
+        } else {
+            Ok(Self { body_bytes, checksum: u32::from_le_bytes(checksum) })
+        }
+    }
+
+    /// Checks the body that followed this header, and reads its value.
+    pub fn open<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, Malformed> {
+        if checksum(body) != self.checksum {
+            return Err(Malformed::Checksum);
+        }
+        deserialize(body)
+    }
+}
+
+/// Appends a frame that holds `value` to `out`, or leaves `out` as it was if that is too large.
+pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), Malformed> {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEADER_BYTES]);
+    serialize(value, out);
+    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
+    let bytes = body.len();
+    if bytes > MAX_BODY_BYTES {
+        out.truncate(start);
+        return Err(Malformed::Oversized { bytes, limit: MAX_BODY_BYTES });
+    }
+    header[..2].copy_from_slice(&MAGIC);
+    header[2..4].copy_from_slice(&PROTOCOL.to_le_bytes());
+    header[4..8].copy_from_slice(&(bytes as u32).to_le_bytes());
+    header[8..].copy_from_slice(&checksum(body).to_le_bytes());
+    Ok(())
+}
+
+/// Appends `value` with no frame around it, for formats that have their own checks.
+pub fn serialize<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("messages are plain data, and a vector takes every write");
+}
+
+/// Reads a value that fills `bytes` exactly.
+pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Malformed::Content("not the message that was expected")),
+    }
+}
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode(frame: &[u8], limit: usize) -> Result<Vec<String>, Malformed> {
+        let (header, body) = frame.split_first_chunk().unwrap();
+        let header = Header::parse(header, limit)?;
+        header.open(body.get(..header.body_bytes).ok_or(Malformed::Content("cut short"))?)
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed() {
+        let mut frame = Vec::new();
+        encode(&["a row", "another"][..], &mut frame).unwrap();
+        assert_eq!(decode(&frame, 100).unwrap(), ["a row", "another"]);
+        for bit in 0..frame.len() * 8 {
+            let mut damaged = frame.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode(&damaged, 100).is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn other_versions_and_oversized_frames_are_refused_from_the_header() {
+        let mut frame = Vec::new();
+        encode(&["a row"][..], &mut frame).unwrap();
+        assert_eq!(decode(&frame, 3), Err(Malformed::Oversized { bytes: 7, limit: 3 }));
+        frame[2] = 99;
+        assert_eq!(decode(&frame, 100), Err(Malformed::Protocol(99)));
+    }
+}

@@ -1,0 +1,25 @@
+//! What embank's processes say to each other, and the checks on it.
+//!
+//! A connection carries [frames](frame), each holding one serialised value. It starts with a
+//! [`Hello`] and its answer. After that a worker sends a server lists of [`Request`]s, for any of the
+//! shards and tables there, and gets lists of [`Reply`]s.
+
+mod cluster;
+mod columns;
+pub mod frame;
+mod hello;
+mod pulled;
+mod pushed;
+mod time;
+mod worker;
+
+pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, Table};
+pub use frame::Malformed;
+pub use hello::{Hello, Role, Secret, Welcome};
+pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRows, WantedRowsBuilder};
+pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder};
+pub use time::Time;
+pub use worker::{
+    Answer, Ask, Feed, MAX_ROWS_BYTES, Push, Read, Refusal, Reply, Request, RequestId, Rows, Sequence,
+    Subject, Target, WriterId,
+};
