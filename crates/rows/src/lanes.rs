@@ -14,6 +14,7 @@ macro_rules! vectorised {
 pub(crate) use vectorised;
 
 const LANES: usize = 8;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// `sum += scale * addend`.
 #[inline]
@@ -27,6 +28,23 @@ pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
 pub fn largest_magnitude(floats: &[f32]) -> f32 {
     // Without their signs, floats sort as their bits do, with NaN above infinity.
     vectorised!({ f32::from_bits(floats.iter().fold(0, |most, x| most.max(x.abs().to_bits()))) })
+}
+
+/// Asks the processor to start loading `items`, so that a batch's cache misses overlap.
+#[inline(always)]
+pub fn prefetch<T>(items: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
+        let start = items.as_ptr().cast::<i8>();
+        let misaligned = start.addr() % CACHE_LINE_BYTES;
+        for offset in (0..misaligned + size_of_val(items)).step_by(CACHE_LINE_BYTES) {
+            sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
+                start.wrapping_sub(misaligned).wrapping_add(offset),
+            );
+        }
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (items, CACHE_LINE_BYTES);
 }
 
 /// The mean of `term` over the floats, summed in an order that is the same on every processor.

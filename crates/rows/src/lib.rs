@@ -19,7 +19,7 @@ pub use batch::Batch;
 pub use format::Format;
 pub use ids::{RowId, ShardId, TableId, Version, mix};
 pub use init::Init;
-pub use lanes::{accumulate, largest_magnitude};
+pub use lanes::{accumulate, largest_magnitude, prefetch};
 pub use optimizer::{MAX_GRADIENT, MAX_PUSHED_GRADIENT, MAX_RATE, Optimizer, check_gradients, check_rate};
 pub use staleness::{Allowance, Bounds, Staleness};
 pub use table::{Invalid, MAX_DIM, TableSpec};

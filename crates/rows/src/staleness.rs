@@ -13,6 +13,8 @@ use crate::table::{Invalid, require};
 
 /// An announcement goes to every worker, so it pays only if marks are this many rounds apart.
 const ROUNDS_WORTH_ANNOUNCING: u64 = 2;
+/// An unearned row is read late if a batch that holds it does so this many times, on average.
+const LATE_OCCURRENCES: f32 = 1.5;
 const MARK_SALT: u64 = 0x6d61_726b;
 
 /// A table's limits on staleness. They can be changed between training runs.
@@ -54,6 +56,8 @@ pub struct Allowance {
     pub budget: u32,
     /// Whether the feed will say when the budget is spent. If not, the worker has to ask.
     pub watched: bool,
+    /// Whether the row moves so fast that even a prefetch is too stale: read it just before use.
+    pub late: bool,
 }
 
 /// The rules for one table while a given number of workers train it.
@@ -87,7 +91,12 @@ impl Staleness {
         // as samples / version, and Adagrad's rate falls as 1 / sqrt(samples).
         let earned = self.safety.map(|safety| (safety * version.0 as f32 / (samples + 1.0).sqrt()) as u32);
         let budget = earned.map_or(self.read_bound, |earned| keep_top_bits(earned).min(self.read_bound));
-        Allowance { budget, watched: u64::from(budget) >= self.worth_announcing }
+        let unearned = earned.is_some_and(|earned| u64::from(earned) < self.worth_announcing);
+        Allowance {
+            budget,
+            watched: u64::from(budget) >= self.worth_announcing,
+            late: unearned && samples > LATE_OCCURRENCES * version.0 as f32,
+        }
     }
 
     /// Whether row `id` passed a mark on its way `from` one version `to` another.

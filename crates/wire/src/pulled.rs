@@ -96,7 +96,8 @@ pub enum Found<'a> {
 
 const HAS_LINE: u64 = 1;
 const WATCHED: u64 = 2;
-const FLAG_BITS: u32 = 2;
+const LATE: u64 = 4;
+const FLAG_BITS: u32 = 3;
 
 /// The answer to [`WantedRows`], in the same order and without the ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +124,11 @@ impl FoundRows {
                 return Some(Found::Unwritten);
             }
             let flags = columns::take(&mut counts)?;
-            let allowance = Allowance { budget: (flags >> FLAG_BITS) as u32, watched: flags & WATCHED != 0 };
+            let allowance = Allowance {
+                budget: (flags >> FLAG_BITS) as u32,
+                watched: flags & WATCHED != 0,
+                late: flags & LATE != 0,
+            };
             if flags & HAS_LINE == 0 {
                 return Some(Found::StillGood { version, allowance });
             }
@@ -177,9 +182,9 @@ impl FoundRowsBuilder {
     #[inline]
     fn written(&mut self, version: Version, allowance: Allowance, flags: u64) {
         assert!(version > Version(0), "a stored row has had an update, or was imported as if by one");
-        let watched = if allowance.watched { WATCHED } else { 0 };
+        let flags = flags | (WATCHED * u64::from(allowance.watched)) | (LATE * u64::from(allowance.late));
         columns::put(&mut self.counts, version.0);
-        columns::put(&mut self.counts, (u64::from(allowance.budget) << FLAG_BITS) | watched | flags);
+        columns::put(&mut self.counts, (u64::from(allowance.budget) << FLAG_BITS) | flags);
     }
 }
 
@@ -197,7 +202,7 @@ mod tests {
 
     #[test]
     fn only_rows_that_are_sent_cost_a_line() {
-        let (version, allowance) = (Version(300), Allowance { budget: u32::MAX, watched: true });
+        let (version, allowance) = (Version(300), Allowance { budget: u32::MAX, watched: true, late: true });
         let mut builder = FoundRowsBuilder::new(Format::F32, 1, 3);
         builder.unwritten();
         builder.row(version, allowance, 2.5, &[1.0], 0);
