@@ -6,10 +6,12 @@
 
 mod cluster;
 mod columns;
+pub mod control;
 pub mod frame;
 mod hello;
 mod pulled;
 mod pushed;
+pub mod status;
 mod time;
 mod worker;
 

@@ -1,0 +1,84 @@
+//! Calls that are off the data path: to a coordinator, and an operator's to a server.
+//!
+//! Each call gets one answer, in order, and is safe to repeat.
+
+use embank_rows::{Bounds, ShardId, TableId, TableSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{ClusterId, Routes, ServerId, Table};
+use crate::status::Status;
+
+/// To a coordinator, from a worker or an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Call {
+    /// Turns the connection into a stream: [`Answer::Routes`] at once and whenever they change, and
+    /// [`Answer::Alive`] twice a second for as long as this coordinator can read the map.
+    Watch,
+    /// Creates the table unless it exists with this `spec`, and sets its bounds: [`Answer::Table`].
+    OpenTable { name: String, spec: TableSpec, bounds: Bounds },
+    /// For [`Answer::Status`].
+    Status,
+    /// Deletes a table and its rows. It goes by id, so that a repeat cannot hit a successor.
+    DropTable { table: TableId },
+    /// Starts moving all shards off a server or, if not `drained`, lets it hold shards again.
+    Drain { server: ServerId, drained: bool },
+    /// Restarts a shard that no replica can vouch for from its best remaining copy, in a new history.
+    AcceptLoss { shard: ShardId },
+}
+
+impl Call {
+    /// Whether a worker's token is enough for this call.
+    pub fn is_open_to_workers(&self) -> bool {
+        matches!(self, Self::Watch | Self::OpenTable { .. } | Self::Status)
+    }
+}
+
+/// From a coordinator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Where the shards are served. Servers may hear of the same change a moment later.
+    Routes(Routes),
+    /// The last routes still hold.
+    Alive,
+    /// The table, and routes from the same map, whose history it belongs to.
+    Table(Table, Routes),
+    /// The cluster as this coordinator sees it.
+    Status(Box<Status>),
+    /// The change is stored in the map.
+    Done,
+    /// The call cannot succeed as it stands, and changed nothing.
+    Refused(String),
+    /// The caller's role does not allow the call.
+    Denied(String),
+    /// Try again, with another coordinator if there is one. The change may have been stored.
+    Unavailable(String),
+}
+
+/// To a shard's primary, from an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ServerCall {
+    /// Counts a table's rows on one shard: [`ServerAnswer::Census`].
+    Census { cluster: ClusterId, shard: ShardId, table: TableId },
+}
+
+/// From a server to an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerAnswer {
+    /// What was counted.
+    Census(Census),
+    /// The call cannot succeed as it stands.
+    Refused(String),
+    /// Try again, wherever the routes then point.
+    Unavailable(String),
+}
+
+/// What a table holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// Rows that have been written.
+    pub rows: u64,
+    /// The sum of their versions, which is the number of updates applied.
+    pub versions: u64,
+}

@@ -1,0 +1,116 @@
+//! A cluster as its operator sees it. `embank status --json` prints exactly this.
+
+use embank_rows::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, Table};
+
+/// What one coordinator knows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which cluster this is.
+    pub cluster: ClusterId,
+    /// The revision of the map.
+    pub revision: u64,
+    /// The current history.
+    pub history: History,
+    /// What an acknowledgement waits for: `disk` or `memory`.
+    pub durability: String,
+    /// Whether every shard serves, with all its copies whole.
+    pub redundant: bool,
+    /// What keeps this coordinator from changing the map. While it lasts, the rest may be out of date.
+    pub trouble: Option<String>,
+    /// In order of id.
+    pub servers: Vec<ServerStatus>,
+    /// In order of id.
+    pub shards: Vec<ShardStatus>,
+    /// In order of id.
+    pub tables: Vec<Table>,
+}
+
+/// One server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// Its name in the map and in commands.
+    pub id: ServerId,
+    /// Where workers and peers reach it.
+    pub address: String,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// Its process id.
+    pub pid: u32,
+    /// Its data folder.
+    pub data: String,
+    /// A shard's two copies never share one.
+    pub machine: String,
+    /// Whether it can be counted on.
+    pub state: ServerCondition,
+    /// How many shards it is the primary of.
+    pub primaries: u32,
+    /// How many shards it holds a copy of, those included.
+    pub replicas: u32,
+    /// What it last said of its room, if it is reporting.
+    pub usage: Option<Usage>,
+}
+
+/// How full a server is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// What its replicas take.
+    pub memory_bytes: u64,
+    /// What they may take before it refuses new rows.
+    pub memory_budget_bytes: u64,
+    /// What is left on its disk.
+    pub disk_free_bytes: u64,
+    /// Whether it refuses writes for lack of memory or disk.
+    pub full: bool,
+}
+
+/// Whether a server can be counted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ServerCondition {
+    /// It reports.
+    Up,
+    /// Its shards are being moved off it.
+    Draining,
+    /// It holds nothing that is needed, and may be stopped for good.
+    Drained,
+    /// It was asked to stop, and is handing its shards over.
+    Leaving,
+    /// It has been silent for too long.
+    Dead,
+}
+
+/// One shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// Which one.
+    pub id: ShardId,
+    /// The server that workers send to.
+    pub primary: Option<ServerId>,
+    /// The running servers that hold all of it, the primary included.
+    pub in_sync: Vec<ServerId>,
+    /// How it is doing.
+    pub state: ShardCondition,
+    /// Its newest epoch.
+    pub epoch: Epoch,
+    /// How far its log was committed when its replicas last reported.
+    pub committed: LogIndex,
+}
+
+/// How a shard is doing, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ShardCondition {
+    /// It serves, and all its copies are whole.
+    Healthy,
+    /// The same, while a further copy is made to even out the load.
+    Moving,
+    /// It serves, and a lost copy is being rebuilt.
+    Rebuilding,
+    /// It does not serve: it is starting, changing hands, or waiting for a second machine.
+    Waiting,
+    /// No running replica can vouch for it. Bring a missing server back, or accept the loss.
+    Lost,
+}
