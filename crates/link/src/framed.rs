@@ -1,0 +1,117 @@
+//! The two halves of a connection, which turn values into frames and back.
+//!
+//! Each half has one buffer that it reuses, so a frame costs one copy and about one system call.
+//! Buffers start small and follow the traffic: a server has a thousand of them.
+
+use std::io::ErrorKind;
+
+use bytes::{Buf, BytesMut};
+use embank_wire::frame::{self, HEADER_BYTES, Header, MAX_BODY_BYTES};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::Error;
+
+/// Room offered to a read beyond the frame in hand. A read that leaves room shows that the socket
+/// is drained, which saves the system call that would otherwise find that out.
+const SLACK_BYTES: usize = 4 << 10;
+/// A buffer that one huge frame has stretched beyond this is given back.
+const KEPT_BYTES: usize = 8 << 20;
+
+/// Writes frames.
+pub struct Sender {
+    stream: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+    queued: Vec<u8>,
+    written: usize,
+}
+
+impl Sender {
+    pub(crate) fn new(stream: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), queued: Vec::new(), written: 0 }
+    }
+
+    /// Sends `value` as one frame, after any that were queued.
+    pub async fn send<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        self.queue(value)?;
+        self.flush().await
+    }
+
+    /// Adds a frame to those that the next [`Self::flush`] writes together.
+    pub fn queue<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
+        Ok(frame::encode(value, &mut self.queued)?)
+    }
+
+    /// Bytes that are queued and not yet written. The caller bounds them, by flushing.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued.len() - self.written
+    }
+
+    /// Writes all that is queued. If it is cancelled, the next call carries on where it stopped.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        while self.queued_bytes() > 0 {
+            match self.stream.write(&self.queued[self.written..]).await? {
+                0 => return Err(Error::Closed),
+                bytes => self.written += bytes,
+            }
+        }
+        self.written = 0;
+        self.queued.clear();
+        self.queued.shrink_to(KEPT_BYTES);
+        Ok(self.stream.flush().await?)
+    }
+}
+
+/// Reads frames.
+pub struct Receiver {
+    stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    arrived: BytesMut,
+    bytes_received: u64,
+}
+
+impl Receiver {
+    pub(crate) fn new(stream: impl AsyncRead + Send + Sync + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), arrived: BytesMut::new(), bytes_received: 0 }
+    }
+
+    /// The value in the next frame. If it is cancelled, nothing is lost.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        self.receive_at_most(MAX_BODY_BYTES).await
+    }
+
+    /// Bytes read so far, including those of a frame that is still arriving.
+    pub fn bytes_received(&self) -> u64 {
+        self.bytes_received
+    }
+
+    pub(crate) async fn receive_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Error> {
+        self.fill(HEADER_BYTES).await?;
+        let header = Header::parse(self.arrived.first_chunk().expect("just filled"), limit)?;
+        let frame_bytes = HEADER_BYTES + header.body_bytes;
+        self.fill(frame_bytes).await?;
+        let value = header.open(&self.arrived[HEADER_BYTES..frame_bytes])?;
+        self.arrived.advance(frame_bytes);
+        if frame_bytes > KEPT_BYTES {
+            self.arrived = BytesMut::from(&self.arrived[..]);
+        }
+        Ok(value)
+    }
+
+    async fn fill(&mut self, bytes: usize) -> Result<(), Error> {
+        while self.arrived.len() < bytes {
+            if self.arrived.is_empty() {
+                // Start again from the front, so that a whole frame fits in one read.
+                let _ = self.arrived.try_reclaim(self.arrived.capacity() + 1);
+            }
+            self.arrived.reserve(bytes - self.arrived.len() + SLACK_BYTES);
+            match self.stream.read_buf(&mut self.arrived).await {
+                Ok(0) => return Err(Error::Closed),
+                Ok(read) => self.bytes_received += read as u64,
+                // TLS calls it this when a peer just closes. Frames have lengths, so it is harmless.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Err(Error::Closed),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+}

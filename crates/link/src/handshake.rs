@@ -1,0 +1,122 @@
+//! Both sides of the handshake that the crate's documentation draws.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embank_wire::frame::{self, HEADER_BYTES, Header};
+use embank_wire::{Hello, Malformed, Role, Welcome};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::framed::{Receiver, Sender};
+use crate::security::Security;
+use crate::{Error, Link, tls};
+
+/// How long either side gives the whole handshake.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The largest frame that is read from a peer who has not proved anything yet.
+pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
+/// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// rustls asks its socket for one record or less at a time, which is too many system calls.
+const TLS_READ_BYTES: usize = 128 << 10;
+
+/// Connects to the node at `address`, a `host:port`, and proves the right to `role`.
+pub async fn connect(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
+    in_time(call(address, security, role)).await.map_err(|error| match error {
+        Error::Denied(why) => Error::Denied(format!("{address}: {why}")),
+        Error::Malformed(why @ Malformed::Protocol(_)) => Error::Denied(format!("{address}: {why}")),
+        other => other,
+    })
+}
+
+/// Leads a caller through the handshake.
+pub(crate) async fn accept(stream: TcpStream, peer: SocketAddr, security: &Security) -> Result<Link, Error> {
+    in_time(answer(stream, peer, security)).await
+}
+
+async fn call(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
+    let mut stream = TcpStream::connect(address).await?;
+    let peer = stream.peer_addr()?;
+    tune(&stream)?;
+    let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &security.tls_client) {
+        (false, None) => plain(stream),
+        (true, Some(config)) => {
+            let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+            let secured = TlsConnector::from(config.clone()).connect(tls::server_name(address)?, stream);
+            encrypted(secured.await.map_err(blame_certificate)?)
+        }
+        (true, None) => return Err(Error::Denied("it uses TLS: name its authority in EMBANK_TLS_CA".into())),
+        (false, Some(_)) => return Err(Error::Denied("it does not use TLS, and this process does".into())),
+    };
+    sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
+    match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
+        Welcome::Accepted => Ok(Link { sender, receiver, role, peer }),
+        Welcome::Denied(why) => Err(Error::Denied(why)),
+    }
+}
+
+async fn answer(mut stream: TcpStream, peer: SocketAddr, security: &Security) -> Result<Link, Error> {
+    tune(&stream)?;
+    let mut greeting = Vec::new();
+    frame::encode(&security.tls_server.is_some(), &mut greeting)?;
+    stream.write_all(&greeting).await?;
+    // A caller that stays silent is given no buffers.
+    stream.readable().await?;
+    let (mut sender, mut receiver) = match &security.tls_server {
+        None => plain(stream),
+        Some(config) => {
+            let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+            encrypted(TlsAcceptor::from(config.clone()).accept(stream).await?)
+        }
+    };
+    let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
+    let welcome = security.judge(&hello);
+    sender.send(&welcome).await?;
+    match welcome {
+        Welcome::Accepted => Ok(Link { sender, receiver, role: hello.role, peer }),
+        Welcome::Denied(why) => Err(Error::Denied(why)),
+    }
+}
+
+/// Whether the node uses TLS. It reads no further than that frame, since TLS may take over the stream.
+async fn read_greeting(stream: &mut TcpStream) -> Result<bool, Error> {
+    let mut header = [0; HEADER_BYTES];
+    stream.read_exact(&mut header).await?;
+    let header = Header::parse(&header, MAX_HELLO_BYTES)?;
+    let mut body = vec![0; header.body_bytes];
+    stream.read_exact(&mut body).await?;
+    Ok(header.open(&body)?)
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(PATIENCE))
+}
+
+fn plain(stream: TcpStream) -> (Sender, Receiver) {
+    let (read, write) = stream.into_split();
+    (Sender::new(write), Receiver::new(read))
+}
+
+fn encrypted(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> (Sender, Receiver) {
+    let (read, write) = tokio::io::split(stream);
+    (Sender::new(write), Receiver::new(read))
+}
+
+/// Tells a certificate that will never be accepted from a network that failed this once.
+fn blame_certificate(error: io::Error) -> Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(cause @ rustls::Error::InvalidCertificate(_)) => Error::Denied(cause.to_string()),
+        _ => error.into(),
+    }
+}
+
+async fn in_time(handshake: impl Future<Output = Result<Link, Error>>) -> Result<Link, Error> {
+    let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the handshake timed out");
+    // Boxed, or its state would be part of every long-lived task that once made a connection.
+    tokio::time::timeout(PATIENCE, Box::pin(handshake)).await.map_err(late)?
+}

@@ -1,0 +1,59 @@
+//! Connections between embank's processes: TCP, optionally TLS, a token, then frames.
+//!
+//! ```text
+//! caller                          node
+//!          <-  uses TLS or not        in the clear, and names the protocol version
+//!          <-> TLS handshake          proves the node
+//!          ->  Hello { role, token }  proves the caller
+//!          <-  Welcome
+//! ```
+//!
+//! The node speaks first so that a caller with the wrong version or without TLS learns why it is
+//! refused, and learns it before it has sent its token.
+
+mod framed;
+mod handshake;
+mod listener;
+mod security;
+mod tls;
+
+use std::net::SocketAddr;
+
+use embank_wire::{Malformed, Role};
+
+pub use framed::{Receiver, Sender};
+pub use handshake::connect;
+pub use listener::Listener;
+pub use security::{Security, SecurityArgs};
+
+/// A connection whose handshake has succeeded. Its halves may go to different tasks.
+pub struct Link {
+    /// The half that writes.
+    pub sender: Sender,
+    /// The half that reads.
+    pub receiver: Receiver,
+    /// What the connecting side has proved that it may do.
+    pub role: Role,
+    /// The other end.
+    pub peer: SocketAddr,
+}
+
+/// Why a connection could not be made, or ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// This process's own settings cannot work.
+    #[error("{0}")]
+    Settings(String),
+    /// The token, a certificate or the protocol version is wrong. Trying again is useless.
+    #[error("{0}")]
+    Denied(String),
+    /// The peer closed the connection.
+    #[error("the connection was closed")]
+    Closed,
+    /// The peer sent something other than the frame expected.
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    /// The network failed, or the handshake took too long.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}

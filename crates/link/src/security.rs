@@ -1,0 +1,140 @@
+//! A process's tokens and certificates, and the rules that they imply.
+//!
+//! There are two tokens. Nodes and operators hold the operator's, which is good for every role.
+//! Trainers hold the workers', which is good for training alone.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use embank_wire::{Hello, Role, Secret, Welcome};
+use rustls::{ClientConfig, ServerConfig};
+use subtle::ConstantTimeEq;
+
+use crate::handshake::MAX_HELLO_BYTES;
+use crate::{Error, tls};
+
+const MAX_TOKEN_BYTES: usize = MAX_HELLO_BYTES / 2;
+
+/// Where to find tokens and certificates. There is no flag for a token itself, because everyone on a
+/// machine can read its command lines.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(about = None, long_about = None, next_help_heading = "Security")]
+pub struct SecurityArgs {
+    /// A file with this process's token, unless EMBANK_TOKEN holds it. Nodes hold the operator's
+    #[arg(long, env = "EMBANK_TOKEN_FILE", value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// On nodes: a file with the token that is good only for training, unless EMBANK_WORKER_TOKEN holds it
+    #[arg(long, env = "EMBANK_WORKER_TOKEN_FILE", value_name = "FILE")]
+    pub worker_token_file: Option<PathBuf>,
+    /// The PEM certificate of the authority that signed the nodes' certificates. Turns TLS on
+    #[arg(long, env = "EMBANK_TLS_CA", value_name = "FILE")]
+    pub tls_ca: Option<PathBuf>,
+    /// On nodes: the PEM certificate chain, valid for the host that the node advertises
+    #[arg(long, env = "EMBANK_TLS_CERT", value_name = "FILE", requires_all = ["tls_key", "tls_ca"])]
+    pub tls_cert: Option<PathBuf>,
+    /// On nodes: the PEM private key of that certificate
+    #[arg(long, env = "EMBANK_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+    /// On nodes: listen beyond loopback even without TLS and a token
+    #[arg(long, env = "EMBANK_INSECURE")]
+    pub insecure: bool,
+}
+
+/// What a process proves itself with and checks others against. The default has nothing.
+#[derive(Clone, Default)]
+pub struct Security {
+    pub(crate) token: Option<Secret>,
+    worker_token: Option<Secret>,
+    pub(crate) tls_client: Option<Arc<ClientConfig>>,
+    pub(crate) tls_server: Option<Arc<ServerConfig>>,
+    insecure: bool,
+}
+
+impl SecurityArgs {
+    /// Reads the files named. A token that has no file comes from the environment.
+    pub fn load(&self) -> Result<Security, Error> {
+        let certificate = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        Ok(Security {
+            token: find_token(self.token_file.as_deref(), "EMBANK_TOKEN")?,
+            worker_token: find_token(self.worker_token_file.as_deref(), "EMBANK_WORKER_TOKEN")?,
+            tls_client: self.tls_ca.as_deref().map(tls::client_config).transpose()?,
+            tls_server: certificate.map(|(cert, key)| tls::server_config(cert, key)).transpose()?,
+            insecure: self.insecure,
+        })
+    }
+}
+
+impl Security {
+    /// The same, but calling with `token`.
+    pub fn with_token(self, token: &str) -> Result<Self, Error> {
+        Ok(Self { token: Some(checked_token(token, "the token")?), ..self })
+    }
+
+    pub(crate) fn check_listening(&self, address: SocketAddr) -> Result<(), Error> {
+        let refuse = |why: &str| Err(Error::Settings(why.into()));
+        let protected = self.token.is_some() && self.tls_server.is_some();
+        if self.tls_client.is_some() && self.tls_server.is_none() {
+            refuse("a node that uses TLS needs --tls-cert and --tls-key as well as --tls-ca")
+        } else if self
+            .worker_token
+            .as_ref()
+            .is_some_and(|it| self.token.is_none() || is_same(&self.token, it))
+        {
+            refuse("a workers' token restricts nothing unless EMBANK_TOKEN is set to a different one")
+        } else if !(protected || self.insecure || address.ip().is_loopback()) {
+            refuse(&format!(
+                "anyone who can reach {address} could read and change every table: set EMBANK_TOKEN and \
+                 pass --tls-cert, --tls-key and --tls-ca, or pass --insecure if the network is yours alone"
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn judge(&self, hello: &Hello) -> Welcome {
+        let is_operator = self.token.is_none() || is_same(&self.token, &hello.token);
+        let is_worker = is_same(&self.worker_token, &hello.token);
+        let why = match (is_operator, is_worker) {
+            (true, _) => return Welcome::Accepted,
+            (_, true) if hello.role == Role::Worker => return Welcome::Accepted,
+            (_, true) => "this needs the operator's token, and the workers' token was given",
+            _ if hello.token.0.is_empty() => "the cluster needs a token: set EMBANK_TOKEN",
+            _ => "the token is wrong",
+        };
+        Welcome::Denied(why.into())
+    }
+}
+
+impl std::fmt::Debug for Security {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (token, tls) = (self.token.is_some(), self.tls_client.is_some());
+        f.debug_struct("Security").field("token", &token).field("tls", &tls).finish_non_exhaustive()
+    }
+}
+
+/// Takes as long wherever the tokens first differ.
+fn is_same(expected: &Option<Secret>, given: &Secret) -> bool {
+    expected.as_ref().is_some_and(|expected| expected.0.as_bytes().ct_eq(given.0.as_bytes()).into())
+}
+
+fn find_token(file: Option<&Path>, variable: &str) -> Result<Option<Secret>, Error> {
+    let Some(file) = file else {
+        return std::env::var_os(variable)
+            .map(|token| checked_token(&token.to_string_lossy(), variable))
+            .transpose();
+    };
+    let name = file.display().to_string();
+    let token = std::fs::read_to_string(file)
+        .map_err(|error| Error::Settings(format!("cannot read {name}: {error}")))?;
+    checked_token(&token, &name).map(Some)
+}
+
+/// An empty token is an error, not "no token": a secret that failed to load must not open a cluster.
+fn checked_token(token: &str, source: &str) -> Result<Secret, Error> {
+    let token = token.trim();
+    if token.is_empty() || token.len() > MAX_TOKEN_BYTES {
+        return Err(Error::Settings(format!("{source} must hold from 1 to {MAX_TOKEN_BYTES} bytes")));
+    }
+    Ok(Secret(token.into()))
+}

@@ -1,0 +1,63 @@
+//! Certificates and keys, read from PEM files into rustls configurations.
+//!
+//! TLS proves a node to its caller and keeps the token secret; the token then proves the caller.
+//! So only nodes need a certificate, and workers need only the authority's.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::Error;
+
+/// Trusts only the authorities in the file `ca`.
+pub(crate) fn client_config(ca: &Path) -> Result<Arc<ClientConfig>, Error> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(ca)? {
+        roots.add(certificate).map_err(|error| unusable(ca, error))?;
+    }
+    let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    let builder = builder.expect("ring supports TLS 1.3");
+    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
+}
+
+pub(crate) fn server_config(cert: &Path, key: &Path) -> Result<Arc<ServerConfig>, Error> {
+    // The parser's errors quote the offending line, which here would be a line of a private key.
+    let private =
+        PrivateKeyDer::from_pem_file(key).map_err(|_| unusable(key, "no readable PEM private key"))?;
+    let builder = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    let builder = builder.expect("ring supports TLS 1.3").with_no_client_auth();
+    let mut config =
+        builder.with_single_cert(certificates(cert)?, private).map_err(|error| unusable(key, error))?;
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+/// The name that the certificate of the node at `host:port` must bear.
+pub(crate) fn server_name(address: &str) -> Result<ServerName<'static>, Error> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _port)| host).trim_matches(['[', ']']);
+    ServerName::try_from(host.to_owned()).map_err(|_| Error::Settings(format!("{host:?} is not a host name")))
+}
+
+/// AES-128 first, because encryption is paid for every row and it takes ten rounds, not fourteen.
+#[allow(deprecated, reason = "the other provider is post-quantum, but slow to build")]
+fn provider() -> Arc<CryptoProvider> {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let found: Result<Vec<_>, _> = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+    match found {
+        Ok(found) if found.is_empty() => Err(unusable(path, "it holds no PEM certificate")),
+        found => found.map_err(|error| unusable(path, error)),
+    }
+}
+
+fn unusable(path: &Path, why: impl std::fmt::Display) -> Error {
+    Error::Settings(format!("cannot use {}: {why}", path.display()))
+}
