@@ -1,0 +1,214 @@
+//! What can wait: the first placement, drains, and spreading copies and primaries evenly.
+//!
+//! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
+//! whole copies, and stalls it only for the two map changes at its end.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use embank_rows::ShardId;
+use embank_wire::ServerId;
+
+use crate::map::{ClusterMap, Learner, Member, Pair};
+use crate::report::{Follower, RowsHeld};
+use crate::watch::Watch;
+
+/// How many copies a server sends or takes at once before planned moves wait.
+const COPIES_AT_ONCE: usize = 2;
+
+/// What each server will hold once the moves under way have ended.
+pub(crate) struct Load(BTreeMap<ServerId, Counts>);
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    copies: usize,
+    primaries: usize,
+    copying: usize,
+}
+
+impl Load {
+    pub fn of(map: &ClusterMap) -> Self {
+        let mut load = BTreeMap::<ServerId, Counts>::new();
+        for placement in &map.shards {
+            let Some(pair) = placement.newest() else { continue };
+            load.entry(pair.primary.server).or_default().primaries += 1;
+            let replaced = placement.learner.map(|learner| learner.replaces);
+            for member in placement.members().filter(|member| Some(member.server) != replaced) {
+                load.entry(member.server).or_default().copies += 1;
+            }
+            let learner = placement.learner.map(|learner| learner.member);
+            for target in learner.into_iter().chain(pair.backup.filter(|_| !placement.settled)) {
+                load.entry(pair.primary.server).or_default().copying += 1;
+                load.entry(target.server).or_default().copying += 1;
+            }
+        }
+        Self(load)
+    }
+
+    pub fn copies(&self, server: ServerId) -> usize {
+        self.get(server).copies
+    }
+
+    fn get(&self, server: ServerId) -> Counts {
+        self.0.get(&server).copied().unwrap_or_default()
+    }
+}
+
+/// Places every shard of a new cluster, once enough servers have reported.
+pub(crate) fn found(map: &mut ClusterMap, watch: &Watch) {
+    let servers: Vec<Member> = watch.reports().filter(|r| !r.leaving).map(|report| report.member).collect();
+    let Some(first) = servers.first() else { return };
+    let has_two_machines = servers.iter().any(|other| map.are_apart(first.server, other.server));
+    if map.shards.iter().any(|placement| placement.newest().is_some())
+        || servers.len() < map.settings.initial_servers as usize
+        || (map.settings.min_copies > 1 && !has_two_machines)
+    {
+        return;
+    }
+    let (shards, count) = (map.shards.len(), servers.len());
+    let mut copies: Vec<usize> = (0..count).map(|at| (at..shards).step_by(count).len()).collect();
+    for shard in 0..shards {
+        let primary = servers[shard % count];
+        // Each round starts its search further on, so that a dead server's load falls on many.
+        let backup = (0..count)
+            .map(|step| (shard + shard / count % (count - 1).max(1) + 1 + step) % count)
+            .filter(|&at| map.are_apart(primary.server, servers[at].server))
+            .min_by_key(|&at| copies[at]);
+        if let Some(at) = backup {
+            copies[at] += 1;
+        }
+        map.shards[shard].form(primary, backup.map(|at| servers[at]));
+    }
+}
+
+/// Ends the moves that can end, and starts those that are worth starting.
+pub(crate) fn balance(map: &mut ClusterMap, watch: &Watch) {
+    for shard in (0..map.settings.shards).map(ShardId) {
+        end_move(map, watch, shard);
+        recall_keeper(map, watch, shard);
+    }
+    while let Some((shard, learner)) = next_move(map, watch) {
+        map.shards[shard.0 as usize].learner = Some(learner);
+    }
+    if map.shards.iter().all(|placement| placement.learner.is_none()) {
+        while let Some(chain) = next_handovers(map, watch) {
+            for (shard, pair) in chain {
+                let backup = pair.backup.expect("a handover is to a backup");
+                map.shards[shard.0 as usize].form(backup, Some(pair.primary));
+            }
+        }
+    }
+}
+
+fn end_move(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
+    let placement = map.placement(shard);
+    let (Some(pair), Some(Learner { member, replaces })) = (placement.active, placement.learner) else {
+        return;
+    };
+    let lead = watch.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
+    let stays = pair.members().find(|holder| holder.server != replaces);
+    if !map.is_running(member)
+        || map.servers[&member.server].drained
+        || watch.is_ailing(member)
+        || watch.is_cut(pair.primary, member)
+    {
+        map.shards[shard.0 as usize].learner = None;
+    } else if lead.is_some_and(|report| report.learner == Some((member, Follower::Level)))
+        && let Some(stays) = stays.filter(|&stays| is_ready(watch, stays, shard, pair))
+    {
+        map.shards[shard.0 as usize].form(stays, Some(member));
+    }
+}
+
+/// A former holder that returns before its successor has the rows needs only the log that it
+/// missed. This is what makes a rolling restart cheap.
+fn recall_keeper(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
+    let placement = map.placement(shard);
+    let Some(pair) = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())
+    else {
+        return;
+    };
+    let Some(backup) = pair.backup else { return };
+    let Some(log) = watch.replica(backup, shard).filter(|report| report.rows == RowsHeld::Missing) else {
+        return;
+    };
+    let keeper = watch.reports().map(|report| report.member).find(|&member| {
+        watch
+            .replica(member, shard)
+            .is_some_and(|kept| kept.rows != RowsHeld::Missing && kept.tip >= log.base)
+            && map.are_apart(member.server, pair.primary.server)
+            && !map.servers[&member.server].drained
+            && !watch.is_ailing(member)
+            && !watch.is_cut(pair.primary, member)
+    });
+    map.shards[shard.0 as usize].learner = keeper.map(|member| Learner { member, replaces: backup.server });
+}
+
+/// The move that helps most: off a drained server, or from a fuller server to an emptier one.
+fn next_move(map: &ClusterMap, watch: &Watch) -> Option<(ShardId, Learner)> {
+    let load = Load::of(map);
+    let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
+    let is_drained = |member: Member| map.servers[&member.server].drained;
+    let mut targets: Vec<Member> = watch.reports().map(|report| report.member).collect();
+    targets.retain(|&member| watch.is_steady(member) && !is_drained(member) && is_free(member));
+    targets.sort_by_key(|member| load.copies(member.server));
+
+    let mut moves = Vec::new();
+    for (shard, pair, backup) in calm_shards(map, watch).filter(|(_, pair, _)| is_free(pair.primary)) {
+        for (leaves, stays) in [(backup, pair.primary), (pair.primary, backup)] {
+            let fits = |target: &&Member| **target != leaves && map.are_apart(target.server, stays.server);
+            let Some(&member) = targets.iter().find(fits) else { continue };
+            let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
+            if is_drained(leaves) || gain >= 2 {
+                let learner = Learner { member, replaces: leaves.server };
+                moves.push(((is_drained(leaves), gain, leaves == backup), shard, learner));
+            }
+        }
+    }
+    moves.into_iter().max_by_key(|(merit, ..)| *merit).map(|(_, shard, learner)| (shard, learner))
+}
+
+/// A chain of handovers that takes one primary from a server and gives one to a server with at least
+/// two fewer. Single handovers would not do: they get stuck on counts like 3, 2, 1.
+fn next_handovers(map: &ClusterMap, watch: &Watch) -> Option<Vec<(ShardId, Pair)>> {
+    let load = Load::of(map);
+    let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
+    for (shard, pair, backup) in calm_shards(map, watch) {
+        if watch.is_steady(backup) && !map.servers[&backup.server].drained {
+            edges.entry(pair.primary.server).or_default().push((shard, pair, backup.server));
+        }
+    }
+    let fewest = edges.values().flatten().map(|edge| load.get(edge.2).primaries).min()?;
+    edges.keys().filter(|&&source| load.get(source).primaries >= fewest + 2).find_map(|&source| {
+        let mut seen = vec![source];
+        let mut chains = VecDeque::from([(source, Vec::new())]);
+        while let Some((end, chain)) = chains.pop_front() {
+            if load.get(end).primaries + 2 <= load.get(source).primaries {
+                return Some(chain);
+            }
+            for &(shard, pair, next) in edges.get(&end).into_iter().flatten() {
+                if !seen.contains(&next) {
+                    seen.push(next);
+                    chains.push_back((next, [chain.as_slice(), &[(shard, pair)]].concat()));
+                }
+            }
+        }
+        None
+    })
+}
+
+/// The shards with two ready copies and nothing under way, each with its pair and backup.
+fn calm_shards<'a>(
+    map: &'a ClusterMap,
+    watch: &'a Watch,
+) -> impl Iterator<Item = (ShardId, Pair, Member)> + 'a {
+    map.placements().filter_map(move |(shard, placement)| {
+        let pair = placement.active.filter(|_| placement.settled && placement.learner.is_none())?;
+        let is_calm = pair.members().all(|member| is_ready(watch, member, shard, pair));
+        is_calm.then_some((shard, pair, pair.backup?))
+    })
+}
+
+fn is_ready(watch: &Watch, holder: Member, shard: ShardId, pair: Pair) -> bool {
+    let report = watch.replica(holder, shard).filter(|report| report.tip.epoch == pair.epoch);
+    report.is_some_and(|report| report.rows == RowsHeld::Ready) && !watch.is_ailing(holder)
+}

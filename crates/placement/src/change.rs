@@ -1,0 +1,161 @@
+//! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
+
+use embank_rows::{Bounds, ShardId, TableSpec};
+use embank_wire::{Catalog, Epoch, ServerId, Table};
+
+use crate::map::{ClusterMap, Member, Pair, ServerState};
+use crate::report::RowsHeld;
+use crate::watch::Watch;
+
+/// Keeps the map far below the size of value that etcd accepts.
+const MAX_TABLES: usize = 4096;
+const MAX_NAME_BYTES: usize = 128;
+
+/// A change to the map that does not follow from the servers' reports.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Change {
+    /// Creates the table, or checks its spec and sets its bounds.
+    OpenTable { name: String, spec: TableSpec, bounds: Bounds },
+    /// Drops the table if it exists.
+    DropTable { name: String },
+    /// Stores the next revision of the catalog, unless another change came first.
+    ReplaceCatalog(Catalog),
+    /// Moves every shard off a server, or with `drained: false` puts it back into service.
+    Drain { server: ServerId, drained: bool },
+    /// Restarts a shard that nobody can vouch for from its best remaining copy, in a new history.
+    AcceptLoss { shard: ShardId },
+}
+
+/// Why a [`Change`] was not made.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Refusal(pub String);
+
+pub(crate) fn apply(map: &mut ClusterMap, watch: &Watch, change: &Change) -> Result<(), Refusal> {
+    match change {
+        Change::OpenTable { name, spec, bounds } => open_table(&mut map.catalog, name, spec, bounds),
+        Change::DropTable { name } => {
+            if let Some(id) = map.catalog.named(name).map(|table| table.id) {
+                map.catalog.tables.retain(|table| table.id != id);
+                map.catalog.revision += 1;
+            }
+            Ok(())
+        }
+        Change::ReplaceCatalog(catalog) => replace_catalog(&mut map.catalog, catalog),
+        Change::Drain { server, drained } => drain(map, *server, *drained),
+        Change::AcceptLoss { shard } => accept_loss(map, watch, *shard),
+    }
+}
+
+fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(Refusal(otherwise())) }
+}
+
+fn open_table(catalog: &mut Catalog, name: &str, spec: &TableSpec, bounds: &Bounds) -> Result<(), Refusal> {
+    let is_plain = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+    ensure(is_plain, || format!("a table's name must have 1 to {MAX_NAME_BYTES} bytes of printable text"))?;
+    spec.check().and(bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
+
+    let revision = catalog.revision + 1;
+    if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.loading) {
+        ensure(table.spec == *spec, || {
+            format!(
+                "table {name:?} was created with {:?} and cannot be opened with {spec:?}: \
+                 pass the same settings, use another name, or drop the table",
+                table.spec
+            )
+        })?;
+        if table.bounds == *bounds {
+            return Ok(());
+        }
+        (table.bounds, table.revision) = (*bounds, revision);
+    } else {
+        ensure(catalog.tables.len() < MAX_TABLES, || {
+            format!("there are {MAX_TABLES} tables: drop one first")
+        })?;
+        catalog.last_table = catalog.last_table.next();
+        let (id, name) = (catalog.last_table, name.to_owned());
+        catalog.tables.push(Table { id, name, spec: *spec, bounds: *bounds, revision, loading: false });
+    }
+    catalog.revision = revision;
+    Ok(())
+}
+
+fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal> {
+    if next == catalog {
+        return Ok(());
+    }
+    ensure(next.revision == catalog.revision + 1, || "the tables changed meanwhile: try again".to_owned())?;
+    let keeps_its_spec = |table: &Table| match catalog.table(table.id) {
+        Some(old) => old.spec == table.spec,
+        None => catalog.last_table < table.id && table.id <= next.last_table,
+    };
+    let is_lawful = next.history >= catalog.history
+        && next.last_table >= catalog.last_table
+        && next.tables.len() <= MAX_TABLES
+        && next.tables.is_sorted_by(|one, other| one.id < other.id)
+        && next.tables.iter().all(keeps_its_spec);
+    ensure(is_lawful, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
+    for table in &next.tables {
+        table.spec.check().and(table.bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
+    }
+    catalog.clone_from(next);
+    Ok(())
+}
+
+fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Refusal> {
+    let others: Vec<ServerId> = (map.servers.iter())
+        .filter(|(id, entry)| **id != server && entry.state == ServerState::Up && !entry.drained)
+        .map(|(id, _)| *id)
+        .collect();
+    let has_room = others.iter().any(|&other| map.are_apart(others[0], other));
+    let entry =
+        map.servers.get_mut(&server).ok_or_else(|| Refusal(format!("there is no server {server}")))?;
+    ensure(has_room || !drained || entry.drained, || {
+        format!("draining server {server} would leave fewer than two machines: add a server first")
+    })?;
+    entry.drained = drained;
+    Ok(())
+}
+
+/// Whether the shard has no primary, and no running server could become one and get the rows.
+pub(crate) fn is_lost(map: &ClusterMap, watch: &Watch, shard: ShardId) -> bool {
+    let copies = || watch.reports().filter_map(|report| watch.replica(report.member, shard));
+    let can_get_rows = |member: Member| {
+        let log = watch.replica(member, shard);
+        log.is_none_or(|log| copies().any(|copy| copy.rows != RowsHeld::Missing && copy.tip >= log.base))
+    };
+    map.placement(shard)
+        .active
+        .is_some_and(|pair| !pair.members().any(|member| watch.is_overdue(map, member)))
+        && !watch.eligible(map, shard).into_iter().any(can_get_rows)
+}
+
+fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<(), Refusal> {
+    ensure(shard.0 < map.settings.shards, || format!("there is no shard {shard}"))?;
+    ensure(is_lost(map, watch, shard), || {
+        format!("shard {shard} is not lost: a server can vouch for it, or has not been silent for long")
+    })?;
+    let copy = |member: &Member| watch.replica(*member, shard);
+    let mut members: Vec<Member> = watch.reports().map(|report| report.member).collect();
+    members.retain(|&member| map.is_running(member));
+    members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
+    let primary = *(members.iter())
+        .find(|member| copy(member).is_none_or(|copy| copy.rows != RowsHeld::Missing))
+        .ok_or_else(|| Refusal("no running server can take the shard: start one".to_owned()))?;
+    let backup = members.iter().copied().find(|other| map.are_apart(primary.server, other.server));
+    ensure(backup.is_some() || map.settings.min_copies < 2, || {
+        "the shard needs servers on two machines: start another".to_owned()
+    })?;
+
+    // The logs' epochs count too, in case the map was restored from a backup.
+    let seen = members.iter().filter_map(copy).map(|copy| copy.tip.epoch.max(copy.epoch));
+    let epoch = seen.fold(map.placement(shard).epoch(), Epoch::max).next();
+    let placement = &mut map.shards[shard.0 as usize];
+    placement.form(primary, backup);
+    placement.forming = Some(Pair { epoch, primary, backup });
+    map.catalog.history = map.catalog.history.next();
+    map.catalog.revision += 1;
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! One coordinator: it hears every server, and acts if it is the leader.
+//!
+//! Compare-and-swap makes any number of coordinators safe. The leader exists only so that two with
+//! different views of the network do not undo each other's work. The servers elect it, in effect: a
+//! standby takes over when most of them say that the leader no longer answers, or cannot reach the store.
+
+use std::sync::Arc;
+
+use embank_rows::ShardId;
+use embank_wire::{ServerId, Time};
+
+use crate::change::{self, Change, Refusal};
+use crate::map::{ClusterMap, CoordinatorId};
+use crate::report::{Beacon, ReplicaReport, Report};
+use crate::watch::Watch;
+use crate::{balance, repair};
+
+/// How many failure timeouts a standby waits before it takes over on the word of a minority.
+const MINORITY_PATIENCE: u32 = 10;
+
+/// Turns servers' reports and operators' wishes into the next map.
+#[derive(Debug)]
+pub struct Coordinator {
+    id: CoordinatorId,
+    map: Arc<ClusterMap>,
+    store_reached: Time,
+    watch: Watch,
+    /// Since when every server that we hear has found the leader silent.
+    unanimous_since: Option<Time>,
+}
+
+impl Coordinator {
+    /// A coordinator that has just loaded `map`.
+    pub fn new(id: CoordinatorId, map: Arc<ClusterMap>, now: Time) -> Self {
+        Self {
+            id,
+            watch: Watch::new(map.settings.failure_timeout, now),
+            map,
+            store_reached: now,
+            unanimous_since: None,
+        }
+    }
+
+    /// The newest map known to be stored.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// Lets time pass. Call it every heartbeat at least: a longer gap is taken for a pause of this
+    /// process, during which the servers' silence was not their fault.
+    pub fn tick(&mut self, now: Time) {
+        self.watch.tick(now);
+    }
+
+    /// Takes a server's report. Answer it with [`Self::beacon`], and with the map if that is newer.
+    pub fn handle_report(&mut self, now: Time, report: Report) {
+        self.tick(now);
+        self.watch.hear(&self.map, report);
+    }
+
+    /// Takes the result of every load or swap that succeeded. An older map than ours is ignored.
+    pub fn handle_stored(&mut self, now: Time, map: Arc<ClusterMap>) {
+        if map.revision >= self.map.revision {
+            self.map = map;
+            self.store_reached = now;
+        }
+    }
+
+    /// The answer to a report.
+    pub fn beacon(&self, now: Time) -> Beacon {
+        Beacon { coordinator: self.id, able: now < self.store_reached + self.map.settings.failure_timeout }
+    }
+
+    /// Whether a server has seen a newer map than ours. If it lasts, the store has gone back in time.
+    pub fn is_behind(&self) -> bool {
+        self.watch.reports().any(|report| report.revision > self.map.revision)
+    }
+
+    /// The map that should replace [`Self::map`], if any.
+    pub fn decide(&mut self, now: Time) -> Option<ClusterMap> {
+        self.tick(now);
+        if self.is_behind() || !self.should_lead(now) {
+            return None;
+        }
+        let mut next = ClusterMap::clone(&self.map);
+        next.leader = Some(self.id);
+        self.watch.update_servers(&mut next);
+        balance::found(&mut next, &self.watch);
+        repair::repair(&mut next, &self.watch);
+        balance::balance(&mut next, &self.watch);
+        self.propose(next)
+    }
+
+    /// The map with an operator's or worker's change made, or `None` if it holds already.
+    /// Any coordinator may make one.
+    pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Refusal> {
+        self.tick(now);
+        let mut next = ClusterMap::clone(&self.map);
+        change::apply(&mut next, &self.watch, change)?;
+        Ok(self.propose(next))
+    }
+
+    /// What the servers that have reported lately say about their replicas of `shard`.
+    pub fn shard_reports(&self, shard: ShardId) -> Vec<(ServerId, ReplicaReport)> {
+        let of = |report: &Report| Some((report.member.server, *self.watch.replica(report.member, shard)?));
+        self.watch.reports().filter_map(of).collect()
+    }
+
+    /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.
+    pub fn is_lost(&self, shard: ShardId) -> bool {
+        change::is_lost(&self.map, &self.watch, shard)
+    }
+
+    fn should_lead(&mut self, now: Time) -> bool {
+        let Some(leader) = self.map.leader.filter(|&leader| leader != self.id) else { return true };
+        self.watch.stand_by();
+        let against = self.watch.reports().filter(|report| report.silent_leader == Some(leader)).count();
+        let is_unanimous = against > 0 && against == self.watch.reports().count();
+        self.unanimous_since = is_unanimous.then(|| self.unanimous_since.unwrap_or(now));
+        // The servers that we cannot hear may be content with the leader, or dead along with it.
+        let patience = self.map.settings.failure_timeout * MINORITY_PATIENCE;
+        2 * against > self.map.servers.len()
+            || self.unanimous_since.is_some_and(|since| now >= since + patience)
+    }
+
+    fn propose(&self, mut next: ClusterMap) -> Option<ClusterMap> {
+        (next != *self.map).then(|| {
+            next.revision += 1;
+            next
+        })
+    }
+}

@@ -1,0 +1,27 @@
+//! The cluster map and the decisions that change it. No sockets, disks or clocks.
+//!
+//! Servers describe themselves in a [`Report`]. A [`Coordinator`] turns reports into the next
+//! [`ClusterMap`], which its driver stores by compare-and-swap. Servers obey only stored maps, so a
+//! swap that failed, or whose reply was lost, needs no care: load the map and decide again.
+//!
+//! Safety rests on [`vouch`] alone, and holds however stale the reports are. Everything else here
+//! is about acting soon and spreading the load. `docs/replication.md` has the argument.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod balance;
+mod change;
+mod coordinator;
+mod map;
+mod repair;
+mod report;
+pub mod vouch;
+mod watch;
+
+pub use change::{Change, Refusal};
+pub use coordinator::Coordinator;
+pub use map::{
+    ClusterMap, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair, Placement, Position,
+    ServerEntry, ServerState, Settings,
+};
+pub use report::{Beacon, Follower, ReplicaReport, Report, Reporter, RowsHeld};

@@ -1,0 +1,310 @@
+//! The cluster map: who holds each shard, and in which epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embank_rows::ShardId;
+use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// Everything that the cluster agrees on. It changes only by compare-and-swap on `revision`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Rises by one with every change.
+    pub revision: u64,
+    /// Drawn at random when the cluster is founded, so that folders of another one are refused.
+    pub cluster: ClusterId,
+    /// Fixed when the cluster is founded.
+    pub settings: Settings,
+    /// The one coordinator that acts on what it sees. The others stand by.
+    pub leader: Option<CoordinatorId>,
+    /// Every server that has reported and has not been forgotten.
+    pub servers: BTreeMap<ServerId, ServerEntry>,
+    /// Indexed by shard id.
+    pub shards: Vec<Placement>,
+    /// The tables, and the number of the history.
+    pub catalog: Catalog,
+}
+
+/// What is fixed for the life of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many shards there are.
+    pub shards: u32,
+    /// How many servers to wait for before placing the shards.
+    pub initial_servers: u32,
+    /// 2, or 1 to let a primary go on alone while no other machine can be its backup.
+    pub min_copies: u8,
+    /// What an acknowledgement waits for.
+    pub durability: Durability,
+    /// How long a server may be silent before it is replaced. Leases and heartbeats scale with it.
+    pub failure_timeout: Duration,
+}
+
+/// What an acknowledgement waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Both copies are synced to disk.
+    #[default]
+    Disk,
+    /// Both copies are in memory. If both processes crash, an operator must accept the loss.
+    Memory,
+}
+
+/// Names a coordinator. It should stay the same when the coordinator restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CoordinatorId(pub u64);
+
+/// Names one run of a server's process. It is drawn at random at every start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// One run of one server. Epochs name these, so a restart leaves every epoch, whatever its disk says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// The server.
+    pub server: ServerId,
+    /// Its run.
+    pub incarnation: Incarnation,
+}
+
+/// A log entry's identity. Two logs that share one are equal up to it. Ordered by epoch first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The epoch whose primary logged the entry.
+    pub epoch: Epoch,
+    /// Its place in the log.
+    pub index: LogIndex,
+}
+
+/// A server as the map knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerEntry {
+    /// Its latest known run.
+    pub incarnation: Incarnation,
+    /// Where it is.
+    pub contact: Contact,
+    /// What the leader last made of it.
+    pub state: ServerState,
+    /// An operator has asked that it hold no shards.
+    pub drained: bool,
+}
+
+/// Where a server is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// `host:port`, for workers and peers.
+    pub address: String,
+    /// A shard's two copies never share one.
+    pub machine: String,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// Its process id.
+    pub pid: u32,
+    /// Its data folder.
+    pub data: String,
+}
+
+/// Whether a server can be counted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ServerState {
+    /// It reports.
+    Up,
+    /// It was asked to stop, and is handing its shards over.
+    Leaving,
+    /// It has been silent for too long.
+    Dead,
+}
+
+/// Who holds one shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    /// The last epoch that was allowed to commit. Both its members logged every committed entry.
+    pub active: Option<Pair>,
+    /// Its intended successor, which commits and serves nothing until it is made active.
+    pub forming: Option<Pair>,
+    /// A third copy that catches up in the background, in order to take a holder's place.
+    pub learner: Option<Learner>,
+    /// Both holders have the rows, so that copies elsewhere may be deleted.
+    pub settled: bool,
+}
+
+/// The members of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pair {
+    /// No other pair ever has this epoch.
+    pub epoch: Epoch,
+    /// Orders the log and serves workers.
+    pub primary: Member,
+    /// Must log an entry before it commits. Absent only where `min_copies` is 1.
+    pub backup: Option<Member>,
+}
+
+/// A copy that no commit waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Learner {
+    /// Where it is.
+    pub member: Member,
+    /// The holder that it is to relieve.
+    pub replaces: ServerId,
+}
+
+impl Settings {
+    /// The defaults for a cluster that starts with `servers` servers.
+    pub fn new(shards: u32, servers: u32) -> Self {
+        Self {
+            shards,
+            initial_servers: servers,
+            min_copies: if servers > 1 { 2 } else { 1 },
+            durability: Durability::Disk,
+            failure_timeout: Duration::from_secs(1),
+        }
+    }
+
+    /// How often servers report, and primaries renew their leases.
+    pub fn heartbeat(&self) -> Duration {
+        self.failure_timeout / 10
+    }
+
+    /// How long a backup's grant lasts: it has run out by the time a silent primary is declared dead.
+    pub fn lease(&self) -> Duration {
+        self.failure_timeout * 8 / 10
+    }
+}
+
+impl ClusterMap {
+    /// The map of a cluster that has no servers yet.
+    pub fn new(cluster: ClusterId, settings: Settings) -> Self {
+        Self {
+            revision: 1,
+            cluster,
+            settings,
+            leader: None,
+            servers: BTreeMap::new(),
+            shards: vec![Placement::default(); settings.shards as usize],
+            catalog: Catalog::default(),
+        }
+    }
+
+    /// Who holds `shard`. Panics if there is no such shard.
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        &self.shards[shard.0 as usize]
+    }
+
+    /// Every shard, with who holds it.
+    pub fn placements(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
+        (0..).map(ShardId).zip(&self.shards)
+    }
+
+    /// Whether `server` should have a replica of `shard`.
+    pub fn names(&self, shard: ShardId, server: ServerId) -> bool {
+        self.placement(shard).members().any(|member| member.server == server)
+    }
+
+    /// Whether that run of a server is still going, as far as the map knows.
+    pub fn is_running(&self, member: Member) -> bool {
+        let entry = self.servers.get(&member.server);
+        entry.is_some_and(|entry| entry.incarnation == member.incarnation && entry.state != ServerState::Dead)
+    }
+
+    /// The server that workers should send to. A forming primary holds their requests meanwhile.
+    pub fn primary(&self, shard: ShardId) -> Option<ServerId> {
+        let primary = self.placement(shard).newest()?.primary;
+        self.is_running(primary).then_some(primary.server)
+    }
+
+    /// What workers need of the map. All but its `revision` stays the same until a primary changes.
+    pub fn routes(&self) -> Routes {
+        let primaries: Vec<_> = self.placements().map(|(shard, _)| self.primary(shard)).collect();
+        let servers: Vec<ServerId> =
+            BTreeSet::from_iter(primaries.iter().flatten().copied()).into_iter().collect();
+        Routes {
+            cluster: self.cluster,
+            revision: self.revision,
+            history: self.catalog.history,
+            addresses: servers.iter().map(|id| self.servers[id].contact.address.clone()).collect(),
+            primaries: primaries
+                .iter()
+                .map(|&id| servers.binary_search(&id?).ok().map(|at| at as u32))
+                .collect(),
+        }
+    }
+
+    /// The running servers that are known to hold all of `shard`, the primary first.
+    pub fn in_sync(&self, shard: ShardId) -> Vec<ServerId> {
+        let placement = self.placement(shard);
+        let known = if placement.settled { 2 } else { 1 };
+        let holders = placement.active.iter().flat_map(Pair::members).take(known);
+        holders.filter(|&member| self.is_running(member)).map(|member| member.server).collect()
+    }
+
+    /// Whether every shard serves, with all its copies whole.
+    pub fn is_redundant(&self) -> bool {
+        self.shards.iter().all(|placement| {
+            placement.settled && placement.active.iter().flat_map(Pair::members).all(|m| self.is_running(m))
+        })
+    }
+
+    /// Whether a server that is leaving has handed over all that anyone can take from it.
+    pub fn may_stop(&self, server: ServerId) -> bool {
+        let is_up = |id: ServerId| self.servers.get(&id).is_some_and(|entry| entry.state == ServerState::Up);
+        let has_spare = |primary: ServerId| {
+            self.servers.keys().any(|&other| is_up(other) && self.are_apart(primary, other))
+        };
+        let is_needed = |placement: &Placement| {
+            let Some(newest) = placement.newest() else { return false };
+            let primary = newest.primary.server;
+            if primary == server {
+                return has_spare(server);
+            }
+            let is_holder = placement.active.iter().flat_map(Pair::members).any(|m| m.server == server);
+            is_holder && is_up(primary) && (placement.forming.is_some() || has_spare(primary))
+        };
+        !is_up(server) && !self.shards.iter().any(is_needed)
+    }
+
+    /// Whether two servers are on different machines.
+    pub(crate) fn are_apart(&self, one: ServerId, other: ServerId) -> bool {
+        let machine = |id| self.servers.get(&id).map(|entry| &entry.contact.machine);
+        machine(one) != machine(other)
+    }
+}
+
+impl Placement {
+    /// The pair that servers should obey: the forming one, or else the active one.
+    pub fn newest(&self) -> Option<Pair> {
+        self.forming.or(self.active)
+    }
+
+    /// The highest epoch given out so far.
+    pub fn epoch(&self) -> Epoch {
+        self.newest().map_or(Epoch::default(), |pair| pair.epoch)
+    }
+
+    /// The newest pair's members, and the learner.
+    pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
+        let pair = self.newest().into_iter().flat_map(|pair| pair.members());
+        pair.chain(self.learner.map(|learner| learner.member))
+    }
+
+    /// Proposes the next epoch. `primary` must be one that [`crate::vouch`] allows.
+    pub fn form(&mut self, primary: Member, backup: Option<Member>) {
+        self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
+        self.learner = None;
+        self.settled = false;
+    }
+
+    /// Lets the forming epoch commit. Its primary must have reported its backup level.
+    pub fn activate(&mut self) {
+        self.active = self.forming.take().or(self.active);
+    }
+}
+
+impl Pair {
+    /// The primary, then the backup.
+    pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
+        std::iter::once(self.primary).chain(self.backup)
+    }
+}

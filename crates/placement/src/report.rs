@@ -1,0 +1,166 @@
+//! What servers and coordinators tell each other, and the server's side of that exchange.
+
+use embank_rows::ShardId;
+use embank_wire::{Epoch, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Position, Settings};
+
+/// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who reports.
+    pub member: Member,
+    /// Orders the reports of one run.
+    pub sequence: u64,
+    /// Where it is.
+    pub contact: Contact,
+    /// The newest map that it has seen.
+    pub revision: u64,
+    /// That map's leader, if it has stopped answering.
+    pub silent_leader: Option<CoordinatorId>,
+    /// It was asked to stop.
+    pub leaving: bool,
+    /// Its previous run synced its logs before it stopped.
+    pub clean_start: bool,
+    /// Every replica that it has.
+    pub replicas: Vec<ReplicaReport>,
+}
+
+/// The state of one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    /// Its shard.
+    pub shard: ShardId,
+    /// The newest epoch that this run has been told of.
+    pub epoch: Epoch,
+    /// Its log holds the entries after this one.
+    pub base: Position,
+    /// Its log's last entry.
+    pub tip: Position,
+    /// The last entry that it knows to be committed.
+    pub committed: Position,
+    /// Whether it has the rows as well as the log.
+    pub rows: RowsHeld,
+    /// A sync has been outstanding for too long.
+    pub disk_stalled: bool,
+    /// From a primary: how its backup is doing. With no backup, whether its own log is ready.
+    pub backup: Option<Follower>,
+    /// From a primary: how its learner is doing.
+    pub learner: Option<(Member, Follower)>,
+}
+
+/// How much of a shard's rows a replica has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RowsHeld {
+    /// It has only a log that starts in the middle, and waits for a copy.
+    Missing,
+    /// They are on its disk, and it is reading them or replaying the log.
+    Loading,
+    /// It could serve.
+    Ready,
+}
+
+/// A primary's opinion of its backup or learner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Follower {
+    /// It is catching up.
+    Behind,
+    /// A backup has logged this epoch's first entry; a learner has the rows and keeps up with the log.
+    Level,
+    /// It does not answer, or does not get anywhere.
+    Stalled,
+}
+
+/// A coordinator's answer to a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beacon {
+    /// Who answers.
+    pub coordinator: CoordinatorId,
+    /// It has lately reached the store that holds the map.
+    pub able: bool,
+}
+
+/// Decides when a server reports, and which maps it obeys.
+#[derive(Debug)]
+pub struct Reporter {
+    last: Report,
+    settings: Settings,
+    leader: Option<CoordinatorId>,
+    leader_heard: Time,
+    /// `None` if a report is due at once.
+    sent: Option<Time>,
+}
+
+impl Reporter {
+    /// The reporter of a process that has just started.
+    pub fn new(member: Member, contact: Contact, clean_start: bool) -> Self {
+        let last = Report {
+            member,
+            sequence: 0,
+            contact,
+            revision: 0,
+            silent_leader: None,
+            leaving: false,
+            clean_start,
+            replicas: Vec::new(),
+        };
+        Self { last, settings: Settings::new(0, 0), leader: None, leader_heard: Time::default(), sent: None }
+    }
+
+    /// Notes that a coordinator answered.
+    pub fn handle_beacon(&mut self, now: Time, beacon: Beacon) {
+        if beacon.able && self.leader == Some(beacon.coordinator) {
+            self.leader_heard = now;
+        }
+    }
+
+    /// Returns whether the replicas should obey `map`.
+    ///
+    /// They should if it is the newest so far and knows of this run. The second condition proves
+    /// that it is no older than the process, which a revision read from disk could not.
+    pub fn handle_map(&mut self, now: Time, map: &ClusterMap) -> bool {
+        if map.revision <= self.last.revision {
+            return false;
+        }
+        self.last.revision = map.revision;
+        self.settings = map.settings;
+        if self.leader != map.leader {
+            self.leader = map.leader;
+            self.leader_heard = now;
+        }
+        let me = self.last.member;
+        map.servers.get(&me.server).is_some_and(|entry| entry.incarnation == me.incarnation)
+    }
+
+    /// Asks for this server's shards to be handed over. [`ClusterMap::may_stop`] tells when they are.
+    pub fn leave(&mut self) {
+        self.last.leaving = true;
+        self.sent = None;
+    }
+
+    /// The report for every coordinator, if one is due or a replica has news.
+    pub fn poll_report(&mut self, now: Time, replicas: Vec<ReplicaReport>) -> Option<Report> {
+        let has_news = !replicas.iter().map(gist).eq(self.last.replicas.iter().map(gist));
+        if !has_news && now < self.next_wake() {
+            return None;
+        }
+        let is_silent = now >= self.leader_heard + self.settings.failure_timeout;
+        self.last.silent_leader = self.leader.filter(|_| is_silent);
+        self.last.replicas = replicas;
+        self.last.sequence += 1;
+        self.sent = Some(now);
+        Some(self.last.clone())
+    }
+
+    /// When the next report is due.
+    pub fn next_wake(&self) -> Time {
+        self.sent.map_or(Time::default(), |sent| sent + self.settings.heartbeat())
+    }
+}
+
+/// The part of a report that a coordinator may be waiting for: all but the log's steady growth.
+fn gist(report: &ReplicaReport) -> impl PartialEq + use<> {
+    let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, .. } = *report;
+    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner)
+}

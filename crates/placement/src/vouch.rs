@@ -1,0 +1,62 @@
+//! Who may be a shard's next primary. This is the only decision that can lose data.
+//!
+//! A primary must have logged every committed entry, and the active epoch must be unable to commit
+//! more once that primary has joined a later one. A disk alone proves neither, for it may be an old
+//! copy. Each rule below stays true as time passes, so it does not matter how stale a witness is.
+
+use crate::map::{Durability, Member, Placement, Position};
+
+/// What one run of a server has said about its log of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witness {
+    /// Who said it.
+    pub member: Member,
+    /// The last entry, or the default if it has no log.
+    pub tip: Position,
+    /// Its previous run synced its logs before it stopped.
+    pub clean_start: bool,
+}
+
+/// The witnesses that may be the next primary, given at most one for each server.
+///
+/// `floor` is any position known to be committed. It is not needed against one bad disk, but lets
+/// a coordinator that stayed up notice when both holders come back with old ones.
+pub fn eligible(
+    placement: &Placement,
+    durability: Durability,
+    floor: Position,
+    witnesses: &[Witness],
+) -> Vec<Member> {
+    if witnesses.iter().any(|witness| witness.tip.epoch > placement.epoch()) {
+        // A log is newer than the map, so the map's store has been restored from a backup.
+        return Vec::new();
+    }
+    let Some(active) = placement.active else {
+        return witnesses.iter().map(|witness| witness.member).collect();
+    };
+
+    // After both holders have restarted, either disk may be old, but not both. An empty or damaged
+    // one confirms nothing, for then nobody can tell whether the other is old.
+    let restarted: Option<Vec<&Witness>> = active
+        .members()
+        .map(|holder| {
+            let witness = witnesses.iter().find(|witness| witness.member.server == holder.server)?;
+            (witness.member != holder && witness.tip.epoch >= active.epoch).then_some(witness)
+        })
+        .collect();
+    let mut restarted = restarted.unwrap_or_default();
+    if durability == Durability::Memory && !restarted.iter().any(|witness| witness.clean_start) {
+        restarted.clear();
+    }
+    let best = restarted.iter().map(|witness| witness.tip).fold(floor, Position::max);
+
+    let may_lead = |witness: &&Witness| {
+        let never_stopped = active.members().any(|holder| holder == witness.member);
+        let already_chosen = placement.forming.is_some_and(|pair| pair.primary == witness.member);
+        // A later epoch's first entry was logged by an eligible primary, after all that is committed.
+        let outlived_the_epoch = witness.tip.epoch > active.epoch;
+        let best_of_both = restarted.contains(witness) && witness.tip == best;
+        never_stopped || already_chosen || outlived_the_epoch || best_of_both
+    };
+    witnesses.iter().filter(may_lead).map(|witness| witness.member).collect()
+}

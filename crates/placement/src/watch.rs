@@ -1,0 +1,195 @@
+//! What one coordinator has heard lately, and so whom it takes for dead. None of it is stored.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_rows::ShardId;
+use embank_wire::{ServerId, Time};
+
+use crate::map::{ClusterMap, Member, Position, ServerState};
+use crate::report::{Follower, ReplicaReport, Report};
+use crate::vouch::{self, Witness};
+
+// All in failure timeouts.
+/// When most servers fall silent at once, the fault is more likely ours: wait this long instead.
+const MASS_SILENCE: u32 = 5;
+/// How long a server must have been reporting before shards are moved to it by choice.
+const PROBATION: u32 = 2;
+/// How long two servers are kept apart after one could not replicate to the other.
+const CUT_REMEMBERED: u32 = 10;
+
+#[derive(Debug)]
+pub(crate) struct Watch {
+    timeout: Duration,
+    servers: BTreeMap<ServerId, Heard>,
+    /// When a primary last complained of a follower that we could hear. The lower member comes first.
+    cuts: BTreeMap<(Member, Member), Time>,
+    /// The highest commit reported for each shard.
+    floors: BTreeMap<ShardId, Position>,
+    /// Silence counts only from here: before it, we were not running ourselves.
+    listening_since: Time,
+    /// When another coordinator was last the leader.
+    stood_by: Time,
+    now: Time,
+}
+
+#[derive(Debug)]
+struct Heard {
+    report: Report,
+    at: Time,
+    /// The start of its current unbroken run of reports.
+    since: Time,
+    /// When it last had our map, or at least a newer one than before.
+    informed: Time,
+}
+
+impl Watch {
+    pub fn new(timeout: Duration, now: Time) -> Self {
+        let (servers, cuts, floors) = Default::default();
+        Self { timeout, servers, cuts, floors, listening_since: now, stood_by: now, now }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if now > self.now + self.timeout / 2 {
+            self.listening_since = now;
+        }
+        self.now = now;
+        self.cuts.retain(|_, at| now < *at + self.timeout * CUT_REMEMBERED);
+    }
+
+    pub fn stand_by(&mut self) {
+        self.stood_by = self.now;
+    }
+
+    pub fn hear(&mut self, map: &ClusterMap, mut report: Report) {
+        let previous = self.servers.get(&report.member.server).filter(|h| h.report.member == report.member);
+        if previous.is_some_and(|heard| heard.report.sequence >= report.sequence) {
+            return;
+        }
+        let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
+        let is_stuck =
+            |heard: &&Heard| heard.report.revision == report.revision && report.revision < map.revision;
+        let informed = previous.filter(is_stuck).map_or(self.now, |heard| heard.informed);
+        report.replicas.retain(|replica| replica.shard.0 < map.settings.shards);
+        for replica in &report.replicas {
+            let floor = self.floors.entry(replica.shard).or_default();
+            *floor = replica.committed.max(*floor);
+            self.note_complaints(map, report.member, replica);
+        }
+        self.servers.insert(report.member.server, Heard { report, at: self.now, since, informed });
+    }
+
+    fn note_complaints(&mut self, map: &ClusterMap, primary: Member, replica: &ReplicaReport) {
+        let Some(pair) = map.placement(replica.shard).newest().filter(|pair| pair.epoch == replica.epoch)
+        else {
+            return;
+        };
+        for (follower, state) in pair.backup.zip(replica.backup).into_iter().chain(replica.learner) {
+            if state == Follower::Stalled && self.report(follower).is_some() {
+                self.cuts.insert((primary.min(follower), primary.max(follower)), self.now);
+            }
+        }
+    }
+
+    /// Brings the map's list of servers up to date.
+    pub fn update_servers(&self, map: &mut ClusterMap) {
+        for report in self.reports() {
+            let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
+            let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained);
+            let (incarnation, contact) = (report.member.incarnation, report.contact.clone());
+            map.servers
+                .insert(report.member.server, crate::ServerEntry { incarnation, contact, state, drained });
+        }
+
+        let expected = || map.servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
+        // Servers cut off together cross the timeout up to a heartbeat apart, so count them early.
+        let quiet = expected().filter(|(id, _)| self.is_silent_for(**id, self.timeout / 2)).count();
+        let is_suspect = 2 * quiet > expected().count();
+        let patience = self.timeout * if is_suspect { MASS_SILENCE } else { 1 };
+        for (id, entry) in &mut map.servers {
+            if self.is_silent_for(*id, patience) && (!is_suspect || self.now >= self.stood_by + patience) {
+                entry.state = ServerState::Dead;
+            }
+        }
+
+        let shards = &map.shards;
+        map.servers.retain(|id, entry| {
+            let mut pairs =
+                shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
+            let is_retired = entry.drained && entry.state == ServerState::Dead;
+            !is_retired || pairs.any(|pair| pair.members().any(|member| member.server == *id))
+        });
+    }
+
+    /// The latest report of every server that has reported lately.
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.servers.values().filter(|heard| self.is_fresh(heard)).map(|heard| &heard.report)
+    }
+
+    /// The latest report of that run, if it is recent.
+    pub fn report(&self, member: Member) -> Option<&Report> {
+        let heard = self.servers.get(&member.server)?;
+        (heard.report.member == member && self.is_fresh(heard)).then_some(&heard.report)
+    }
+
+    /// Whether it is neither heard nor declared dead: we have just started, or the silence is suspect.
+    pub fn is_overdue(&self, map: &ClusterMap, member: Member) -> bool {
+        map.is_running(member) && self.report(member).is_none()
+    }
+
+    pub fn replica(&self, member: Member, shard: ShardId) -> Option<&ReplicaReport> {
+        self.report(member)?.replicas.iter().find(|replica| replica.shard == shard)
+    }
+
+    /// The servers that may be the next primary of `shard`.
+    pub fn eligible(&self, map: &ClusterMap, shard: ShardId) -> Vec<Member> {
+        let witness = |report: &Report| Witness {
+            member: report.member,
+            tip: self.replica(report.member, shard).map(|replica| replica.tip).unwrap_or_default(),
+            clean_start: report.clean_start,
+        };
+        let witnesses: Vec<Witness> = self.reports().map(witness).collect();
+        let floor = self.floors.get(&shard).copied().unwrap_or_default();
+        vouch::eligible(map.placement(shard), map.settings.durability, floor, &witnesses)
+    }
+
+    /// Whether it reports, but should be relieved: it is leaving, its disk has stalled, or maps do not reach it.
+    pub fn is_ailing(&self, member: Member) -> bool {
+        self.report(member).is_some_and(|report| {
+            let heard = &self.servers[&member.server];
+            report.leaving
+                || report.replicas.iter().any(|replica| replica.disk_stalled)
+                || heard.at >= heard.informed + self.timeout
+        })
+    }
+
+    /// Whether it has been well for long enough to be given work that could wait.
+    pub fn is_steady(&self, member: Member) -> bool {
+        self.report(member).is_some()
+            && !self.is_ailing(member)
+            && self.cuts_of(member) == 0
+            && self.now >= self.servers[&member.server].since + self.timeout * PROBATION
+    }
+
+    pub fn is_cut(&self, one: Member, other: Member) -> bool {
+        self.cuts.contains_key(&(one.min(other), one.max(other)))
+    }
+
+    /// With how many running servers it has lately failed to replicate.
+    pub fn cuts_of(&self, member: Member) -> usize {
+        let others = self
+            .cuts
+            .keys()
+            .filter_map(|&(low, high)| (low == member).then_some(high).or((high == member).then_some(low)));
+        others.filter(|&other| self.report(other).is_some()).count()
+    }
+
+    fn is_fresh(&self, heard: &Heard) -> bool {
+        self.now < heard.at + self.timeout
+    }
+
+    fn is_silent_for(&self, server: ServerId, span: Duration) -> bool {
+        let heard = self.servers.get(&server).map(|heard| heard.at).unwrap_or_default();
+        self.now >= heard.max(self.listening_since) + span
+    }
+}
