@@ -20,6 +20,7 @@ number! {
 
 number! {
     /// An entry's place in a shard's log, from 1. As a position: just after that entry.
+    #[derive(zerocopy::FromBytes, zerocopy::IntoBytes, zerocopy::Immutable, zerocopy::KnownLayout)]
     LogIndex(u64)
 }
 

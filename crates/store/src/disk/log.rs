@@ -1,0 +1,169 @@
+//! The log: a run of files with consecutive serial numbers, each taking up where the last left off.
+//!
+//! A file is synced before the next is made, so only the newest can be torn. Files before a gap in the
+//! serial numbers were being removed when the process died; a reset leaves such a gap on purpose.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+use embank_wire::{Epoch, LogIndex};
+use zerocopy::IntoBytes;
+
+use super::checked::damage;
+use super::log_file::{LogFile, Progress};
+use super::{Record, Recovered, SegmentSpan};
+use crate::Fs;
+
+pub(super) struct Log {
+    /// Synced and full, oldest first.
+    closed: VecDeque<LogFile>,
+    newest: LogFile,
+    progress: Progress,
+}
+
+impl Log {
+    /// Checks every record, cuts off a torn tail and syncs the rest.
+    pub fn open(fs: &mut impl Fs) -> io::Result<(Self, Recovered)> {
+        let serials = serials(fs)?;
+        let run_start = serials.windows(2).rposition(|pair| pair[0] + 1 != pair[1]).map_or(0, |gap| gap + 1);
+        let (leftovers, run) = serials.split_at(run_start);
+
+        let mut committed = LogIndex::default();
+        let mut closed = VecDeque::<LogFile>::new();
+        for &serial in run {
+            let file = LogFile::open(fs, serial, &mut committed)?;
+            if let Some(before) = closed.back().filter(|before| before.last() != file.base()) {
+                return Err(damage(format_args!("{} ends before {} begins", before.name, file.name)));
+            }
+            closed.push_back(file);
+        }
+        let newest = closed.pop_back().map_or_else(|| LogFile::create(fs, 0, Default::default()), Ok)?;
+        let mut log = Self { closed, newest, progress: Progress::default() };
+        let (base, last) = (log.base(), log.newest.last());
+        log.progress.committed = committed.clamp(base.1, last.1);
+        log.cut_newest(fs)?;
+        remove_all(fs, leftovers)?;
+
+        let mut epochs: Vec<_> = Vec::new();
+        for record in log.files().flat_map(LogFile::records) {
+            if epochs.last().is_none_or(|&(epoch, _)| epoch != record.0) {
+                epochs.push(record);
+            }
+        }
+        let (committed, log_bytes) = (log.progress.committed, log.files().map(LogFile::bytes).sum());
+        Ok((log, Recovered { base, last, epochs, committed, log_bytes, ..Recovered::default() }))
+    }
+
+    /// Replaces whatever log there is with an empty one that follows `base`.
+    pub fn start_anew(fs: &mut impl Fs, base: (Epoch, LogIndex)) -> io::Result<Self> {
+        let old = serials(fs)?;
+        let newest = LogFile::create(fs, old.last().map_or(0, |serial| serial + 2), base)?;
+        remove_all(fs, &old)?;
+        Ok(Self { closed: VecDeque::new(), newest, progress: Progress { synced: base.1, committed: base.1 } })
+    }
+
+    pub fn covers(&self, span: SegmentSpan) -> bool {
+        self.base().1 <= span.position && span.position <= span.settled && span.settled <= self.last()
+    }
+
+    pub fn append(
+        &mut self,
+        fs: &mut impl Fs,
+        records: &[Record],
+        committed: LogIndex,
+        file_bytes: u64,
+    ) -> io::Result<()> {
+        if self.newest.bytes() >= file_bytes && self.newest.last() != self.newest.base() {
+            self.sync(fs)?;
+            let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last())?;
+            self.closed.push_back(std::mem::replace(&mut self.newest, next));
+        }
+        let offset = self.newest.bytes();
+        let mut headers = Vec::with_capacity(records.len());
+        for record in records {
+            // A replica that is catching up may hear of commits beyond what it has.
+            self.progress.committed = self.progress.committed.max(committed.min(record.index));
+            headers.push(self.newest.add(record, self.progress));
+        }
+        self.progress.committed = self.progress.committed.max(committed.min(self.last()));
+        let parts =
+            headers.iter().zip(records).flat_map(|(header, record)| [header.as_bytes(), &record.payload]);
+        fs.write(&self.newest.name, offset, &mut parts.map(IoSlice::new).collect::<Vec<_>>())
+    }
+
+    pub fn sync(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        if self.progress.synced == self.last() {
+            return Ok(());
+        }
+        self.sync_and_seal(fs)
+    }
+
+    pub fn truncate(&mut self, fs: &mut impl Fs, after: LogIndex) -> io::Result<()> {
+        if after >= self.last() {
+            return Ok(());
+        }
+        assert!(after >= self.progress.committed, "committed records are never truncated");
+        while self.newest.base().1 > after {
+            // One at a time, or a crash could leave a gap with the wrong files after it.
+            fs.remove(&self.newest.name)?;
+            fs.sync_names()?;
+            self.newest = self.closed.pop_back().expect("the log's base is committed");
+        }
+        self.newest.cut(after);
+        self.cut_newest(fs)
+    }
+
+    pub fn trim(&mut self, fs: &mut impl Fs, through: LogIndex) -> io::Result<()> {
+        while let Some(oldest) = self.closed.pop_front_if(|oldest| oldest.last().1 <= through) {
+            fs.remove(&oldest.name)?;
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, fs: &mut impl Fs, from: LogIndex, max_bytes: usize) -> io::Result<Vec<Record>> {
+        if from <= self.base().1 || from > self.last() {
+            return Ok(Vec::new());
+        }
+        let file = self.closed.get(self.closed.partition_point(|file| file.last().1 < from));
+        file.unwrap_or(&self.newest).read(fs, from, max_bytes)
+    }
+
+    fn files(&self) -> impl Iterator<Item = &LogFile> {
+        self.closed.iter().chain([&self.newest])
+    }
+
+    fn base(&self) -> (Epoch, LogIndex) {
+        self.closed.front().unwrap_or(&self.newest).base()
+    }
+
+    fn last(&self) -> LogIndex {
+        self.newest.last().1
+    }
+
+    /// Removes whatever follows the last record, durably, so that none of it can come back to life.
+    fn cut_newest(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        fs.truncate(&self.newest.name, self.newest.bytes())?;
+        self.sync_and_seal(fs)
+    }
+
+    fn sync_and_seal(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        fs.sync(&self.newest.name)?;
+        self.progress.synced = self.last();
+        let seal = self.newest.seal(self.progress);
+        match fs.write(&self.newest.name, self.newest.bytes(), &mut [IoSlice::new(seal.as_bytes())]) {
+            // A server must be able to start on a full disk, and nothing rests on a seal being there.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+            result => result,
+        }
+    }
+}
+
+fn serials(fs: &mut impl Fs) -> io::Result<Vec<u64>> {
+    let mut serials: Vec<u64> = fs.list()?.iter().filter_map(|name| LogFile::serial_of(name)).collect();
+    serials.sort_unstable();
+    Ok(serials)
+}
+
+fn remove_all(fs: &mut impl Fs, serials: &[u64]) -> io::Result<()> {
+    serials.iter().try_for_each(|&serial| fs.remove(&LogFile::name(serial)))
+}

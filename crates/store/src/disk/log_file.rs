@@ -1,0 +1,243 @@
+//! The format of one log file, and how a torn write is told from corruption.
+//!
+//! A file is a header and then records. Each record's header holds the checksum of the one before and is
+//! salted with the file's own, so stale bytes never pass. It also says how far the log had been *synced*
+//! when it was written. Damage is a torn write only if no later header says that it had been synced. After
+//! each sync a *seal*, a header with no record, is left at the end to vouch for the last records too; the
+//! next record overwrites it.
+
+use std::io;
+
+use bytes::Bytes;
+use embank_wire::{Epoch, LogIndex};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::Record;
+use super::checked::{self, MAX_PAYLOAD_BYTES, WRAPPING_BYTES, checksum, damage};
+use crate::Fs;
+
+const FILE_HEADER_BYTES: usize = size_of::<FileHeader>() + WRAPPING_BYTES;
+const RECORD_HEADER_BYTES: usize = size_of::<RecordHeader>();
+
+/// The length that marks a seal.
+const SEAL: u32 = u32::MAX;
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct FileHeader {
+    serial: U64,
+    base_epoch: U64,
+    base_index: U64,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(super) struct RecordHeader {
+    /// Of the file's salt and the rest of this header.
+    checksum: U32,
+    previous_checksum: U32,
+    payload_checksum: U32,
+    length: U32,
+    epoch: U64,
+    index: U64,
+    synced: U64,
+    committed: U64,
+}
+
+/// How far the log had got when a header was written.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub synced: LogIndex,
+    pub committed: LogIndex,
+}
+
+/// The place after a record, or after the file's header.
+#[derive(Clone, Copy)]
+struct Boundary {
+    offset: u64,
+    chain: u32,
+    epoch: Epoch,
+}
+
+/// Where the records of one file lie.
+pub(super) struct LogFile {
+    pub serial: u64,
+    pub name: String,
+    /// The index of the record before this file's first.
+    base: LogIndex,
+    /// One more than there are records.
+    boundaries: Vec<Boundary>,
+}
+
+impl LogFile {
+    /// Makes an empty file, durably.
+    pub fn create(fs: &mut impl Fs, serial: u64, base: (Epoch, LogIndex)) -> io::Result<Self> {
+        let header =
+            FileHeader { serial: serial.into(), base_epoch: base.0.0.into(), base_index: base.1.0.into() };
+        let file = Self::empty(&header);
+        checked::save(fs, &file.name, header.as_bytes())?;
+        Ok(file)
+    }
+
+    /// Reads a file up to the first record that fails its checks, which must not have been synced.
+    /// Raises `committed` to the highest that the file mentions.
+    pub fn open(fs: &mut impl Fs, serial: u64, committed: &mut LogIndex) -> io::Result<Self> {
+        let name = Self::name(serial);
+        let bytes = fs.read(&name, 0, usize::MAX)?;
+        let header = checked::unwrap(&name, &bytes[..FILE_HEADER_BYTES.min(bytes.len())])?;
+        let header = FileHeader::read_from_bytes(header).map_err(|_| damage("a header is cut short"))?;
+        if header.serial.get() != serial || header.base_index.get() > u64::MAX / 2 {
+            return Err(damage(format_args!("{name} has the header of another file")));
+        }
+        let mut file = Self::empty(&header);
+        while let Some(header) = file.parse(file.boundaries.len() - 1, &bytes[file.bytes() as usize..]) {
+            *committed = LogIndex(header.committed.get()).max(*committed);
+            if header.length.get() == SEAL {
+                break;
+            }
+            file.push(&header);
+        }
+        let last = file.last().1.0;
+        let rest = &bytes[file.bytes() as usize..];
+        let vouches_for_more = |header: RecordHeader| {
+            let (synced, index) = (header.synced.get(), header.index.get());
+            last < synced && synced < index && index - last <= rest.len() as u64 && file.is_intact(&header)
+        };
+        if rest.windows(RECORD_HEADER_BYTES).flat_map(RecordHeader::read_from_bytes).any(vouches_for_more) {
+            return Err(damage(format_args!("record {} in {name} was synced but is corrupt", last + 1)));
+        }
+        Ok(file)
+    }
+
+    pub fn name(serial: u64) -> String {
+        format!("log-{serial:012}")
+    }
+
+    pub fn serial_of(name: &str) -> Option<u64> {
+        let serial = name.strip_prefix("log-")?.parse().ok()?;
+        (serial < u64::MAX / 2 && name == Self::name(serial)).then_some(serial)
+    }
+
+    pub fn base(&self) -> (Epoch, LogIndex) {
+        (self.boundaries[0].epoch, self.base)
+    }
+
+    pub fn last(&self) -> (Epoch, LogIndex) {
+        (self.end().epoch, LogIndex(self.base.0 + self.boundaries.len() as u64 - 1))
+    }
+
+    /// The file's length up to the end of its last record.
+    pub fn bytes(&self) -> u64 {
+        self.end().offset
+    }
+
+    /// The epoch and index of each record.
+    pub fn records(&self) -> impl Iterator<Item = (Epoch, LogIndex)> {
+        self.boundaries.iter().zip(self.base.0..).skip(1).map(|(end, index)| (end.epoch, LogIndex(index)))
+    }
+
+    /// Counts `record` as the file's next, and returns the header to write before it.
+    pub fn add(&mut self, record: &Record, progress: Progress) -> RecordHeader {
+        assert_eq!(record.index.0, self.last().1.0 + 1, "the log has no gaps");
+        assert!(record.payload.len() <= MAX_PAYLOAD_BYTES);
+        let header =
+            self.header(record.epoch, record.payload.len() as u32, checksum(&[&record.payload]), progress);
+        self.push(&header);
+        header
+    }
+
+    /// The header to write after the last record once that is synced.
+    pub fn seal(&self, progress: Progress) -> RecordHeader {
+        self.header(self.end().epoch, SEAL, 0, progress)
+    }
+
+    /// Forgets the records after `last`.
+    pub fn cut(&mut self, last: LogIndex) {
+        self.boundaries.truncate((last.0 - self.base.0) as usize + 1);
+    }
+
+    /// Reads `from`, which the file must hold, and as many more as fit in `max_bytes`.
+    pub fn read(&self, fs: &mut impl Fs, from: LogIndex, max_bytes: usize) -> io::Result<Vec<Record>> {
+        let first = (from.0 - self.base.0) as usize - 1;
+        let start = self.boundaries[first].offset;
+        let ends = &self.boundaries[first + 1..];
+        let count = ends.partition_point(|end| end.offset - start <= max_bytes as u64).max(1);
+        let mut rest = Bytes::from(fs.read(&self.name, start, (ends[count - 1].offset - start) as usize)?);
+        let mut records = Vec::with_capacity(count);
+        for number in first..first + count {
+            let header = self.parse(number, &rest).filter(|header| header.length.get() != SEAL);
+            let header = header.ok_or_else(|| damage(format_args!("{} has become corrupt", self.name)))?;
+            let payload = rest
+                .split_to(RECORD_HEADER_BYTES + header.length.get() as usize)
+                .slice(RECORD_HEADER_BYTES..);
+            records.push(Record {
+                epoch: Epoch(header.epoch.get()),
+                index: LogIndex(header.index.get()),
+                payload,
+            });
+        }
+        Ok(records)
+    }
+
+    fn empty(header: &FileHeader) -> Self {
+        let (serial, epoch) = (header.serial.get(), Epoch(header.base_epoch.get()));
+        let start =
+            Boundary { offset: FILE_HEADER_BYTES as u64, chain: checksum(&[header.as_bytes()]), epoch };
+        Self {
+            serial,
+            name: Self::name(serial),
+            base: LogIndex(header.base_index.get()),
+            boundaries: vec![start],
+        }
+    }
+
+    fn end(&self) -> Boundary {
+        self.boundaries[self.boundaries.len() - 1]
+    }
+
+    fn push(&mut self, header: &RecordHeader) {
+        let offset = self.bytes() + RECORD_HEADER_BYTES as u64 + u64::from(header.length.get());
+        self.boundaries.push(Boundary {
+            offset,
+            chain: header.checksum.get(),
+            epoch: Epoch(header.epoch.get()),
+        });
+    }
+
+    fn header(&self, epoch: Epoch, length: u32, payload_checksum: u32, progress: Progress) -> RecordHeader {
+        let mut header = RecordHeader {
+            checksum: U32::ZERO,
+            previous_checksum: self.end().chain.into(),
+            payload_checksum: payload_checksum.into(),
+            length: length.into(),
+            epoch: epoch.0.into(),
+            index: (self.last().1.0 + 1).into(),
+            synced: progress.synced.0.into(),
+            committed: progress.committed.0.into(),
+        };
+        header.checksum = self.checksum_of(&header).into();
+        header
+    }
+
+    fn checksum_of(&self, header: &RecordHeader) -> u32 {
+        checksum(&[&self.boundaries[0].chain.to_le_bytes(), &header.as_bytes()[size_of::<U32>()..]])
+    }
+
+    fn is_intact(&self, header: &RecordHeader) -> bool {
+        header.checksum.get() == self.checksum_of(header)
+    }
+
+    /// The header at the start of `bytes`, if it and its payload rightly follow `number` records of this file.
+    fn parse(&self, number: usize, bytes: &[u8]) -> Option<RecordHeader> {
+        let (header, rest) = RecordHeader::read_from_prefix(bytes).ok()?;
+        let follows = header.previous_checksum.get() == self.boundaries[number].chain
+            && header.index.get() == self.base.0 + number as u64 + 1;
+        let is_whole = || {
+            let payload = rest.get(..header.length.get() as usize);
+            header.length.get() == SEAL
+                || payload.is_some_and(|it| checksum(&[it]) == header.payload_checksum.get())
+        };
+        (follows && self.is_intact(&header) && is_whole()).then_some(header)
+    }
+}

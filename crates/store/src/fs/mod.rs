@@ -1,0 +1,56 @@
+//! The few file operations that a replica needs, so that the same recovery code runs on a real disk
+//! and on a simulated one that tears writes.
+
+mod real;
+mod simulated;
+
+use std::io::{self, IoSlice};
+
+pub use real::RealFs;
+pub use simulated::SimFs;
+
+/// One flat folder of files.
+///
+/// Contents are durable only after [`Fs::sync`], and names only after [`Fs::sync_names`]. A power cut
+/// keeps any mix of what was not.
+pub trait Fs {
+    /// The names of all files, sorted.
+    fn list(&mut self) -> io::Result<Vec<String>>;
+
+    /// Makes an empty file, in place of any that has this name.
+    fn create(&mut self, name: &str) -> io::Result<()>;
+
+    /// The length of a file in bytes.
+    fn size(&mut self, name: &str) -> io::Result<u64>;
+
+    /// Reads up to `length` bytes; fewer only where the file ends.
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Writes `parts` one after the other, starting at `offset`.
+    fn write(&mut self, name: &str, offset: u64, parts: &mut [IoSlice<'_>]) -> io::Result<()>;
+
+    /// Cuts a file to `length` bytes.
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()>;
+
+    /// Makes a file's contents durable.
+    fn sync(&mut self, name: &str) -> io::Result<()>;
+
+    /// Renames a file, atomically replacing `to`.
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, if it exists.
+    fn remove(&mut self, name: &str) -> io::Result<()>;
+
+    /// Makes every creation, renaming and removal so far durable.
+    fn sync_names(&mut self) -> io::Result<()>;
+
+    /// How many more bytes the disk would take.
+    fn free_bytes(&mut self) -> io::Result<u64>;
+
+    /// Makes the finished file `draft` durable under the name `to`. A crash leaves the old file or the new.
+    fn publish(&mut self, draft: &str, to: &str) -> io::Result<()> {
+        self.sync(draft)?;
+        self.rename(draft, to)?;
+        self.sync_names()
+    }
+}

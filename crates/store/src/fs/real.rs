@@ -1,0 +1,142 @@
+//! A folder on a real disk.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use super::Fs;
+
+/// A replica has a log file and a segment open for writing, and reads a few more at most.
+const MAX_OPEN_FILES: usize = 4;
+
+/// Freeing a file of this size takes long enough to delay the log's next sync noticeably.
+const SLOW_TO_FREE_BYTES: u64 = 16 << 20;
+
+/// A folder on a real disk.
+#[derive(Debug)]
+pub struct RealFs {
+    folder: PathBuf,
+    open: BTreeMap<String, File>,
+}
+
+impl RealFs {
+    /// Opens `folder`, making it if need be.
+    pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        let missing: Vec<&Path> = folder.ancestors().take_while(|path| !path.exists()).collect();
+        fs::create_dir_all(&folder)?;
+        for parent in missing.iter().filter_map(|path| path.parent()) {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { folder, open: BTreeMap::new() })
+    }
+
+    fn file(&mut self, name: &str) -> io::Result<&File> {
+        if !self.open.contains_key(name) {
+            if self.open.len() == MAX_OPEN_FILES {
+                self.open.pop_first();
+            }
+            let file = File::options().read(true).write(true).open(self.folder.join(name))?;
+            self.open.insert(name.to_owned(), file);
+        }
+        Ok(&self.open[name])
+    }
+
+    /// Runs `unlink`, which takes the name `name` away from its file, and frees that file's blocks on
+    /// another thread if there are many. They are freed by whoever closes the last handle.
+    fn unlinking(&mut self, name: &str, unlink: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        let path = self.folder.join(name);
+        let handle = self.open.remove(name).or_else(|| File::open(&path).ok());
+        unlink(&path)?;
+        if let Some(file) = handle
+            && file.metadata()?.len() >= SLOW_TO_FREE_BYTES
+        {
+            // If no thread is to be had, the file is closed here instead.
+            let _ = std::thread::Builder::new().name("free-file".into()).spawn(move || drop(file));
+        }
+        Ok(())
+    }
+}
+
+impl Fs for RealFs {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.folder)? {
+            names.extend(entry?.file_name().into_string().ok());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&mut self, name: &str) -> io::Result<()> {
+        self.remove(name)?;
+        File::create_new(self.folder.join(name)).map(drop)
+    }
+
+    fn size(&mut self, name: &str) -> io::Result<u64> {
+        Ok(self.file(name)?.metadata()?.len())
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let length = self.size(name)?.saturating_sub(offset).min(length as u64);
+        let mut file = self.file(name)?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut bytes = Vec::with_capacity(length as usize);
+        file.take(length).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
+        let mut file = self.file(name)?;
+        file.seek(SeekFrom::Start(offset))?;
+        IoSlice::advance_slices(&mut parts, 0);
+        while !parts.is_empty() {
+            match file.write_vectored(parts) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => IoSlice::advance_slices(&mut parts, written),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        self.file(name)?.set_len(length)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        let file = self.file(name)?;
+        let result = file.sync_data();
+        // Linux marks pages clean when writing them fails. Dropping them keeps the next process from
+        // reading out of memory what the disk does not hold.
+        #[cfg(target_os = "linux")]
+        if result.is_err() {
+            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        result
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.open.remove(from);
+        let from = self.folder.join(from);
+        self.unlinking(to, |to| fs::rename(from, to))
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        match self.unlinking(name, |path| fs::remove_file(path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn free_bytes(&mut self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+}

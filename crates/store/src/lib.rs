@@ -1,0 +1,12 @@
+//! Where a shard's rows lie: in memory, and on disk.
+//!
+//! In memory, a table is a [`RowStore`] (slabs behind an index) and its [`Windows`]. On disk, a replica is
+//! a segment of opaque blocks and a log of opaque [`Record`]s, kept by a [`Disk`] over an [`Fs`].
+
+mod disk;
+mod fs;
+mod memory;
+
+pub use disk::{Command, Completion, Disk, DiskSettings, MAX_PAYLOAD_BYTES, Record, Recovered, SegmentSpan};
+pub use fs::{Fs, RealFs, SimFs};
+pub use memory::{Probe, Row, RowHeader, RowMut, RowStore, Slot, WindowHeader, WindowSlot, Windows};

@@ -1,0 +1,203 @@
+//! Finds a row's slot from 32 bits of the hash of its id, its *tag*.
+//!
+//! This is extendible hashing. The top bits of a tag pick a partition and the bottom bits a bucket of
+//! one cache line. A full partition splits by itself, in microseconds and without reading any row, so
+//! the index grows with no pause and no second copy. Ids live only in the rows: the caller tells a true
+//! match from a false one, on a cache line that it is about to read anyway.
+
+use embank_rows::prefetch;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use super::slab::Slab;
+
+const LANES: usize = 8;
+const BUCKETS: usize = 256;
+
+/// Seven eighths full. A split halves that, so an id costs between 9 and 18 bytes.
+const SPLIT_AT: u16 = (BUCKETS * LANES * 7 / 8) as u16;
+
+/// Part of an id's hash. Never zero, which marks a free lane.
+#[derive(Clone, Copy)]
+pub(crate) struct Tag(u32);
+
+impl Tag {
+    #[inline]
+    pub fn from_hash(hash: u64) -> Self {
+        Self(((hash >> 32) as u32).max(1))
+    }
+
+    #[inline]
+    fn home(self) -> usize {
+        self.0 as usize % BUCKETS
+    }
+}
+
+/// Lanes fill from the first, and a full bucket spills into the next.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Bucket {
+    tags: [u32; LANES],
+    slots: [u32; LANES],
+}
+
+type Partition = [Bucket; BUCKETS];
+
+#[derive(Clone, Copy)]
+struct Occupancy {
+    entries: u16,
+    /// How many top bits all of the partition's tags share.
+    depth: u8,
+}
+
+pub(crate) struct Index {
+    /// The partition for each value of a tag's top `depth` bits.
+    directory: Vec<u32>,
+    depth: u8,
+    partitions: Slab,
+    occupancy: Vec<Occupancy>,
+}
+
+impl Index {
+    pub fn new() -> Self {
+        let mut partitions = Slab::new(size_of::<Partition>());
+        let first = partitions.push();
+        Self {
+            directory: vec![first],
+            depth: 0,
+            partitions,
+            occupancy: vec![Occupancy { entries: 0, depth: 0 }],
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, tag: Tag) {
+        prefetch(self.partition(self.partition_of(tag))[tag.home()].as_bytes());
+    }
+
+    /// The first slot filed under `tag` that `is_match` accepts.
+    #[inline]
+    pub fn find(&self, tag: Tag, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
+        let partition = self.partition(self.partition_of(tag));
+        let mut at = tag.home();
+        loop {
+            let bucket = &partition[at];
+            let mut lanes = bucket.lanes_holding(tag.0);
+            while lanes != 0 {
+                let slot = bucket.slots[lanes.trailing_zeros() as usize % LANES];
+                if is_match(slot) {
+                    return Some(slot);
+                }
+                lanes &= lanes - 1;
+            }
+            if !bucket.is_full() {
+                return None;
+            }
+            at = (at + 1) % BUCKETS;
+        }
+    }
+
+    /// Files `slot` under `tag`, beside any others that have this tag.
+    #[inline]
+    pub fn insert(&mut self, tag: Tag, slot: u32) {
+        while self.occupancy[self.partition_of(tag) as usize].entries >= SPLIT_AT {
+            self.split(tag);
+        }
+        self.place(tag, slot);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.partitions.bytes() + (size_of_val(&self.directory[..]) + size_of_val(&self.occupancy[..])) as u64
+    }
+
+    #[inline]
+    fn place(&mut self, tag: Tag, slot: u32) {
+        let number = self.partition_of(tag);
+        self.occupancy[number as usize].entries += 1;
+        let partition = self.partition_mut(number);
+        let mut at = tag.home();
+        while partition[at].is_full() {
+            at = (at + 1) % BUCKETS;
+        }
+        let bucket = &mut partition[at];
+        let lane = bucket.lanes_holding(0).trailing_zeros() as usize % LANES;
+        (bucket.tags[lane], bucket.slots[lane]) = (tag.0, slot);
+    }
+
+    /// Shares the entries of the partition that `tag` falls in between it and a new one.
+    #[cold]
+    fn split(&mut self, tag: Tag) {
+        let old = self.partition_of(tag);
+        let depth = self.occupancy[old as usize].depth + 1;
+        assert!(u32::from(depth) + BUCKETS.ilog2() <= u32::BITS, "too many ids share one hash");
+        if depth > self.depth {
+            self.directory = self.directory.iter().flat_map(|&partition| [partition; 2]).collect();
+            self.depth = depth;
+        }
+        let new = self.partitions.push();
+        self.occupancy[old as usize] = Occupancy { entries: 0, depth };
+        self.occupancy.push(Occupancy { entries: 0, depth });
+
+        let half = 1 << (self.depth - depth);
+        let start = self.prefix(tag) / (2 * half) * (2 * half);
+        self.directory[start + half..start + 2 * half].fill(new);
+
+        let buckets = *self.partition(old);
+        self.partitions.get_mut(old).fill(0);
+        for bucket in &buckets {
+            for (&tag, &slot) in bucket.tags.iter().zip(&bucket.slots).take_while(|(tag, _)| **tag != 0) {
+                self.place(Tag(tag), slot);
+            }
+        }
+    }
+
+    #[inline]
+    fn prefix(&self, tag: Tag) -> usize {
+        (u64::from(tag.0) << self.depth >> u32::BITS) as usize
+    }
+
+    #[inline]
+    fn partition_of(&self, tag: Tag) -> u32 {
+        self.directory[self.prefix(tag)]
+    }
+
+    #[inline]
+    fn partition(&self, number: u32) -> &Partition {
+        Partition::ref_from_bytes(self.partitions.get(number)).expect("a slot is one partition")
+    }
+
+    #[inline]
+    fn partition_mut(&mut self, number: u32) -> &mut Partition {
+        Partition::mut_from_bytes(self.partitions.get_mut(number)).expect("a slot is one partition")
+    }
+}
+
+impl Bucket {
+    /// One bit for each lane that holds `tag`. Compiles to vector compares, with no branch.
+    #[inline]
+    fn lanes_holding(&self, tag: u32) -> u32 {
+        (0..LANES).fold(0, |lanes, lane| lanes | u32::from(self.tags[lane] == tag) << lane)
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.tags[LANES - 1] != 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_that_share_a_tag_are_all_found_across_splits() {
+        let tag = |slot: u32| Tag::from_hash(u64::from(slot / 20).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let mut index = Index::new();
+        for slot in 0..100_000 {
+            index.insert(tag(slot), slot);
+        }
+        for slot in 0..100_000 {
+            assert_eq!(index.find(tag(slot), |found| found == slot), Some(slot));
+        }
+        assert_eq!(index.find(tag(7), |_| false), None);
+    }
+}

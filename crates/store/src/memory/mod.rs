@@ -1,0 +1,228 @@
+//! One table's rows in memory.
+//!
+//! A table is far larger than any cache and is touched at random, so the cost of a row is the cost of
+//! waiting for memory. All access therefore goes a batch at a time: [`RowStore::probe`] guesses every slot
+//! while it prefetches the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
+
+mod index;
+mod slab;
+mod windows;
+
+use embank_rows::{RowId, Version, mix, prefetch};
+use embank_wire::LogIndex;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use self::index::{Index, Tag};
+use self::slab::Slab;
+pub use self::windows::{WindowHeader, WindowSlot, Windows};
+
+/// How many ids ahead the index is prefetched, at one cache line each.
+const BUCKETS_AHEAD: usize = 32;
+/// How many ids ahead rows are prefetched.
+const ROWS_AHEAD: usize = 12;
+/// The processor streams the rest of a wider row by itself.
+const MAX_PREFETCH_BYTES: usize = 640;
+
+/// A row's place in its table, in order of creation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Slot(pub u32);
+
+/// What precedes a row's floats, in memory and in segments alike.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C, packed)]
+pub struct RowHeader {
+    /// Its key.
+    pub id: RowId,
+    /// How many updates it has had.
+    pub version: Version,
+    /// How many occurrences of the id those came from.
+    pub samples: u64,
+    /// The log entry that last changed it.
+    pub changed_at: LogIndex,
+    /// Where its window may be.
+    pub window: WindowSlot,
+}
+
+/// A row where it lies.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    /// Its key and counts.
+    pub header: &'a RowHeader,
+    /// Its values, then its optimizer's state.
+    pub floats: &'a [f32],
+}
+
+/// A row that can be changed where it lies.
+pub struct RowMut<'a> {
+    /// Its key, which must stay as it is, and counts.
+    pub header: &'a mut RowHeader,
+    /// Its values, then its optimizer's state.
+    pub floats: &'a mut [f32],
+}
+
+/// The likely slots of a batch of ids.
+pub struct Probe {
+    guesses: Vec<Option<Slot>>,
+}
+
+impl Probe {
+    /// The likely slot of the batch's id at `place`. Good for prefetching only.
+    #[inline]
+    pub fn guess(&self, place: usize) -> Option<Slot> {
+        *self.guesses.get(place)?
+    }
+}
+
+/// Rows of one width, by id. Rows never move, and every id is allowed.
+pub struct RowStore {
+    rows: Slab,
+    index: Index,
+    hash_key: u64,
+}
+
+impl RowStore {
+    /// The most rows that one table can have on one shard.
+    pub const MAX_ROWS: u32 = 1 << 31;
+
+    /// No rows yet, of `floats` each. The `seed` affects only speed: if it is secret, nobody can choose
+    /// ids that collide.
+    pub fn new(floats: usize, seed: u64) -> Self {
+        Self { rows: Slab::new(Self::row_bytes(floats)), index: Index::new(), hash_key: mix(seed) }
+    }
+
+    /// The size of a header and `floats` floats.
+    pub fn row_bytes(floats: usize) -> usize {
+        size_of::<RowHeader>() + floats * size_of::<f32>()
+    }
+
+    /// How many rows there are. Their slots are those below this.
+    pub fn count(&self) -> u32 {
+        self.rows.len()
+    }
+
+    /// The memory that rows and index take.
+    pub fn bytes(&self) -> u64 {
+        self.rows.bytes() + self.index.bytes()
+    }
+
+    /// Starts looking up `ids`. Follow with [`Self::find`] or [`Self::find_or_insert`] for each, in order.
+    pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> Probe {
+        let tags: Vec<Tag> = ids.map(|id| self.tag(id)).collect();
+        tags.iter().take(BUCKETS_AHEAD).for_each(|&tag| self.index.prefetch(tag));
+        let guesses = tags.iter().enumerate().map(|(place, &tag)| {
+            if let Some(&ahead) = tags.get(place + BUCKETS_AHEAD) {
+                self.index.prefetch(ahead);
+            }
+            self.index.find(tag, |_| true).map(Slot)
+        });
+        let probe = Probe { guesses: guesses.collect() };
+        (0..ROWS_AHEAD).for_each(|place| self.prefetch(&probe, place));
+        probe
+    }
+
+    /// The slot that `id`, which was at `place` in the probed batch, had at the time of the probe.
+    #[inline]
+    pub fn find(&self, probe: &Probe, place: usize, id: RowId) -> Option<Slot> {
+        self.prefetch(probe, place + ROWS_AHEAD);
+        let guess = probe.guess(place)?;
+        if self.holds(guess, id) { Some(guess) } else { self.search(id) }
+    }
+
+    /// As [`Self::find`], but a missing row is made: at version 0, with all its floats zero.
+    #[inline]
+    pub fn find_or_insert(&mut self, probe: &Probe, place: usize, id: RowId) -> Slot {
+        // The search finds a row that an earlier place in this batch made.
+        self.find(probe, place, id).or_else(|| self.search(id)).unwrap_or_else(|| {
+            let slot = Slot(self.rows.push());
+            self.row_mut(slot).header.id = id;
+            self.index.insert(self.tag(id), slot.0);
+            slot
+        })
+    }
+
+    /// The row in `slot`.
+    #[inline]
+    pub fn row(&self, slot: Slot) -> Row<'_> {
+        let (header, floats) = RowHeader::ref_from_prefix(self.raw(slot)).expect("slots have headers");
+        Row { header, floats: FromBytes::ref_from_bytes(floats).expect("slots are aligned") }
+    }
+
+    /// The row in `slot`.
+    #[inline]
+    pub fn row_mut(&mut self, slot: Slot) -> RowMut<'_> {
+        let (header, floats) =
+            RowHeader::mut_from_prefix(self.rows.get_mut(slot.0)).expect("slots have headers");
+        RowMut { header, floats: FromBytes::mut_from_bytes(floats).expect("slots are aligned") }
+    }
+
+    #[inline]
+    fn raw(&self, slot: Slot) -> &[u8] {
+        self.rows.get(slot.0)
+    }
+
+    #[inline]
+    fn prefetch(&self, probe: &Probe, place: usize) {
+        if let Some(slot) = probe.guess(place) {
+            let row = self.raw(slot);
+            prefetch(&row[..row.len().min(MAX_PREFETCH_BYTES)]);
+        }
+    }
+
+    #[inline]
+    fn search(&self, id: RowId) -> Option<Slot> {
+        self.index.find(self.tag(id), |slot| self.holds(Slot(slot), id)).map(Slot)
+    }
+
+    #[inline]
+    fn holds(&self, slot: Slot, id: RowId) -> bool {
+        id == { self.row(slot).header.id }
+    }
+
+    #[inline]
+    fn tag(&self, id: RowId) -> Tag {
+        Tag::from_hash(mix(id.0 ^ self.hash_key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn insert_all(store: &mut RowStore, ids: &[RowId]) -> Vec<Slot> {
+        let probe = store.probe(ids.iter().copied());
+        ids.iter().enumerate().map(|(place, &id)| store.find_or_insert(&probe, place, id)).collect()
+    }
+
+    #[test]
+    fn every_id_keeps_its_own_row_even_where_tags_collide() {
+        // Half a million ids have about thirty pairs of equal 32-bit tags.
+        let ids: Vec<_> = (0..500_000).chain([u64::MAX, 1 << 63]).map(RowId).collect();
+        let mut store = RowStore::new(1, 7);
+        let slots: Vec<_> = ids.chunks(1000).flat_map(|batch| insert_all(&mut store, batch)).collect();
+        assert!(slots.iter().zip(0..).all(|(&slot, number)| slot == Slot(number)));
+
+        let asked: Vec<_> = ids.iter().copied().chain((500_000..1_000_000).map(RowId)).collect();
+        let probe = store.probe(asked.iter().copied());
+        let mut wrong_guesses = 0;
+        for (place, &id) in asked.iter().enumerate() {
+            assert_eq!(store.find(&probe, place, id), slots.get(place).copied());
+            wrong_guesses += usize::from(probe.guess(place) != slots.get(place).copied());
+        }
+        assert!(wrong_guesses > 0);
+    }
+
+    #[test]
+    fn an_id_repeated_in_one_batch_makes_one_row() {
+        let slots = insert_all(&mut RowStore::new(3, 0), &[5, 0, 5].map(RowId));
+        assert_eq!(slots, [0, 1, 0].map(Slot));
+    }
+
+    #[test]
+    fn a_row_of_64_floats_and_one_accumulator_never_costs_over_320_bytes() {
+        let mut store = RowStore::new(65, 0);
+        for batch in 0..300 {
+            insert_all(&mut store, &(batch * 1000..(batch + 1) * 1000).map(RowId).collect::<Vec<_>>());
+            assert!(store.bytes() <= 320 * u64::from(store.count()));
+        }
+    }
+}

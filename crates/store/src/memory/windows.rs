@@ -1,0 +1,155 @@
+//! The side table of open windows. Only contended rows have one, so it is kept out of the rows.
+//!
+//! Whether a window is open depends on its row and the log alone: it lapses once the log has carried a set
+//! number of rows. Which slot it has, and when a lapsed slot is reused, can then differ between replicas
+//! without their results differing. A sweeping hand reuses lapsed slots, so the table stays within
+//! about 8/7 of the most windows that were open at once.
+
+use embank_rows::{Version, Window, prefetch};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::slab::Slab;
+use super::{MAX_PREFETCH_BYTES, Slot};
+
+/// How many slots the hand tries before the table grows instead.
+const SWEEP: usize = 8;
+
+/// Where a row's window may be: one more than its slot, or 0. Another row may have taken the slot since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(transparent)]
+pub struct WindowSlot(u32);
+
+impl WindowSlot {
+    /// The row has no window.
+    pub const NONE: Self = Self(0);
+    /// In a block, marks a row whose window travels with it.
+    pub const IN_BLOCK: Self = Self(1);
+
+    #[inline]
+    fn slot(self) -> Option<u32> {
+        self.0.checked_sub(1)
+    }
+}
+
+/// All of a window but its floats.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C, packed)]
+pub struct WindowHeader {
+    /// The row's version before the window's first push.
+    pub opened: Version,
+    /// It is open until the log has carried this many rows for its table.
+    pub lapses_at: u64,
+    /// The learning rate of its step.
+    pub rate: f32,
+}
+
+impl From<WindowHeader> for Window {
+    fn from(header: WindowHeader) -> Self {
+        Self { opened: header.opened, rate: header.rate }
+    }
+}
+
+/// One table's windows.
+pub struct Windows {
+    /// Apart from the floats, so that the hand sweeps densely packed memory.
+    headers: Vec<(Slot, WindowHeader)>,
+    floats: Slab,
+    hand: usize,
+}
+
+impl Windows {
+    /// No windows yet, of `floats` each.
+    pub fn new(floats: usize) -> Self {
+        Self { headers: Vec::new(), floats: Slab::new(floats * size_of::<f32>()), hand: 0 }
+    }
+
+    /// The memory taken.
+    pub fn bytes(&self) -> u64 {
+        self.floats.bytes() + size_of_val(&self.headers[..]) as u64
+    }
+
+    /// The window of `row`, if it is still open now that the log has `carried` so many rows.
+    #[inline]
+    pub fn get(&self, at: WindowSlot, row: Slot, carried: u64) -> Option<WindowHeader> {
+        let header = self.headers[self.owned(at, row)?].1;
+        (carried < header.lapses_at).then_some(header)
+    }
+
+    /// Gives `row` a new window in place of any that it had `at`. The caller fills its floats.
+    #[inline]
+    pub fn open(&mut self, at: WindowSlot, row: Slot, header: WindowHeader, carried: u64) -> WindowSlot {
+        let slot = self.owned(at, row).unwrap_or_else(|| self.vacant(carried));
+        self.headers[slot] = (row, header);
+        WindowSlot(slot as u32 + 1)
+    }
+
+    /// Closes the window of `row`, if it has one.
+    #[inline]
+    pub fn close(&mut self, at: WindowSlot, row: Slot) {
+        if let Some(slot) = self.owned(at, row) {
+            self.headers[slot].1.lapses_at = 0;
+        }
+    }
+
+    /// The floats of an open window.
+    #[inline]
+    pub fn floats(&self, at: WindowSlot) -> &[f32] {
+        FromBytes::ref_from_bytes(self.floats.get(at.0 - 1)).expect("slots are aligned")
+    }
+
+    /// The floats of an open window.
+    #[inline]
+    pub fn floats_mut(&mut self, at: WindowSlot) -> &mut [f32] {
+        FromBytes::mut_from_bytes(self.floats.get_mut(at.0 - 1)).expect("slots are aligned")
+    }
+
+    /// Starts loading a window that is about to be used.
+    #[inline]
+    pub fn prefetch(&self, at: WindowSlot) {
+        if let Some(slot) = at.slot() {
+            prefetch(self.headers[slot as usize].1.as_bytes());
+            let floats = self.floats.get(slot);
+            prefetch(&floats[..floats.len().min(MAX_PREFETCH_BYTES)]);
+        }
+    }
+
+    #[inline]
+    fn owned(&self, at: WindowSlot, row: Slot) -> Option<usize> {
+        at.slot().map(|slot| slot as usize).filter(|&slot| self.headers[slot].0 == row)
+    }
+
+    fn vacant(&mut self, carried: u64) -> usize {
+        for _ in 0..SWEEP.min(self.headers.len()) {
+            self.hand = if self.hand + 1 < self.headers.len() { self.hand + 1 } else { 0 };
+            if self.headers[self.hand].1.lapses_at <= carried {
+                return self.hand;
+            }
+        }
+        self.headers.push((Slot(0), WindowHeader::default()));
+        self.floats.push() as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endless_stream_of_windows_reuses_lapsed_slots_and_no_others() {
+        let mut windows = Windows::new(1);
+        let mut places = Vec::new();
+        for carried in 0..200_000u64 {
+            let header = WindowHeader { opened: Version(carried), lapses_at: carried + 1000, rate: 1.0 };
+            places.push(windows.open(WindowSlot::NONE, Slot(carried as u32), header, carried));
+            for (age, is_open) in [(999, true), (1000, false), (5000, false)] {
+                if let Some(row) = carried.checked_sub(age) {
+                    assert_eq!(
+                        windows.get(places[row as usize], Slot(row as u32), carried).is_some(),
+                        is_open
+                    );
+                }
+            }
+        }
+        assert!(windows.headers.len() <= 1200, "{}", windows.headers.len());
+    }
+}
