@@ -1,0 +1,74 @@
+//! What the log holds, and what applying it comes to.
+
+use bytes::Bytes;
+use embank_rows::TableId;
+use embank_wire::{Catalog, Malformed, Push, Refusal, Sequence, WriterId, frame};
+use serde::{Deserialize, Serialize};
+
+use crate::block::RowBlock;
+
+/// Room for all of an entry that is not rows, unless it is a catalog.
+const ENVELOPE_BYTES: usize = 64;
+
+/// One change to a shard. Logs on disk hold these, so new variants go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Entry {
+    /// The first entry of an epoch. It changes nothing.
+    Epoch,
+    /// Makes, changes and drops tables to match. An older revision changes nothing.
+    Catalog(Catalog),
+    /// Opens a writer, which is named by this entry's index.
+    Open { table: TableId },
+    /// Gradients, as they came off the wire.
+    Push { table: TableId, push: Push },
+    /// Settles for good which of the writer's pushes count.
+    Close { writer: WriterId },
+    /// Sets whole rows of a table that is being restored or imported. A repeat does no harm.
+    Load { table: TableId, rows: RowBlock },
+}
+
+impl Entry {
+    /// The payload of its log record.
+    pub fn encode(&self) -> Bytes {
+        let rows_bytes = match self {
+            Self::Push { push, .. } => push.rows.bytes(),
+            Self::Load { rows, .. } => rows.bytes(),
+            _ => 0,
+        };
+        let mut payload = Vec::with_capacity(rows_bytes + ENVELOPE_BYTES);
+        frame::serialize(self, &mut payload);
+        payload.into()
+    }
+
+    /// Reads the payload of a log record.
+    pub fn decode(payload: &Bytes) -> Result<Self, Malformed> {
+        frame::deserialize(payload)
+    }
+}
+
+/// The result of applying one entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// What to tell whoever asked for it.
+    pub outcome: Outcome,
+    /// For a sample of pushes, a checksum of the rows as the push left them. Replicas that both have one
+    /// for an index must have the same.
+    pub digest: Option<u64>,
+}
+
+/// What an entry came to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Outcome {
+    /// It was applied, and concerns no writer.
+    Done,
+    /// The writer may push.
+    Opened { writer: WriterId },
+    /// The writer's pushes up to `applied` are applied, once each.
+    Acknowledged { writer: WriterId, applied: Sequence },
+    /// The writer's pushes up to `applied` are applied, and no later one ever will be.
+    Closed { writer: WriterId, applied: Sequence },
+    /// It changed nothing.
+    Refused(Refusal),
+}

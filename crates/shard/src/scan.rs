@@ -1,0 +1,148 @@
+//! The fuzzy scan: a shard's state as blocks, taken at any pace while entries are applied, at no cost to them.
+//!
+//! The first block has everything but the rows, exactly as at the position P where the scan starts. Rows
+//! follow as they are found, each naming the entry that last changed it. Whoever loads the blocks replays
+//! the log from P, skipping a row wherever it has the entry already, as ARIES does with pages. Once the replay
+//! reaches the position where the scan ended, the state is exact.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use embank_rows::TableId;
+use embank_wire::{Catalog, LogIndex, Malformed, frame};
+use serde::{Deserialize, Serialize};
+
+use crate::block::RowBlock;
+use crate::shard::{Settings, Shard};
+use crate::table::Traffic;
+use crate::writers::Writers;
+
+/// Segments hold these, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+enum Block {
+    Head(Head),
+    Rows(TableId, RowBlock),
+}
+
+/// All replicated state but the rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Head {
+    position: LogIndex,
+    catalog: Catalog,
+    writers: Writers,
+    traffic: Vec<(TableId, Traffic)>,
+}
+
+/// How far a fuzzy scan has come.
+pub struct Scan {
+    head: Option<Head>,
+    /// Rows made after the start are left to the replay.
+    slots: VecDeque<(TableId, Range<u32>)>,
+}
+
+impl Scan {
+    /// How many rows are still to come.
+    pub fn rows_left(&self) -> u64 {
+        self.slots.iter().map(|(_, slots)| slots.len() as u64).sum()
+    }
+}
+
+impl Shard {
+    /// Starts a fuzzy scan at [`Self::applied`].
+    pub fn scan(&self) -> Scan {
+        assert!(self.is_settled(), "only an exact state is scanned");
+        let slots = self.tables.iter().map(|(&id, table)| (id, 0..table.rows.count())).collect();
+        Scan { head: Some(self.head()), slots }
+    }
+
+    /// The next block of this shard's `scan`, of about `max_bytes`. When there is none, the scan has ended
+    /// at [`Self::applied`].
+    pub fn next_block(&self, scan: &mut Scan, max_bytes: usize) -> Option<Bytes> {
+        if let Some(head) = scan.head.take() {
+            return Some(Block::Head(head).encode(0));
+        }
+        loop {
+            let (id, slots) = scan.slots.front_mut()?;
+            // The replay drops a table that has gone, so its rows will not be missed.
+            if let Some(table) = self.tables.get(id).filter(|_| slots.start < slots.end) {
+                let rows = table.copy(slots, max_bytes);
+                let bytes = rows.bytes();
+                return Some(Block::Rows(*id, rows).encode(bytes));
+            }
+            scan.slots.pop_front();
+        }
+    }
+
+    pub(crate) fn head(&self) -> Head {
+        Head {
+            position: self.applied,
+            catalog: self.catalog.clone(),
+            writers: self.writers.clone(),
+            traffic: self.tables.iter().map(|(&id, table)| (id, table.traffic)).collect(),
+        }
+    }
+}
+
+impl Block {
+    fn encode(&self, rows_bytes: usize) -> Bytes {
+        let mut bytes = Vec::with_capacity(rows_bytes + 32);
+        frame::serialize(self, &mut bytes);
+        bytes.into()
+    }
+}
+
+/// Builds a shard from the blocks of a scan, as they come from a disk or a peer.
+pub struct Loader {
+    shard: Shard,
+    has_head: bool,
+}
+
+impl Loader {
+    /// Ready for the first block.
+    pub fn new(settings: Settings) -> Self {
+        Self { shard: Shard::new(settings), has_head: false }
+    }
+
+    /// Takes the scan's next block. After an error the loader is of no further use.
+    pub fn add(&mut self, block: &[u8]) -> Result<(), Malformed> {
+        match frame::deserialize(block)? {
+            Block::Head(head) if !self.has_head => self.begin(head),
+            Block::Head(_) => Err(Malformed::Content("a scan has one head")),
+            Block::Rows(id, rows) => {
+                let table =
+                    self.shard.tables.get_mut(&id).ok_or(Malformed::Content("rows of no known table"))?;
+                table.load(&rows, None)
+            }
+        }
+    }
+
+    /// The memory that the rows so far take.
+    pub fn memory_bytes(&self) -> u64 {
+        self.shard.memory_bytes()
+    }
+
+    /// The shard at the position where the scan started. It is exact once it has applied `settled`, the
+    /// position where the scan ended.
+    pub fn finish(self, settled: LogIndex) -> Result<Shard, Malformed> {
+        if !self.has_head || settled < self.shard.applied {
+            return Err(Malformed::Content("the scan is incomplete"));
+        }
+        Ok(Shard { settled, ..self.shard })
+    }
+
+    fn begin(&mut self, head: Head) -> Result<(), Malformed> {
+        if head.catalog.tables.iter().any(|table| table.spec.check().is_err()) {
+            return Err(Malformed::Content("an impossible table"));
+        }
+        self.has_head = true;
+        self.shard.applied = head.position;
+        self.shard.adopt(&head.catalog);
+        self.shard.writers = head.writers;
+        for (id, traffic) in head.traffic {
+            self.shard.tables.get_mut(&id).ok_or(Malformed::Content("traffic of no known table"))?.traffic =
+                traffic;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,325 @@
+//! The state machine: what may be logged, what an entry does, and what a read returns.
+
+use std::collections::BTreeMap;
+
+use embank_rows::{Format, RowId, ShardId, TableId, Version, check_rate, mix};
+use embank_store::{RowStore, Slot};
+use embank_wire::{
+    Catalog, Feed, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, Rows, Sequence, WriterId, frame,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::block::RowBlock;
+use crate::entry::{Applied, Entry, Outcome};
+use crate::snapshot::Snapshots;
+use crate::table::{At, Table};
+use crate::writers::{WriterState, Writers};
+
+/// One push in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
+const DIGEST_ONE_IN: u64 = 32;
+
+/// A table's workers are counted again after this many pushes, and whenever one comes or goes.
+const RECOUNT_EVERY: u64 = 64;
+
+/// Which shard this is, and the bounds on what it remembers.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Which shard.
+    pub shard: ShardId,
+    /// Out of how many.
+    pub shards: u32,
+    /// Keys the index. It changes no result, and should be random so that nobody can choose ids that collide.
+    pub hash_seed: u64,
+    /// How many announcements each table's feed remembers.
+    pub feed_ids: usize,
+    /// How many closed writers are remembered. Replicas must agree on it.
+    pub tombstones: usize,
+    /// A [`crate::Snapshot`] may hold this many bytes of rows, or a tenth of the shard if that is more.
+    pub snapshot_bytes: u64,
+}
+
+impl Settings {
+    /// The usual settings for `shard` out of `shards`.
+    pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
+        Self { shard, shards, hash_seed, feed_ids: 1 << 18, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
+    }
+}
+
+/// The size of one table on one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// How many rows have been written.
+    pub rows: u64,
+    /// The sum of their versions, which is the number of updates applied.
+    pub versions: u64,
+    /// The memory that the table takes.
+    pub bytes: u64,
+    /// How many workers have pushed to it lately.
+    pub workers: u32,
+}
+
+/// One replica's state after some prefix of the committed log.
+pub struct Shard {
+    pub(crate) settings: Settings,
+    pub(crate) applied: LogIndex,
+    /// Until `applied` reaches this, some rows are ahead of the rest.
+    pub(crate) settled: LogIndex,
+    pub(crate) catalog: Catalog,
+    /// Exactly the catalog's tables.
+    pub(crate) tables: BTreeMap<TableId, Table>,
+    pub(crate) writers: Writers,
+    pub(crate) snapshots: Snapshots,
+}
+
+impl Shard {
+    /// The state before the first entry.
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            applied: LogIndex(0),
+            settled: LogIndex(0),
+            catalog: Catalog::default(),
+            tables: BTreeMap::new(),
+            writers: Writers::default(),
+            snapshots: Snapshots::default(),
+        }
+    }
+
+    /// The last entry applied.
+    pub fn applied(&self) -> LogIndex {
+        self.applied
+    }
+
+    /// Whether the state is exactly that after [`Self::applied`]. A shard loaded from a fuzzy scan is not,
+    /// until it has replayed the log to where the scan ended.
+    pub fn is_settled(&self) -> bool {
+        self.applied >= self.settled
+    }
+
+    /// The latest catalog applied.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// What is known of a writer.
+    pub fn writer(&self, id: WriterId) -> WriterState {
+        self.writers.state(id)
+    }
+
+    /// The open writers.
+    pub fn writers(&self) -> impl Iterator<Item = WriterId> {
+        self.writers.open_ids()
+    }
+
+    /// The size of a table, if the shard has it.
+    pub fn census(&self, table: TableId) -> Option<Census> {
+        let table = self.tables.get(&table)?;
+        let (rows, workers) = (table.rows.count().into(), table.traffic.workers);
+        Some(Census { rows, versions: table.versions, bytes: table.bytes(), workers })
+    }
+
+    /// The memory that the tables take, which is also about the size of a segment.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tables.values().map(Table::bytes).sum()
+    }
+
+    /// Refuses a request that belongs to another history than the shard's.
+    pub fn check_history(&self, history: History) -> Result<(), Refusal> {
+        match history.cmp(&self.catalog.history) {
+            std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Refusal::Busy),
+        }
+    }
+
+    /// Says whether `entry` may be logged. A bad entry would reach every replica, so this is the last
+    /// place to stop it. Sequence numbers are the caller's to check, since it knows what is not yet applied.
+    pub fn check(&self, entry: &Entry) -> Result<(), Refusal> {
+        match entry {
+            Entry::Epoch | Entry::Catalog(_) | Entry::Close { .. } => Ok(()),
+            Entry::Open { table } => self.table(*table).and_then(|_| self.writers.check_room()),
+            Entry::Push { table, push } => self.check_push(*table, push),
+            Entry::Load { table, rows } => self.check_load(*table, rows),
+        }
+    }
+
+    /// Applies the next committed entry, which passed [`Self::check`] on the primary that logged it.
+    pub fn apply(&mut self, index: LogIndex, entry: &Entry) -> Applied {
+        assert_eq!(index, self.applied.next(), "entries are applied in order");
+        self.applied = index;
+        let at = At { index, is_replay: index <= self.settled };
+        let mut digest = None;
+        let outcome = match entry {
+            Entry::Epoch => Ok(Outcome::Done),
+            Entry::Catalog(catalog) => {
+                self.adopt(catalog);
+                Ok(Outcome::Done)
+            }
+            Entry::Open { table } => {
+                let known = self.table(*table).map(drop);
+                known.and_then(|()| self.writers.open(index, *table)).map(|writer| Outcome::Opened { writer })
+            }
+            Entry::Push { table, push } => {
+                let outcome = self.push(at, *table, push);
+                if !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN) {
+                    digest = self.tables.get(table).map(|table| table.digest(push.rows.ids()));
+                }
+                outcome
+            }
+            Entry::Close { writer } => self.close(*writer),
+            Entry::Load { table, rows } => self.load(at, *table, rows),
+        };
+        Applied { outcome: outcome.unwrap_or_else(Outcome::Refused), digest }
+    }
+
+    /// Answers a read at the last entry applied. Holding it for `after` and `confirm` is the caller's job.
+    pub fn read(&self, id: TableId, read: &Read) -> Result<Rows, Refusal> {
+        assert!(self.is_settled(), "a shard serves nothing while it replays over a fuzzy scan");
+        let (listed, table) = self.table(id)?;
+        if read.revision != listed.revision {
+            return Err(if read.revision < listed.revision { Refusal::BoundsChanged } else { Refusal::Busy });
+        }
+        read.rows.check(table.spec.dim).map_err(invalid)?;
+        let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {
+            None => Sequence(0),
+            Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
+            Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
+        };
+        let cursor = read.cursor.filter(|&cursor| cursor <= self.applied && table.staleness().has_feed());
+        Ok(Rows {
+            id: read.id,
+            position: self.applied,
+            applied,
+            workers: table.traffic.workers,
+            feed: cursor.map_or(Feed::Lapsed, |cursor| table.feed.since(cursor)),
+            rows: table.read(&read.rows, mix(self.applied.0 ^ mix(read.id.0))),
+        })
+    }
+
+    /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.
+    pub fn digest(&self) -> u64 {
+        let mut head = Vec::new();
+        frame::serialize(&self.head(), &mut head);
+        self.tables.values().fold(frame::checksum(&head).into(), |hash, table| {
+            let ids = (0..table.rows.count()).map(|slot| table.rows.row(Slot(slot)).header.id);
+            mix(hash ^ table.digest(ids))
+        })
+    }
+
+    /// Makes the tables match `catalog`, if it is news.
+    pub(crate) fn adopt(&mut self, catalog: &Catalog) {
+        if catalog.revision <= self.catalog.revision {
+            return;
+        }
+        if catalog.history != self.catalog.history {
+            self.writers.begin_history(self.applied);
+        }
+        self.tables.retain(|&id, _| catalog.table(id).is_some());
+        for listed in &catalog.tables {
+            let table = self.tables.entry(listed.id);
+            let table = table.or_insert_with(|| Table::new(listed.spec, listed.bounds, &self.settings));
+            if self.catalog.table(listed.id) != Some(listed) {
+                table.bounds = listed.bounds;
+                table.feed.lapse(self.applied);
+            }
+        }
+        self.catalog = catalog.clone();
+    }
+
+    fn table(&self, id: TableId) -> Result<(&embank_wire::Table, &Table), Refusal> {
+        self.listed(id, false).map(|listed| (listed, &self.tables[&id]))
+    }
+
+    /// The catalog's word on a table that must be `loading`, or must not.
+    fn listed(&self, id: TableId, loading: bool) -> Result<&embank_wire::Table, Refusal> {
+        match self.catalog.table(id) {
+            Some(listed) if listed.loading == loading => Ok(listed),
+            Some(_) if loading => Err(invalid("the table is no longer being loaded")),
+            None if id <= self.catalog.last_table => Err(Refusal::Dropped),
+            _ => Err(Refusal::Busy),
+        }
+    }
+
+    fn check_push(&self, id: TableId, push: &Push) -> Result<(), Refusal> {
+        let (_, table) = self.table(id)?;
+        if self.writers.get(push.writer).is_some_and(|writer| writer.table != id) {
+            return Err(invalid("the writer was opened for another table"));
+        }
+        if self.snapshots.are_behind() {
+            return Err(Refusal::Busy);
+        }
+        check_rate(push.rate).map_err(invalid)?;
+        push.rows.check(table.spec.dim).map_err(invalid)?;
+        self.check_ids(table, push.rows.ids())
+    }
+
+    fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
+        let floats = self.listed(id, true)?.spec.row_floats();
+        let rows = block.rows(floats).map_err(invalid)?;
+        if block.bytes() > MAX_ROWS_BYTES {
+            return Err(invalid("the block is too large"));
+        }
+        if let Some(row) = rows.clone().find(|row| {
+            Version(0) == { row.header.version } || !Format::F32.is_within(row.floats, floats, f32::MAX)
+        }) {
+            return Err(invalid(format_args!("row {} has no version, or a value that is not finite", {
+                row.header.id
+            })));
+        }
+        self.check_ids(&self.tables[&id], rows.map(|row| row.header.id))
+    }
+
+    fn check_ids(&self, table: &Table, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
+        if table.rows.count() >= RowStore::MAX_ROWS {
+            return Err(Refusal::Full(
+                "the table has as many rows as one shard can index: use more shards".into(),
+            ));
+        }
+        match ids.find(|id| id.shard(self.settings.shards) != self.settings.shard) {
+            Some(id) => Err(invalid(format_args!("row {id} belongs to another shard"))),
+            None => Ok(()),
+        }
+    }
+
+    fn push(&mut self, at: At, id: TableId, push: &Push) -> Result<Outcome, Refusal> {
+        let Some(writer) = self.writers.get_mut(push.writer) else { return self.close(push.writer) };
+        let table = self.tables.get_mut(&id).ok_or(Refusal::Dropped)?;
+        let is_repeat = push.sequence <= writer.applied && !embank_planted::is_on("no-dedup");
+        if is_repeat {
+            return Ok(Outcome::Acknowledged { writer: push.writer, applied: writer.applied });
+        }
+        if push.sequence > writer.applied.next() {
+            return Err(Refusal::Gap);
+        }
+        table.traffic.pushes += 1;
+        (writer.applied, writer.last_push) = (writer.applied.max(push.sequence), table.traffic.pushes);
+        let applied = writer.applied;
+        if applied == Sequence(1) || table.traffic.pushes.is_multiple_of(RECOUNT_EVERY) {
+            table.traffic.workers = self.writers.count_workers(id, table.traffic.pushes);
+        }
+        self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
+        Ok(Outcome::Acknowledged { writer: push.writer, applied })
+    }
+
+    fn close(&mut self, id: WriterId) -> Result<Outcome, Refusal> {
+        if let Some(writer) = self.writers.close(id, self.settings.tombstones)
+            && let Some(table) = self.tables.get_mut(&writer.table)
+        {
+            table.traffic.workers = self.writers.count_workers(writer.table, table.traffic.pushes);
+        }
+        match self.writer(id) {
+            WriterState::Closed { applied } => Ok(Outcome::Closed { writer: id, applied }),
+            _ => Err(self.writers.refuse_unknown(id)),
+        }
+    }
+
+    fn load(&mut self, at: At, id: TableId, rows: &RowBlock) -> Result<Outcome, Refusal> {
+        self.listed(id, true)?;
+        let table = self.tables.get_mut(&id).expect("a listed table exists");
+        table.load(rows, Some(at)).map(|()| Outcome::Done).map_err(invalid)
+    }
+}
+
+fn invalid(why: impl ToString) -> Refusal {
+    Refusal::Invalid(why.to_string())
+}

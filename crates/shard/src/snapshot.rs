@@ -1,0 +1,217 @@
+//! The exact scan: every row as it was at one log position, taken while pushes go on. Checkpoints use it.
+//!
+//! A sweep emits the rows that have not changed since that position. A row that a push is about to change
+//! ahead of the sweep is saved first, and saved rows go out before the sweep goes on. So each row is emitted
+//! once, and memory holds only what the reader has not yet taken.
+//!
+//! Saved rows are bounded. At the bound the shard refuses pushes as busy, until the reader catches up or drops
+//! its snapshot. At twice the bound, which only entries that were already logged can reach, the snapshot fails.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use embank_rows::TableId;
+use embank_store::{Row, Slot};
+use embank_wire::{LogIndex, Table};
+use parking_lot::Mutex;
+use zerocopy::IntoBytes;
+
+use crate::block::{RowBlock, RowBlockBuilder};
+use crate::shard::Shard;
+
+/// The size of a block, and so about the longest that taking one keeps a shard from serving: 0.1 ms.
+const BLOCK_BYTES: usize = 1 << 20;
+
+/// The most rows looked at for one block, for the same reason.
+const SWEEP_ROWS: usize = 1 << 14;
+
+/// Why a snapshot cannot be finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    /// The shard does not have one of the tables, or no longer.
+    #[error("the table was dropped or replaced")]
+    Dropped,
+    /// The replica has been rebuilt since the snapshot began.
+    #[error("the shard was reloaded")]
+    Reloaded,
+    /// Pushes changed rows much faster than the reader took them.
+    #[error("rows changed faster than they could be written")]
+    Overrun,
+}
+
+/// A shard's tables as they were at one position. Dropping it ends its cost to the shard.
+pub struct Snapshot {
+    position: LogIndex,
+    tables: Vec<Table>,
+    state: Arc<Mutex<State>>,
+}
+
+impl Snapshot {
+    /// The last entry that the rows contain.
+    pub fn position(&self) -> LogIndex {
+        self.position
+    }
+
+    /// The tables' settings at that position.
+    pub fn tables(&self) -> &[Table] {
+        &self.tables
+    }
+
+    /// How many rows the sweep has still to look at.
+    pub fn rows_left(&self) -> u64 {
+        self.state.lock().sweeps.values().map(|sweep| sweep.slots.len() as u64).sum()
+    }
+
+    /// Whether the shard is refusing pushes for this snapshot's sake.
+    pub fn is_holding_pushes(&self) -> bool {
+        self.state.lock().is_behind()
+    }
+}
+
+impl Shard {
+    /// Starts a snapshot at [`Self::applied`] of each table's rows that changed after the position given
+    /// with it. Position 0 takes all rows.
+    pub fn snapshot(&mut self, wanted: &[(TableId, LogIndex)]) -> Result<Snapshot, SnapshotError> {
+        assert!(self.is_settled(), "only an exact state is scanned");
+        let (mut tables, mut sweeps) = (Vec::new(), BTreeMap::new());
+        for &(id, since) in wanted {
+            let listed =
+                self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
+            tables.push(listed.clone());
+            let slots = 0..self.tables[&id].rows.count();
+            sweeps.insert(id, Sweep { since, until: self.applied, slots, saved: VecDeque::new() });
+        }
+        let max_bytes = self.settings.snapshot_bytes.max(self.memory_bytes() / 10);
+        let state = Arc::new(Mutex::new(State { sweeps, saved_bytes: 0, max_bytes, overran: false }));
+        self.snapshots.0.push(Arc::downgrade(&state));
+        Ok(Snapshot { position: self.applied, tables, state })
+    }
+
+    /// More rows of `snapshot`, in no particular order; perhaps none yet. `None` once all have been taken.
+    pub fn next_rows(&self, snapshot: &Snapshot) -> Result<Option<(TableId, RowBlock)>, SnapshotError> {
+        if !self.snapshots.0.iter().any(|ours| ours.as_ptr() == Arc::as_ptr(&snapshot.state)) {
+            return Err(SnapshotError::Reloaded);
+        }
+        let state = &mut *snapshot.state.lock();
+        if state.overran {
+            return Err(SnapshotError::Overrun);
+        }
+        for (&id, sweep) in &mut state.sweeps {
+            if let Some(block) = sweep
+                .saved
+                .pop_front_if(|block| block.bytes() >= BLOCK_BYTES || state.saved_bytes >= state.max_bytes)
+            {
+                state.saved_bytes -= block.bytes() as u64;
+                return Ok(Some((id, block.finish())));
+            }
+        }
+        let unfinished = |sweep: &Sweep| !sweep.slots.is_empty() || !sweep.saved.is_empty();
+        let Some((&id, sweep)) = state.sweeps.iter_mut().find(|(_, sweep)| unfinished(sweep)) else {
+            return Ok(None);
+        };
+        let table = self.tables.get(&id).ok_or(SnapshotError::Dropped)?;
+        let mut block = sweep
+            .saved
+            .pop_front()
+            .unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
+        state.saved_bytes -= block.bytes() as u64;
+        for _ in 0..SWEEP_ROWS {
+            let Some(slot) = sweep.slots.next().map(Slot) else { break };
+            let row = table.rows.row(slot);
+            if sweep.wants(slot, row) {
+                block.add(row.header, row.floats.as_bytes());
+                if block.bytes() >= BLOCK_BYTES {
+                    break;
+                }
+            }
+        }
+        Ok(Some((id, block.finish())))
+    }
+}
+
+/// The snapshots that a shard has given out.
+#[derive(Default)]
+pub(crate) struct Snapshots(Vec<Weak<Mutex<State>>>);
+
+impl Snapshots {
+    pub fn are_behind(&self) -> bool {
+        self.0.iter().filter_map(Weak::upgrade).any(|state| state.lock().is_behind())
+    }
+
+    /// Runs `change`, which must show the guard each row of `table` before it changes it.
+    pub fn guard(&mut self, table: TableId, change: impl FnOnce(&mut Guard<'_>)) {
+        self.0.retain(|state| state.strong_count() > 0);
+        let alive: Vec<_> = self.0.iter().filter_map(Weak::upgrade).collect();
+        let mut guard = Guard { table, states: alive.iter().map(|state| state.lock()).collect() };
+        change(&mut guard);
+        for state in guard.states.iter_mut().filter(|state| state.saved_bytes > 2 * state.max_bytes) {
+            **state = State { overran: true, ..State::default() };
+        }
+    }
+}
+
+pub(crate) struct Guard<'a> {
+    table: TableId,
+    states: Vec<parking_lot::MutexGuard<'a, State>>,
+}
+
+impl Guard<'_> {
+    #[inline]
+    pub fn before_change(&mut self, slot: Slot, row: Row<'_>) {
+        for state in &mut self.states {
+            state.save(self.table, slot, row);
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    sweeps: BTreeMap<TableId, Sweep>,
+    saved_bytes: u64,
+    max_bytes: u64,
+    overran: bool,
+}
+
+impl State {
+    fn is_behind(&self) -> bool {
+        self.saved_bytes > self.max_bytes
+    }
+
+    fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
+        let Some(sweep) = self.sweeps.get_mut(&table) else { return };
+        if !sweep.slots.contains(&slot.0) || !sweep.wants(slot, row) {
+            return;
+        }
+        let row_bytes = RowBlock::row_bytes(row.floats.len());
+        if sweep.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
+            sweep.saved.push_back(new_block(row_bytes));
+        }
+        sweep.saved.back_mut().expect("just made sure").add(row.header, row.floats.as_bytes());
+        self.saved_bytes += row_bytes as u64;
+    }
+}
+
+/// One table's part of a snapshot.
+struct Sweep {
+    since: LogIndex,
+    until: LogIndex,
+    /// The slots that the sweep has not reached.
+    slots: Range<u32>,
+    /// Rows as they were before a push changed them. All blocks but the last are full.
+    saved: VecDeque<RowBlockBuilder>,
+}
+
+impl Sweep {
+    /// A row that changed after `until` is not wanted as it is: it was saved before that change.
+    #[inline]
+    fn wants(&self, slot: Slot, row: Row<'_>) -> bool {
+        let changed_at = row.header.changed_at;
+        let is_missed = embank_planted::is_on("checkpoint-misses-rows") && slot.0 % 16 == 15;
+        self.since < changed_at && changed_at <= self.until && !is_missed
+    }
+}
+
+fn new_block(row_bytes: usize) -> RowBlockBuilder {
+    RowBlockBuilder::new(BLOCK_BYTES + row_bytes)
+}

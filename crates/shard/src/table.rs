@@ -1,0 +1,253 @@
+//! One table on one shard: the loops that push, read and load its rows. This is a server's hot path.
+
+use std::ops::Range;
+
+use embank_rows::{Bounds, Overlap, RowId, Staleness, TableSpec, Version, mix};
+use embank_store::{Probe, Row, RowHeader, RowStore, Slot, WindowHeader, WindowSlot, Windows};
+use embank_wire::{FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRows, frame};
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
+
+use crate::block::{RowBlock, RowBlockBuilder};
+use crate::feed::FeedRing;
+use crate::shard::Settings;
+
+/// Fewer than the rows that are prefetched ahead, so that the header that names the window has arrived.
+const WINDOWS_AHEAD: usize = 4;
+
+/// What the log has brought a table, apart from its rows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    pub pushes: u64,
+    /// The rows in those pushes: the clock by which windows lapse.
+    pub carried: u64,
+    /// How many writers have pushed lately.
+    pub workers: u32,
+}
+
+/// Where an entry stands in the log.
+#[derive(Clone, Copy)]
+pub(crate) struct At {
+    pub index: LogIndex,
+    /// Whether rows from a fuzzy scan may contain the entry already.
+    pub is_replay: bool,
+}
+
+pub(crate) struct Table {
+    pub spec: TableSpec,
+    pub bounds: Bounds,
+    pub traffic: Traffic,
+    pub rows: RowStore,
+    pub feed: FeedRing,
+    /// The sum of the rows' versions.
+    pub versions: u64,
+    windows: Windows,
+}
+
+impl Table {
+    pub fn new(spec: TableSpec, bounds: Bounds, settings: &Settings) -> Self {
+        Self {
+            spec,
+            bounds,
+            traffic: Traffic::default(),
+            rows: RowStore::new(spec.row_floats(), settings.hash_seed),
+            feed: FeedRing::new(settings.feed_ids),
+            versions: 0,
+            windows: Windows::new(spec.window_floats()),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.rows.bytes() + self.windows.bytes() + self.feed.bytes()
+    }
+
+    pub fn staleness(&self) -> Staleness {
+        Staleness::new(&self.spec.optimizer, &self.bounds, self.traffic.workers)
+    }
+
+    /// Applies a push, showing each row to `before_change` first.
+    pub fn push(&mut self, at: At, push: &Push, mut before_change: impl FnMut(Slot, Row<'_>)) {
+        let staleness = self.staleness();
+        // A replay skips rows, so it cannot tell which marks they passed.
+        let has_feed = staleness.has_feed() && !at.is_replay;
+        let probe = self.rows.probe(push.rows.ids());
+        let done = self.done_already(at, &probe, push.rows.ids());
+        let mut gradient = vec![0.0; self.spec.dim];
+        let mut marked = Vec::new();
+
+        for (place, (pushed, line)) in push.rows.iter(self.spec.dim).enumerate() {
+            self.traffic.carried += 1;
+            if done.get(place) == Some(&true)
+                || (embank_planted::is_on("half-applied-push") && place % 2 == 1)
+            {
+                continue;
+            }
+            let slot = self.rows.find_or_insert(&probe, place, pushed.id);
+            if let Some(ahead) = probe.guess(place + WINDOWS_AHEAD) {
+                self.windows.prefetch(self.rows.row(ahead).header.window);
+            }
+            before_change(slot, self.rows.row(slot));
+            push.rows.format().decode(line, &mut gradient);
+            let (from, header) = self.step(at.index, slot, pushed, &gradient, push.rate);
+            if has_feed {
+                let allowance = staleness.allowance(header.version, header.samples as f32);
+                if staleness.passed_mark(pushed.id, from, header.version, allowance) {
+                    marked.push(pushed.id);
+                }
+            }
+        }
+
+        if has_feed {
+            self.feed.announce(at.index, &marked);
+        } else {
+            self.feed.lapse(at.index);
+        }
+    }
+
+    /// Answers a read. `noise` decides the rounding of a lossy format.
+    pub fn read(&self, wanted: &WantedRows, noise: u64) -> FoundRows {
+        let staleness = self.staleness();
+        let probe = self.rows.probe(wanted.ids());
+        let mut found = FoundRowsBuilder::new(wanted.format(), self.spec.dim, wanted.ids().len());
+        for (place, (id, held)) in wanted.iter().enumerate() {
+            let Some(slot) = self.rows.find(&probe, place, id) else {
+                found.unwritten();
+                continue;
+            };
+            let Row { header, floats } = self.rows.row(slot);
+            let version = header.version;
+            let allowance = staleness.allowance(version, header.samples as f32);
+            if held.is_some_and(|held| staleness.is_still_good(id, held, version, allowance)) {
+                found.still_good(version, allowance);
+            } else {
+                let (values, state) = floats.split_at(self.spec.dim);
+                found.row(version, allowance, self.spec.optimizer.squares(state), values, mix(noise ^ id.0));
+            }
+        }
+        found.finish()
+    }
+
+    /// Sets the rows of `block`: as changed by the entry `at`, or, with none, exactly as a scan found them.
+    pub fn load(&mut self, block: &RowBlock, at: Option<At>) -> Result<(), Malformed> {
+        let rows = block.rows(self.spec.row_floats())?;
+        let ids = rows.clone().map(|row| row.header.id);
+        if rows.clone().any(|row| Version(0) == { row.header.version }) {
+            return Err(Malformed::Content("a stored row has version 0"));
+        }
+        let probe = self.rows.probe(ids.clone());
+        let done = at.map(|at| self.done_already(at, &probe, ids)).unwrap_or_default();
+        let mut windows = block.windows(self.spec.window_floats());
+        for (place, given) in rows.enumerate().filter(|(place, _)| done.get(*place) != Some(&true)) {
+            let slot = self.rows.find_or_insert(&probe, place, given.header.id);
+            let row = self.rows.row_mut(slot);
+            self.versions =
+                self.versions.wrapping_sub(row.header.version.0).wrapping_add(given.header.version.0);
+            let changed_at = at.map_or(given.header.changed_at, |at| at.index);
+            *row.header = RowHeader { changed_at, window: WindowSlot::NONE, ..*given.header };
+            row.floats.as_mut_bytes().copy_from_slice(given.floats);
+            if at.is_none() && WindowSlot::IN_BLOCK == { given.header.window } {
+                let (header, floats) =
+                    windows.next().ok_or(Malformed::Content("a row's window is missing"))?;
+                row.header.window = self.windows.open(WindowSlot::NONE, slot, header, self.traffic.carried);
+                self.windows.floats_mut(row.header.window).as_mut_bytes().copy_from_slice(floats);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes rows, with their windows, from the front of `slots` until the block has about `max_bytes`.
+    pub fn copy(&self, slots: &mut Range<u32>, max_bytes: usize) -> RowBlock {
+        let row_bytes = RowBlock::row_bytes(self.spec.row_floats());
+        let mut block =
+            RowBlockBuilder::new((slots.len() * row_bytes).min(max_bytes.saturating_add(row_bytes)));
+        for slot in slots.map(Slot) {
+            let Row { header, floats } = self.rows.row(slot);
+            match self.window(slot) {
+                Some(window) => block.add_with_window(header, floats.as_bytes(), window),
+                None => block.add(header, floats.as_bytes()),
+            }
+            if block.bytes() >= max_bytes {
+                break;
+            }
+        }
+        block.finish()
+    }
+
+    /// A checksum of these rows that is the same on every replica, in whatever order they are named.
+    pub fn digest(&self, ids: impl Iterator<Item = RowId> + Clone) -> u64 {
+        let probe = self.rows.probe(ids.clone());
+        let slots = ids.enumerate().filter_map(|(place, id)| self.rows.find(&probe, place, id));
+        slots.fold(0, |sum, slot| {
+            let Row { header, floats } = self.rows.row(slot);
+            let window = self.window(slot).map_or([0; 2], |(header, floats)| {
+                [header.as_bytes(), floats.as_bytes()].map(frame::checksum)
+            });
+            let counts = [header.id.0, header.version.0, header.samples, header.changed_at.0];
+            let checksums = [frame::checksum(floats.as_bytes()), window[0], window[1]].map(u64::from);
+            sum.wrapping_add(counts.into_iter().chain(checksums).fold(0, |hash, part| mix(hash ^ part)))
+        })
+    }
+
+    /// Applies one gradient. Returns the row's version before, and its header after.
+    #[inline]
+    fn step(
+        &mut self,
+        index: LogIndex,
+        slot: Slot,
+        pushed: PushedRow,
+        gradient: &[f32],
+        rate: f32,
+    ) -> (Version, RowHeader) {
+        let Self { spec, windows, .. } = self;
+        let row = self.rows.row_mut(slot);
+        let (from, carried) = (row.header.version, self.traffic.carried);
+        if from == Version(0) {
+            spec.create(pushed.id, row.floats);
+        }
+        let open = windows.get(row.header.window, slot, carried);
+        let has_windows = !spec.optimizer.is_linear() && self.bounds.window_rows > 0;
+        let overlap = Overlap::of(pushed.read_at, rate, from, open.map(Into::into));
+        match (overlap, open) {
+            (Overlap::Joins, Some(open)) if has_windows => {
+                spec.join_window(row.floats, windows.floats_mut(row.header.window), gradient, open.rate);
+            }
+            (Overlap::Opens, _) if has_windows => {
+                let header = WindowHeader {
+                    opened: from,
+                    lapses_at: carried + u64::from(self.bounds.window_rows),
+                    rate,
+                };
+                row.header.window = windows.open(row.header.window, slot, header, carried);
+                spec.open_window(row.floats, windows.floats_mut(row.header.window), gradient, rate);
+            }
+            _ => {
+                windows.close(row.header.window, slot);
+                row.header.window = WindowSlot::NONE;
+                spec.optimizer.step(row.floats, gradient, rate);
+            }
+        }
+        row.header.version = Version(from.0.saturating_add(pushed.updates.into()));
+        row.header.samples = row.header.samples.saturating_add(pushed.samples.into());
+        row.header.changed_at = index;
+        self.versions = self.versions.wrapping_add(pushed.updates.into());
+        (from, *row.header)
+    }
+
+    /// During a replay, whether each row has the entry `at` in it already. Otherwise empty.
+    ///
+    /// Decided for all rows before any changes, so an id that an entry names twice is treated alike in both.
+    fn done_already(&self, at: At, probe: &Probe, ids: impl Iterator<Item = RowId>) -> Vec<bool> {
+        if !at.is_replay {
+            return Vec::new();
+        }
+        let slots = ids.enumerate().map(|(place, id)| self.rows.find(probe, place, id));
+        slots
+            .map(|slot| slot.is_some_and(|slot| at.index <= { self.rows.row(slot).header.changed_at }))
+            .collect()
+    }
+
+    fn window(&self, slot: Slot) -> Option<(WindowHeader, &[f32])> {
+        let at = self.rows.row(slot).header.window;
+        self.windows.get(at, slot, self.traffic.carried).map(|header| (header, self.windows.floats(at)))
+    }
+}

@@ -1,0 +1,111 @@
+//! The table of writers, which is what makes a push count exactly once.
+//!
+//! A writer is named by the index of the entry that opened it, so an unknown one is never new. A closed
+//! writer leaves a tombstone with its final count, from which a worker that was paused for long still learns
+//! exactly which pushes to send again. Only the oldest tombstones are forgotten.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use embank_rows::TableId;
+use embank_wire::{LogIndex, Refusal, Sequence, WriterId};
+use serde::{Deserialize, Serialize};
+
+/// Many times a thousand workers on dozens of tables, and still a few megabytes.
+const MAX_OPEN_WRITERS: usize = 1 << 18;
+
+/// A writer stops counting as a worker once the others have pushed this many times each without it.
+const IDLE_ROUNDS: u64 = 16;
+
+/// What a shard knows of a writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum WriterState {
+    /// Its pushes up to `applied` are applied, and it may push the next.
+    Open { applied: Sequence },
+    /// Its pushes up to `applied` are applied, and no later one ever will be.
+    Closed { applied: Sequence },
+    /// It was never opened, or has been forgotten.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Writer {
+    pub table: TableId,
+    pub applied: Sequence,
+    /// How many pushes its table had had at its latest.
+    pub last_push: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Writers {
+    open: BTreeMap<WriterId, Writer>,
+    tombstones: BTreeMap<WriterId, Sequence>,
+    closing_order: VecDeque<WriterId>,
+    /// Writers opened before this entry belong to an older history.
+    history_began: LogIndex,
+}
+
+impl Writers {
+    pub fn state(&self, id: WriterId) -> WriterState {
+        match (self.open.get(&id), self.tombstones.get(&id)) {
+            (Some(writer), _) => WriterState::Open { applied: writer.applied },
+            (None, Some(&applied)) => WriterState::Closed { applied },
+            (None, None) => WriterState::Unknown,
+        }
+    }
+
+    pub fn open_ids(&self) -> impl Iterator<Item = WriterId> {
+        self.open.keys().copied()
+    }
+
+    pub fn get(&self, id: WriterId) -> Option<&Writer> {
+        self.open.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: WriterId) -> Option<&mut Writer> {
+        self.open.get_mut(&id)
+    }
+
+    /// Why a writer that is neither open nor has a tombstone is refused.
+    pub fn refuse_unknown(&self, id: WriterId) -> Refusal {
+        if id.0 < self.history_began.0 { Refusal::HistoryChanged } else { Refusal::UnknownWriter }
+    }
+
+    pub fn check_room(&self) -> Result<(), Refusal> {
+        if self.open.len() >= MAX_OPEN_WRITERS {
+            return Err(Refusal::Full(format!("a shard takes at most {MAX_OPEN_WRITERS} writers")));
+        }
+        Ok(())
+    }
+
+    pub fn open(&mut self, index: LogIndex, table: TableId) -> Result<WriterId, Refusal> {
+        self.check_room()?;
+        self.open.insert(WriterId(index.0), Writer { table, applied: Sequence(0), last_push: 0 });
+        Ok(WriterId(index.0))
+    }
+
+    /// Closes a writer if it is open, and returns it.
+    pub fn close(&mut self, id: WriterId, max_tombstones: usize) -> Option<Writer> {
+        let writer = self.open.remove(&id)?;
+        self.tombstones.insert(id, writer.applied);
+        self.closing_order.push_back(id);
+        let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));
+        for oldest in self.closing_order.drain(..excess) {
+            self.tombstones.remove(&oldest);
+        }
+        Some(writer)
+    }
+
+    /// Forgets every writer, so that no retry crosses into the history that begins at `index`.
+    pub fn begin_history(&mut self, index: LogIndex) {
+        *self = Self { history_began: index, ..Self::default() };
+    }
+
+    /// How many writers have lately pushed to `table`, which has had so many `pushes`.
+    pub fn count_workers(&self, table: TableId, pushes: u64) -> u32 {
+        let pushers =
+            || self.open.values().filter(|writer| writer.table == table && writer.applied > Sequence(0));
+        let lately = IDLE_ROUNDS * pushers().count() as u64;
+        pushers().filter(|writer| pushes.saturating_sub(writer.last_push) <= lately).count() as u32
+    }
+}
