@@ -77,9 +77,7 @@ impl Table {
 
         for (place, (pushed, line)) in push.rows.iter(self.spec.dim).enumerate() {
             self.traffic.carried += 1;
-            if done.get(place) == Some(&true)
-                || (embank_planted::is_on("half-applied-push") && place % 2 == 1)
-            {
+            if done.get(place) == Some(&true) {
                 continue;
             }
             let slot = self.rows.find_or_insert(&probe, place, pushed.id);
@@ -88,6 +86,9 @@ impl Table {
             }
             before_change(slot, self.rows.row(slot));
             push.rows.format().decode(line, &mut gradient);
+            if embank_planted::is_on("half-applied-push") && at.index.0.is_multiple_of(64) {
+                gradient.fill(0.0);
+            }
             let (from, header) = self.step(at.index, slot, pushed, &gradient, push.rate);
             if has_feed {
                 let allowance = staleness.allowance(header.version, header.samples as f32);

@@ -54,3 +54,50 @@ pub trait Fs {
         self.sync_names()
     }
 }
+
+/// Lets the files outlive a disk that fails to open.
+impl<F: Fs> Fs for &mut F {
+    fn list(&mut self) -> io::Result<Vec<String>> {
+        (**self).list()
+    }
+
+    fn create(&mut self, name: &str) -> io::Result<()> {
+        (**self).create(name)
+    }
+
+    fn size(&mut self, name: &str) -> io::Result<u64> {
+        (**self).size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        (**self).read(name, offset, length)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, parts: &mut [IoSlice<'_>]) -> io::Result<()> {
+        (**self).write(name, offset, parts)
+    }
+
+    fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
+        (**self).truncate(name, length)
+    }
+
+    fn sync(&mut self, name: &str) -> io::Result<()> {
+        (**self).sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        (**self).rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> io::Result<()> {
+        (**self).remove(name)
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        (**self).sync_names()
+    }
+
+    fn free_bytes(&mut self) -> io::Result<u64> {
+        (**self).free_bytes()
+    }
+}

@@ -1,0 +1,136 @@
+//! Exactly once, windows, the feed, and what is refused.
+
+use embank_rows::{Bounds, Format, RowId, ShardId, TableId};
+use embank_shard::{Entry, Outcome, Settings, WriterState};
+use embank_wire::{Feed, Found, History, LogIndex, Read, Refusal, RequestId, Sequence, WantedRowsBuilder};
+
+use crate::{ADAGRAD, Logged, SGD, TABLE, push, settings};
+
+fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
+    let mut rows = WantedRowsBuilder::default();
+    ids.iter().for_each(|&id| rows.add(RowId(id), None));
+    let rows = rows.finish(Format::F32);
+    Read { id: RequestId(1), revision: 1, writer: None, after: Sequence(0), cursor, confirm: false, rows }
+}
+
+/// A row's version and first value.
+fn row(logged: &Logged, id: u64) -> (u64, f32) {
+    let rows = logged.shard.read(TABLE, &read(&[id], None)).unwrap().rows;
+    match rows.iter(Format::F32, 2).next().unwrap() {
+        Found::Row { version, line, .. } => (version.0, f32::from_le_bytes(*line.first_chunk().unwrap())),
+        _ => (0, 0.0),
+    }
+}
+
+#[test]
+fn a_push_counts_once_and_only_in_its_turn() {
+    let mut logged = Logged::new(settings(), SGD, Bounds::default());
+    let writer = logged.open(TABLE);
+    let acknowledged = |applied| Outcome::Acknowledged { writer, applied: Sequence(applied) };
+    let mut send = |sequence| logged.apply(push(TABLE, writer, sequence, &[(u64::MAX, 0, 1.0)]));
+    assert_eq!(send(2), Outcome::Refused(Refusal::Gap));
+    assert_eq!([1, 1, 2, 1].map(&mut send), [1, 1, 2, 2].map(acknowledged));
+    assert_eq!(row(&logged, u64::MAX), (2, -2.0));
+    assert_eq!(row(&logged, 0), (0, 0.0));
+    assert_eq!(logged.shard.census(TABLE).map(|census| (census.rows, census.versions)), Some((1, 2)));
+}
+
+#[test]
+fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
+    let mut logged = Logged::new(Settings { tombstones: 1, ..settings() }, SGD, Bounds::default());
+    let (writer, other) = (logged.open(TABLE), logged.open(TABLE));
+    logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
+    let closed = Outcome::Closed { writer, applied: Sequence(1) };
+    assert_eq!(logged.apply(Entry::Close { writer }), closed);
+    assert_eq!(logged.apply(push(TABLE, writer, 2, &[(7, 0, 1.0)])), closed);
+
+    logged.apply(Entry::Close { writer: other });
+    assert_eq!(logged.shard.writer(writer), WriterState::Unknown);
+    assert_eq!(
+        logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)])),
+        Outcome::Refused(Refusal::UnknownWriter)
+    );
+    assert_eq!(row(&logged, 7), (1, -1.0));
+}
+
+#[test]
+fn no_retry_crosses_into_a_new_history() {
+    let mut logged = Logged::new(settings(), SGD, Bounds::default());
+    let writer = logged.open(TABLE);
+    logged.change_catalog(|catalog| catalog.history = History(1));
+    assert_eq!(logged.shard.check_history(History(0)), Err(Refusal::HistoryChanged));
+    assert_eq!(
+        logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)])),
+        Outcome::Refused(Refusal::HistoryChanged)
+    );
+    assert_eq!(row(&logged, 7), (0, 0.0));
+}
+
+#[test]
+fn overlapping_pushes_make_one_step_until_their_window_lapses() {
+    let after = |window_rows, pushes: &[(u64, u64, f32)]| {
+        let mut logged = Logged::new(settings(), ADAGRAD, Bounds { window_rows, ..Bounds::default() });
+        let writer = logged.open(TABLE);
+        for (sequence, &pushed) in (1..).zip(pushes) {
+            logged.apply(push(TABLE, writer, sequence, &[pushed]));
+        }
+        row(&logged, 7)
+    };
+    let stepped = |gradients: &[[f32; 2]]| {
+        let mut row = [0.0; 3];
+        gradients.iter().for_each(|gradient| ADAGRAD.step(&mut row, gradient, 1.0));
+        (3, row[0])
+    };
+    let pushes = [(7, 0, 1.0), (7, 0, 2.0), (8, 0, 0.0), (7, 0, 3.0)];
+    assert_eq!(after(3, &pushes), stepped(&[[1.0, 1.0], [5.0, 2.0]]));
+    assert_eq!(after(2, &pushes), stepped(&[[1.0, 1.0], [2.0, 1.0], [3.0, 1.0]]));
+    assert_eq!(after(0, &pushes), after(2, &pushes));
+}
+
+#[test]
+fn the_feed_announces_a_row_before_a_copy_can_pass_the_read_bound() {
+    let mut logged =
+        Logged::new(settings(), SGD, Bounds { read_bound: 9, adaptive: false, ..Bounds::default() });
+    let writer = logged.open(TABLE);
+    let (mut copy, mut announcements) = (0, 0);
+    for version in 1..=100 {
+        let cursor = logged.shard.applied();
+        logged.apply(push(TABLE, writer, version, &[(7, 0, 1.0)]));
+        let feed = logged.shard.read(TABLE, &read(&[], Some(cursor))).unwrap().feed;
+        if feed.announced().unwrap().eq([RowId(7)]) {
+            (copy, announcements) = (version, announcements + 1);
+        }
+        assert!(version - copy <= 9);
+    }
+    assert_eq!(announcements, 10);
+}
+
+#[test]
+fn the_feed_lapses_over_a_time_when_too_many_workers_made_it_not_worth_keeping() {
+    let mut logged = Logged::new(settings(), SGD, Bounds { read_bound: 3, ..Bounds::default() });
+    let (first, second) = (logged.open(TABLE), logged.open(TABLE));
+    let feed = |logged: &Logged, cursor| logged.shard.read(TABLE, &read(&[], Some(cursor))).unwrap().feed;
+    logged.apply(push(TABLE, first, 1, &[(7, 0, 1.0)]));
+    let cursor = logged.shard.applied();
+    assert_ne!(feed(&logged, cursor), Feed::Lapsed);
+    logged.apply(push(TABLE, second, 1, &[(7, 0, 1.0)]));
+    logged.apply(Entry::Close { writer: second });
+    assert_eq!(feed(&logged, cursor), Feed::Lapsed);
+    assert_ne!(feed(&logged, logged.shard.applied()), Feed::Lapsed);
+}
+
+#[test]
+fn entries_that_would_harm_the_shard_are_refused_before_the_log() {
+    let mut logged = Logged::new(Settings::new(ShardId(0), 2, 0), SGD, Bounds::default());
+    let writer = logged.open(TABLE);
+    let [ours, theirs] = [0, 1].map(|shard| (0..).find(|&id| RowId(id).shard(2) == ShardId(shard)).unwrap());
+    let check = |logged: &Logged, table, id, gradient| {
+        logged.shard.check(&push(table, writer, 1, &[(id, 0, gradient)]))
+    };
+    assert_eq!(check(&logged, TABLE, ours, 1.0), Ok(()));
+    assert!(matches!(check(&logged, TABLE, theirs, 1.0), Err(Refusal::Invalid(_))));
+    assert!(matches!(check(&logged, TABLE, ours, f32::NAN), Err(Refusal::Invalid(_))));
+    assert_eq!(check(&logged, TableId(2), ours, 1.0), Err(Refusal::Busy));
+    logged.change_catalog(|catalog| catalog.tables.clear());
+    assert_eq!(check(&logged, TABLE, ours, 1.0), Err(Refusal::Dropped));
+}

@@ -1,0 +1,152 @@
+//! Scans and snapshots that are taken while the log moves on.
+
+use std::collections::BTreeMap;
+
+use embank_rows::{Bounds, TableId};
+use embank_shard::{Entry, Loader, Settings, Shard, Snapshot, SnapshotError, WriterState};
+use embank_wire::{LogIndex, Refusal};
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::{ADAGRAD, Logged, TABLE, push, settings, table};
+
+/// Windows that lapse all the time.
+fn bounds() -> Bounds {
+    Bounds { window_rows: 60, ..Bounds::default() }
+}
+
+/// Applies one entry of any kind, mostly contended pushes to ids below `ids`, some of them repeated.
+fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
+    let tables: Vec<_> = logged.shard.catalog().tables.iter().map(|table| table.id).collect();
+    let chosen = *tables.choose(rng).unwrap();
+    let opened_here =
+        |writer: &embank_wire::WriterId| logged.log[writer.0 as usize - 1] == Entry::Open { table: chosen };
+    match (rng.random_range(0..40), logged.shard.writers().filter(opened_here).choose(rng)) {
+        (0, _) => logged.change_catalog(|catalog| {
+            catalog.tables.truncate(1);
+            catalog.tables[0].bounds.window_rows = rng.random_range(0..200);
+            catalog.tables.push(table(catalog.last_table.next(), ADAGRAD, bounds()));
+        }),
+        (1, Some(writer)) => drop(logged.apply(Entry::Close { writer })),
+        (2, _) | (_, None) => drop(logged.open(chosen)),
+        (_, Some(writer)) => {
+            let WriterState::Open { applied } = logged.shard.writer(writer) else { unreachable!() };
+            let count = rng.random_range(0..ids / 4);
+            let rows: Vec<_> = (0..count)
+                .map(|_| (rng.random_range(0..ids), rng.random_range(0..9), rng.random()))
+                .collect();
+            logged.apply(push(chosen, writer, applied.0 + u64::from(rng.random_bool(0.9)), &rows));
+        }
+    }
+}
+
+#[test]
+fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+        (0..rng.random_range(0..40)).for_each(|_| churn(&mut logged, &mut rng, 80));
+
+        let mut scan = logged.shard.scan();
+        let mut loader = Loader::new(Settings { hash_seed: seed, ..settings() });
+        while let Some(block) = logged.shard.next_block(&mut scan, 300) {
+            loader.add(&block).unwrap();
+            (0..rng.random_range(0..4)).for_each(|_| churn(&mut logged, &mut rng, 80));
+        }
+        let mut copy = loader.finish(logged.shard.applied()).unwrap();
+        for later in [0, 30] {
+            (0..later).for_each(|_| churn(&mut logged, &mut rng, 80));
+            for entry in &logged.log[copy.applied().0 as usize..] {
+                copy.apply(copy.applied().next(), entry);
+            }
+            assert!(copy.is_settled());
+            assert_eq!(copy.digest(), logged.shard.digest(), "seed {seed}");
+            assert_eq!(copy.census(TABLE).unwrap().versions, logged.shard.census(TABLE).unwrap().versions);
+        }
+    }
+}
+
+#[test]
+fn replicas_that_differ_in_one_gradient_soon_differ_in_a_digest() {
+    let digests = |first_gradient| {
+        let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+        let writer = logged.open(TABLE);
+        logged.apply(push(TABLE, writer, 1, &[(7, 0, first_gradient)]));
+        let apply = |sequence| {
+            logged.shard.apply(LogIndex(sequence + 2), &push(TABLE, writer, sequence, &[(7, 0, 1.0)]))
+        };
+        (2..300).map(apply).filter_map(|applied| applied.digest).collect::<Vec<_>>()
+    };
+    assert_eq!(digests(1.0), digests(1.0));
+    assert_ne!(digests(1.0), digests(2.0));
+}
+
+type Rows = BTreeMap<u64, (u64, Vec<u8>)>;
+
+/// Takes one block into `rows`, or says that there was none.
+fn take(shard: &Shard, snapshot: &Snapshot, rows: &mut Rows) -> bool {
+    let Some((_, block)) = shard.next_rows(snapshot).unwrap() else { return false };
+    for row in block.rows(3).unwrap() {
+        let twice = rows.insert(row.header.id.0, (row.header.version.0, row.floats.to_vec()));
+        assert_eq!(twice, None);
+    }
+    true
+}
+
+fn all_rows(shard: &mut Shard) -> Rows {
+    let (snapshot, mut rows) = (shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
+    while take(shard, &snapshot, &mut rows) {}
+    assert_eq!(rows.len() as u64, shard.census(TABLE).unwrap().rows);
+    rows
+}
+
+#[test]
+fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+    let (mut restored, mut since) = (Rows::new(), LogIndex(0));
+    for entries_before in [25, 0, 3] {
+        (0..entries_before).for_each(|_| churn(&mut logged, &mut rng, 100_000));
+        let expected = all_rows(&mut logged.shard);
+        let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
+        while take(&logged.shard, &snapshot, &mut rows) {
+            churn(&mut logged, &mut rng, 100_000);
+        }
+        assert!(rows.iter().all(|(id, row)| restored.get(id) != Some(row)));
+        restored.extend(rows);
+        assert!(restored.len() > 50_000 && restored == expected);
+        since = snapshot.position();
+    }
+}
+
+#[test]
+fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
+    let mut logged = Logged::new(Settings { snapshot_bytes: 0, ..settings() }, ADAGRAD, bounds());
+    let writer = logged.open(TABLE);
+    let touch = |sequence, ids: std::ops::Range<u64>| {
+        push(TABLE, writer, sequence, &ids.map(|id| (id, u64::MAX, 1.0)).collect::<Vec<_>>())
+    };
+    logged.apply(touch(1, 0..100_000));
+    let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
+    logged.apply(touch(2, 0..20_000));
+    assert_eq!(logged.shard.check(&touch(3, 0..1)), Err(Refusal::Busy));
+    logged.shard.next_rows(&snapshot).unwrap();
+    assert_eq!(logged.shard.check(&touch(3, 0..1)), Ok(()));
+
+    logged.apply(touch(3, 0..100_000));
+    assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Overrun));
+    assert_eq!(logged.shard.check(&touch(4, 0..1)), Ok(()));
+}
+
+#[test]
+fn a_snapshot_fails_rather_than_mix_states() {
+    let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+    let writer = logged.open(TABLE);
+    logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
+    assert!(logged.shard.snapshot(&[(TableId(9), LogIndex(0))]).is_err());
+    let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
+    assert_eq!(Shard::new(settings()).next_rows(&snapshot), Err(SnapshotError::Reloaded));
+    logged.change_catalog(|catalog| catalog.tables.clear());
+    assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Dropped));
+}

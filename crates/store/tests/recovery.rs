@@ -1,0 +1,296 @@
+//! What a disk holds after power cuts, torn writes, flipped bits and cut files.
+
+use std::io;
+
+use bytes::Bytes;
+use embank_store::{
+    Command, Completion, Disk, DiskSettings, Fs, RealFs, Record, Recovered, SegmentSpan, SimFs,
+};
+use embank_wire::{Epoch, LogIndex};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const SMALL: DiskSettings = DiskSettings { log_file_bytes: 300, reserve_bytes: 0 };
+
+fn record(epoch: u64, index: u64) -> Record {
+    let payload = format!("{epoch}/{index} ").repeat((index * 7 % 9) as usize).into();
+    Record { epoch: Epoch(epoch), index: LogIndex(index), payload }
+}
+
+fn append(epoch: u64, indices: impl IntoIterator<Item = u64>, committed: u64) -> Command {
+    let records = indices.into_iter().map(|index| record(epoch, index)).collect();
+    Command::Append { records, committed: LogIndex(committed) }
+}
+
+fn segment(position: u64, settled: u64) -> Vec<Command> {
+    let mut commands = vec![Command::BeginSegment { position: LogIndex(position) }];
+    commands.extend(blocks(LogIndex(position)).into_iter().map(Command::WriteBlock));
+    commands.push(Command::FinishSegment { settled: LogIndex(settled) });
+    commands
+}
+
+fn blocks(position: LogIndex) -> Vec<Bytes> {
+    (0..3).map(|block| format!("rows {block} at {position}").repeat(block).into()).collect()
+}
+
+const SYNC: Command = Command::Sync { ticket: 0 };
+
+/// All that a restarted replica can learn from a disk.
+#[derive(Debug, PartialEq)]
+struct Found {
+    recovered: Recovered,
+    records: Vec<Record>,
+    /// `None` if the segment is missing or damaged.
+    blocks: Option<Vec<Bytes>>,
+}
+
+fn reopen<F: Fs>(fs: F) -> (Disk<F>, Found) {
+    let (mut disk, recovered) = Disk::open(fs, SMALL).unwrap();
+    let mut records: Vec<Record> = Vec::new();
+    loop {
+        let from = records.last().map_or(recovered.base.1, |last| last.index).next();
+        match disk.run(Command::Read { from, max_bytes: 150 }).unwrap() {
+            Some(Completion::Records { records: more, .. }) if !more.is_empty() => records.extend(more),
+            _ => break,
+        }
+    }
+    let mut blocks = recovered.segment.map(|_| Vec::new());
+    while let Some(so_far) = &mut blocks {
+        match disk.run(Command::LoadSegment).unwrap().unwrap() {
+            Completion::Block(block) => so_far.push(block),
+            Completion::SegmentEnd => break,
+            _ => blocks = None,
+        }
+    }
+    assert_eq!(records.last().map_or(recovered.base, |last| (last.epoch, last.index)), recovered.last);
+    (disk, Found { recovered, records, blocks })
+}
+
+/// Three log files in two epochs, all synced, and a segment.
+fn fill<F: Fs>(fs: F) -> F {
+    let (mut disk, _) = Disk::open(fs, SMALL).unwrap();
+    for index in 1..=11 {
+        disk.run_batch([append(1 + index / 6, [index], index - 1), SYNC]).unwrap();
+    }
+    disk.run_batch(segment(2, 4)).unwrap();
+    disk.into_fs()
+}
+
+#[test]
+fn a_real_folder_gives_back_what_a_simulated_one_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("new/shard");
+    drop(fill(RealFs::open(&path).unwrap()));
+    let (_, found) = reopen(RealFs::open(&path).unwrap());
+    assert_eq!(found, reopen(fill(SimFs::default())).1);
+    assert_eq!(found.records, (1..=11).map(|index| record(1 + index / 6, index)).collect::<Vec<_>>());
+    assert_eq!(found.recovered.epochs, [(Epoch(1), LogIndex(1)), (Epoch(2), LogIndex(6))]);
+    assert_eq!(found.recovered.committed, LogIndex(10));
+    assert_eq!(found.recovered.segment, Some(SegmentSpan { position: LogIndex(2), settled: LogIndex(4) }));
+    assert_eq!(found.blocks, Some(blocks(LogIndex(2))));
+}
+
+#[test]
+fn no_flipped_bit_loses_or_alters_a_synced_record_in_silence() {
+    let mut intact = fill(SimFs::default());
+    let (_, whole) = reopen(intact.clone());
+    let names = intact.list().unwrap();
+    assert!(names.len() >= 4, "{names:?}");
+    for name in names {
+        for bit in 0..intact.size(&name).unwrap() as usize * 8 {
+            let mut fs = intact.clone();
+            fs.flip_bit(&name, bit).unwrap();
+            let (_, found) = reopen(fs);
+            if name == "segment" {
+                assert_eq!((found.blocks, &found.records), (None, &whole.records), "bit {bit}");
+            } else if found.recovered.damage.is_none() {
+                // Only a seal can be hit without harm.
+                assert_eq!((found.records, found.blocks), (whole.records.clone(), whole.blocks.clone()));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_cut_at_any_offset_is_noticed_or_leaves_a_true_prefix_of_the_log() {
+    let mut intact = fill(SimFs::default());
+    let (_, whole) = reopen(intact.clone());
+    let names = intact.list().unwrap();
+    let newest = names.iter().filter(|name| name.starts_with("log")).max().unwrap();
+    for name in &names {
+        for length in 0..intact.size(name).unwrap() {
+            let mut fs = intact.clone();
+            fs.truncate(name, length).unwrap();
+            let (_, found) = reopen(fs);
+            if name == "segment" {
+                assert_eq!(found.blocks, None);
+            } else if found.recovered.damage.is_none() {
+                // A shorter newest file is a disk rolled back, which only a peer can expose.
+                assert!(whole.records.starts_with(&found.records));
+                assert!(name == newest || found.records == whole.records, "{name} cut to {length}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flip_in_records_that_were_never_synced_is_a_torn_tail() {
+    let (mut disk, _) = Disk::open(SimFs::default(), DiskSettings::default()).unwrap();
+    disk.run_batch([append(1, 1..=2, 0), SYNC]).unwrap();
+    let name = disk.fs_mut().list().unwrap().remove(0);
+    let synced_bytes = disk.fs_mut().size(&name).unwrap() as usize;
+    disk.run(append(1, 3..=6, 0)).unwrap();
+    let mut intact = disk.into_fs();
+    for byte in synced_bytes..intact.size(&name).unwrap() as usize {
+        let mut fs = intact.clone();
+        fs.flip_bit(&name, byte * 8).unwrap();
+        let (_, found) = reopen(fs);
+        assert_eq!(found.recovered.damage, None);
+        assert!((2..6).contains(&found.records.len()));
+    }
+}
+
+#[test]
+fn a_damaged_disk_keeps_its_files_until_it_is_written_and_is_then_as_new() {
+    let mut fs = fill(SimFs::default());
+    let names = fs.list().unwrap();
+    fs.flip_bit(&names[0], 800).unwrap();
+    let (mut disk, found) = reopen(fs);
+    assert!(found.recovered.damage.unwrap().contains(&names[0]));
+    assert_eq!(disk.fs_mut().list().unwrap(), names);
+
+    disk.run_batch([append(3, [1], 0), SYNC]).unwrap();
+    let (_, found) = reopen(disk.into_fs());
+    assert_eq!((found.recovered.damage, found.records, found.blocks), (None, vec![record(3, 1)], None));
+}
+
+#[test]
+fn a_full_disk_costs_the_new_segment_and_nothing_else() {
+    let mut fs = fill(SimFs::default());
+    let (_, before) = reopen(fs.clone());
+    fs.set_capacity(Some(fs.used_bytes() + 60));
+    let (mut disk, _) = reopen(fs);
+    assert_eq!(disk.run_batch(segment(9, 10)).unwrap().last(), Some(&Completion::SegmentAbandoned));
+    disk.fs_mut().set_capacity(Some(0));
+    assert_eq!(reopen(disk.into_fs()).1, before);
+}
+
+#[test]
+fn trimming_bounds_the_disk_however_long_the_log_runs() {
+    let (mut disk, _) = Disk::open(SimFs::default(), SMALL).unwrap();
+    for index in 1..2000 {
+        disk.run_batch([append(1, [index], index), SYNC]).unwrap();
+        if index % 20 == 0 {
+            disk.run_batch(segment(index, index)).unwrap();
+            disk.run(Command::Trim { through: LogIndex(index) }).unwrap();
+        }
+        assert!(disk.fs_mut().used_bytes() < 3000);
+    }
+}
+
+/// What a disk has been told, and how much of that it has promised to keep.
+#[derive(Clone, Default)]
+struct Model {
+    /// Every record since the last reset, and first the one that the reset named.
+    log: Vec<(Epoch, LogIndex)>,
+    synced: u64,
+    committed: u64,
+    segment: Option<SegmentSpan>,
+    epoch: u64,
+}
+
+impl Model {
+    fn last(&self) -> u64 {
+        self.log.last().unwrap().1.0
+    }
+
+    fn next_commands(&mut self, rng: &mut SmallRng) -> Vec<Command> {
+        let last = self.last();
+        match rng.random_range(0..20) {
+            0..9 => {
+                let indices = last + 1..=last + rng.random_range(1..4);
+                self.log.extend(indices.clone().map(|index| (Epoch(self.epoch), LogIndex(index))));
+                self.committed = rng.random_range(self.committed..=self.synced.max(self.committed));
+                vec![append(self.epoch, indices, self.committed)]
+            }
+            9..14 => {
+                self.synced = last;
+                vec![SYNC]
+            }
+            14..16 => {
+                let after = rng.random_range(self.committed..=last);
+                self.log.retain(|record| record.1.0 <= after);
+                (self.synced, self.epoch) = (self.synced.min(after), self.epoch + 1);
+                vec![Command::Truncate { after: LogIndex(after) }]
+            }
+            16..19 => {
+                let oldest = self.segment.map_or(self.log[0].1, |span| span.position).0;
+                let position = LogIndex(rng.random_range(oldest..=self.committed));
+                self.segment = Some(SegmentSpan { position, settled: LogIndex(self.committed) });
+                [segment(position.0, self.committed), vec![Command::Trim { through: position }]].concat()
+            }
+            _ => {
+                let (epoch, index) = (self.epoch + 1, rng.random_range(0..100));
+                let after = (Epoch(epoch), LogIndex(index));
+                *self = Self { log: vec![after], synced: index, committed: index, segment: None, epoch };
+                vec![Command::Reset { after }]
+            }
+        }
+    }
+
+    fn has_log_of(&self, found: &Found) -> bool {
+        let from_base: Vec<_> =
+            self.log.iter().skip_while(|&&record| record != found.recovered.base).collect();
+        !from_base.is_empty()
+            && found.records.len() < from_base.len()
+            && found
+                .records
+                .iter()
+                .zip(&from_base[1..])
+                .all(|(found, told)| *found == record(told.0.0, told.1.0))
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_keeps_all_that_was_synced_and_revives_nothing() {
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut model = Model { log: vec![Default::default()], ..Model::default() };
+        let (mut disk, _) = reopen(SimFs::default());
+        for _ in 0..30 {
+            disk.fs_mut().fail_after(rng.random_range(0..40));
+            let mut before;
+            loop {
+                before = model.clone();
+                let outcome: io::Result<_> = disk.run_batch(model.next_commands(&mut rng));
+                if outcome.is_err() {
+                    break;
+                }
+            }
+            let mut fs = disk.into_fs();
+            fs.crash(rng.random());
+            // The power may fail again during recovery.
+            fs.fail_after(rng.random_range(0..6));
+            let _ = Disk::open(&mut fs, SMALL);
+            fs.crash(rng.random());
+
+            let found;
+            (disk, found) = reopen(fs);
+            let Recovered { base, last, committed, segment, ref damage, .. } = found.recovered;
+            assert_eq!(*damage, None, "seed {seed}");
+            let is_reset = model.log[0] != before.log[0];
+            let kept = if is_reset && !model.has_log_of(&found) {
+                before.synced
+            } else {
+                model.synced.min(before.synced)
+            };
+            assert!(model.has_log_of(&found) || before.has_log_of(&found), "seed {seed}");
+            assert!(last.1.0 >= kept && committed.0 <= model.committed.max(before.committed), "seed {seed}");
+            assert!(segment == model.segment || segment == before.segment, "seed {seed}");
+            assert_eq!(found.blocks, segment.map(|span| blocks(span.position)));
+
+            let log = [base].into_iter().chain(found.records.iter().map(|it| (it.epoch, it.index))).collect();
+            model = Model { log, synced: last.1.0, committed: committed.0, segment, epoch: model.epoch + 1 };
+        }
+    }
+}
