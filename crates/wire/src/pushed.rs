@@ -62,6 +62,13 @@ impl PushedRows {
         )
     }
 
+    /// The gradient's line of the row at `place`.
+    #[inline]
+    pub fn line(&self, place: usize, dim: usize) -> &[u8] {
+        let line_bytes = self.format.line_bytes(dim);
+        &self.gradients[place * line_bytes..][..line_bytes]
+    }
+
     /// Makes sure that the rows are whole, `dim` wide, and cannot overflow what they are applied to.
     pub fn check(&self, dim: usize) -> Result<(), Malformed> {
         let rows = self.ids().len();

@@ -1,0 +1,298 @@
+//! The state that all calls share, and its side towards the network and the clock.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use embank_rows::{Bounds, Invalid, RowId, ShardId, TableSpec, mix};
+use embank_wire::{Answer, Ask, PushedRowsBuilder, Refusal, Subject, Table, Time};
+
+use crate::entry::{Entries, Slot};
+use crate::error::{Error, Lost};
+use crate::exact::Gathered;
+use crate::policy::Policy;
+use crate::reader::{Manner, Reader};
+use crate::rules::Rules;
+use crate::settings::Settings;
+use crate::stats::Stats;
+use crate::steps::{CallId, Steps};
+use crate::update::{Cause, Sweep};
+use crate::writer::Writer;
+
+/// How many of the largest batch may be in flight, and the fewest rows that may be.
+const BATCHES_IN_FLIGHT: usize = 8;
+const LEAST_ROWS_IN_FLIGHT: usize = 1 << 14;
+/// The slots to set aside, in batches, for steps under way and for pushes with their payload.
+const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
+
+/// One worker's state for one table.
+///
+/// Shards start out connected. After every call, send what [`Self::poll_request`] yields, and then
+/// arrange for [`Self::handle_timer`] to be called at [`Self::next_timer`].
+pub struct Cache {
+    pub(crate) spec: TableSpec,
+    pub(crate) bounds: Bounds,
+    pub(crate) settings: Settings,
+    pub(crate) rules: Rules,
+    pub(crate) seed: u64,
+    manner: Manner,
+    pub(crate) most_pushed_rows: usize,
+    /// How many slots fit in `cache_bytes`.
+    pub(crate) capacity: usize,
+    /// The most workers that a shard has lately counted.
+    pub(crate) workers: u32,
+
+    pub(crate) entries: Entries,
+    pub(crate) policy: Policy,
+    pub(crate) steps: Steps,
+    pub(crate) exact_reads: BTreeMap<CallId, Gathered>,
+    pub(crate) sweep: Sweep,
+    /// The rate at which gradients are pushed.
+    pub(crate) rate: f32,
+
+    pub(crate) shards: Vec<Shard>,
+    /// The shards that may have something to send.
+    pub(crate) stirred: BTreeSet<ShardId>,
+    retry_at: Option<Time>,
+    now: Time,
+    last_call: CallId,
+
+    pub(crate) is_closing: bool,
+    /// Why the cache is of no more use, or of none for reading.
+    failure: Option<Refusal>,
+    read_failure: Option<Refusal>,
+    /// What has not been reported yet.
+    pub(crate) lost: Option<Lost>,
+    pub(crate) stats: Stats,
+}
+
+/// The worker's dealings with one shard.
+#[derive(Default)]
+pub(crate) struct Shard {
+    pub reader: Reader,
+    pub writer: Writer,
+    /// Rows whose buffered gradients go as soon as there is room in flight. Each is pinned.
+    pub due: VecDeque<(Slot, Cause)>,
+    /// How many rows have left `due`.
+    pub dequeued: u64,
+    pub workers: u32,
+    is_disconnected: bool,
+}
+
+impl Cache {
+    /// An empty cache of a `table` that lies on so many `shards`. Each worker needs its own `seed`.
+    pub fn new(table: &Table, shards: u32, settings: Settings, seed: u64) -> Result<Self, Invalid> {
+        let Table { spec, bounds, revision, .. } = *table;
+        spec.check()?;
+        bounds.check()?;
+        settings.check(spec.dim)?;
+        if shards == 0 {
+            return Err(Invalid("a cluster has at least one shard".into()));
+        }
+        let (capacity, seed) = (settings.rows(spec.dim), mix(seed));
+        Ok(Self {
+            spec,
+            bounds,
+            settings,
+            rules: Rules::new(&spec, &bounds, 1, seed),
+            seed,
+            manner: Manner {
+                revision,
+                follows_feed: settings.feed && capacity > 0,
+                confirms: settings.freshness.is_zero(),
+            },
+            most_pushed_rows: PushedRowsBuilder::max_rows(settings.wire, spec.dim),
+            capacity,
+            workers: 1,
+            entries: Entries::new(spec.dim, seed),
+            policy: Policy::new(capacity, seed),
+            steps: Steps::default(),
+            exact_reads: BTreeMap::new(),
+            sweep: Sweep::new(settings.max_age),
+            rate: if spec.optimizer.is_linear() { 1.0 } else { spec.optimizer.lr() },
+            shards: (0..shards).map(|_| Shard::default()).collect(),
+            stirred: BTreeSet::new(),
+            retry_at: None,
+            now: Time(0),
+            last_call: CallId(0),
+            is_closing: false,
+            failure: None,
+            read_failure: None,
+            lost: None,
+            stats: Stats { rows_moved: vec![0; shards as usize], ..Stats::default() },
+        })
+    }
+
+    /// The next request to send. Requests for one shard must be sent in the order yielded.
+    pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, Ask)> {
+        while let Some(&id) = self.stirred.first() {
+            if let Some(ask) = self.poll_shard(now, id) {
+                self.stats.requests += 1;
+                return Some((id, ask));
+            }
+            self.stirred.pop_first();
+        }
+        None
+    }
+
+    /// Takes an answer from a shard's primary. Answers may be late, repeated or out of order.
+    pub fn handle_reply(&mut self, now: Time, shard: ShardId, answer: Answer) {
+        let now = self.tick(now);
+        let Some(Shard { writer, .. }) = self.shards.get_mut(shard.0 as usize) else { return };
+        match answer {
+            Answer::Opened { id, writer: opened } => writer.handle_opened(now, id, opened),
+            Answer::Acknowledged { writer: id, applied } => writer.handle_applied(now, id, applied),
+            Answer::Closed { writer: id, applied } => writer.handle_closed(now, id, applied),
+            Answer::Rows(rows) => self.handle_rows(now, shard, &rows),
+            Answer::Refused { subject, refusal } => self.handle_refusal(now, shard, subject, refusal),
+        }
+        self.settle_pushes(shard);
+        self.stirred.insert(shard);
+    }
+
+    /// Whatever was sent to this shard may be lost. Nothing is sent until [`Self::handle_connected`].
+    pub fn handle_reset(&mut self, shard: ShardId) {
+        let shard = &mut self.shards[shard.0 as usize];
+        shard.is_disconnected = true;
+        shard.reader.handle_reset();
+        shard.writer.handle_reset();
+    }
+
+    /// The shard can be reached again. Everything unanswered is sent anew.
+    pub fn handle_connected(&mut self, shard: ShardId) {
+        self.shards[shard.0 as usize].is_disconnected = false;
+        self.stirred.insert(shard);
+    }
+
+    /// Ends the cache's use because its table was dropped or its history is over. Every later call
+    /// fails, and [`Self::abandon`] says what was lost.
+    pub fn fail(&mut self, refusal: Refusal) {
+        self.give_up(&refusal.to_string());
+        self.failure.get_or_insert(refusal);
+    }
+
+    /// When [`Self::handle_timer`] is due. Calling it early or often does no harm.
+    pub fn next_timer(&self) -> Option<Time> {
+        let sweep = (self.entries.dirty_rows() > 0).then(|| self.sweep.deadline());
+        sweep.into_iter().chain(self.retry_at).min()
+    }
+
+    /// Queues the gradients that have waited long enough, and the retries that are due.
+    pub fn handle_timer(&mut self, now: Time) {
+        let now = self.tick(now);
+        if self.sweep.deadline() <= now {
+            self.sweep_aged(now);
+        }
+        if self.retry_at.take_if(|at| *at <= now).is_some() {
+            self.stirred.extend(self.shard_ids());
+        }
+    }
+
+    /// The shards that have yet to answer something: the ones to blame when a call stays pending.
+    pub fn awaited_shards(&self) -> impl Iterator<Item = ShardId> {
+        let is_awaited = |Shard { reader, writer, .. }: &Shard| {
+            writer.rows() > 0 || !reader.is_done_with(reader.last_ticket())
+        };
+        self.shard_ids().zip(&self.shards).filter(move |(_, shard)| is_awaited(shard)).map(|(id, _)| id)
+    }
+
+    /// What the cache has done so far.
+    pub fn stats(&self) -> Stats {
+        let in_flight: usize = self.shards.iter().map(|shard| shard.writer.bytes()).sum();
+        Stats {
+            cached_rows: self.policy.cached_rows() as u64,
+            dirty_rows: self.entries.dirty_rows() as u64,
+            bytes: (self.entries.bytes() + self.policy.bytes() + in_flight) as u64,
+            ..self.stats.clone()
+        }
+    }
+
+    /// A clock that never gives the same reading twice, so that times also say what happened first.
+    pub(crate) fn tick(&mut self, now: Time) -> Time {
+        self.now = now.max(Time(self.now.0 + 32));
+        self.now
+    }
+
+    pub(crate) fn next_call(&mut self) -> CallId {
+        self.last_call = self.last_call.next();
+        self.last_call
+    }
+
+    #[inline]
+    pub(crate) fn shard_of(&self, id: RowId) -> ShardId {
+        id.shard(self.shards.len() as u32)
+    }
+
+    pub(crate) fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u32).map(ShardId)
+    }
+
+    pub(crate) fn follows_feed(&self) -> bool {
+        self.manner.follows_feed
+    }
+
+    /// How many rows may be cached, next to those that are only passing through.
+    pub(crate) fn room(&self) -> usize {
+        self.capacity - (BATCHES_RESERVED * self.steps.largest).min(self.capacity / 2)
+    }
+
+    /// How many unacknowledged rows one shard may have before updates to it wait.
+    pub(crate) fn window(&self) -> usize {
+        (BATCHES_IN_FLIGHT * self.steps.largest).max(LEAST_ROWS_IN_FLIGHT).div_ceil(self.shards.len())
+    }
+
+    pub(crate) fn check_usable(&self) -> Result<(), Error> {
+        match &self.failure {
+            Some(refusal) => Err(refusal.clone().into()),
+            None if self.is_closing => Err(Error::Closed),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_readable(&self) -> Result<(), Error> {
+        self.check_usable()?;
+        self.read_failure.clone().map_or(Ok(()), |refusal| Err(refusal.into()))
+    }
+
+    pub(crate) fn failure(&self) -> Option<&Refusal> {
+        self.failure.as_ref()
+    }
+
+    fn poll_shard(&mut self, now: Time, id: ShardId) -> Option<Ask> {
+        if self.shards[id.0 as usize].is_disconnected || self.failure.is_some() {
+            return None;
+        }
+        let now = self.tick(now);
+        self.push_due(now, id);
+        let Shard { reader, writer, .. } = &mut self.shards[id.0 as usize];
+        if self.is_closing {
+            writer.retire();
+        }
+        let mut ask = writer.poll(now, &mut self.stats);
+        let mut deadlines = [self.retry_at, writer.deadline(), None];
+        if ask.is_none() && self.read_failure.is_none() {
+            ask = reader.poll(now, self.manner, writer, &mut self.stats).map(Ask::Read);
+            deadlines[2] = reader.deadline();
+        }
+        self.retry_at = deadlines.into_iter().flatten().min();
+        ask
+    }
+
+    fn handle_refusal(&mut self, now: Time, shard: ShardId, subject: Subject, refusal: Refusal) {
+        let Shard { reader, writer, .. } = &mut self.shards[shard.0 as usize];
+        match (subject, &refusal) {
+            (_, Refusal::Dropped | Refusal::HistoryChanged) => self.fail(refusal),
+            // What is buffered can still be flushed.
+            (Subject::Read(_), Refusal::BoundsChanged | Refusal::Invalid(_)) => self.fail_reads(refusal),
+            (Subject::Read(id), _) => {
+                let asked_under = reader.handle_refusal(now, id);
+                if refusal == Refusal::UnknownWriter && asked_under == Some(writer.incarnation()) {
+                    writer.handle_forgotten(&refusal);
+                }
+            }
+            _ => writer.handle_refusal(now, subject, &refusal),
+        }
+    }
+
+    pub(crate) fn fail_reads(&mut self, refusal: Refusal) {
+        self.read_failure.get_or_insert(refusal);
+    }
+}

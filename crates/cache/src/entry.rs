@@ -1,0 +1,290 @@
+//! What the worker knows about each row that it uses, and where that lies in memory.
+//!
+//! A row has a *slot*: an [`Entry`], a line of values and a line for its buffered gradient. The slot
+//! lasts while the row is cached, pinned or has an unacknowledged update. Freed slots are reused last
+//! in, first out, so rows that only pass through stay within the processor's caches.
+
+use embank_rows::{Allowance, RowId, Version, mix, prefetch};
+use embank_wire::Time;
+
+use crate::index::{self, Index, Tag};
+use crate::policy;
+
+/// A row's place in [`Entries`].
+pub(crate) type Slot = u32;
+
+/// How many rows ahead a loop over slots prefetches.
+pub(crate) const AHEAD: usize = 8;
+/// How many ids are probed together: enough to overlap their misses, few enough to stay in L1.
+const GROUP: usize = 64;
+
+/// One row's bookkeeping, in one cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub(crate) struct Entry {
+    pub id: RowId,
+    /// The shard's version of the copy.
+    pub version: Version,
+    /// The copy was within the read bound of all that its shard had acknowledged by this time.
+    pub checked_at: Time,
+    /// What the row's next push says that it read.
+    pub read_at: Version,
+    /// The parts of its [`Allowance`], which would not pack as tightly.
+    pub budget: u32,
+    pub watched: bool,
+    pub late: bool,
+    /// For previews: see [`embank_rows::Optimizer::squares`].
+    pub squares: f32,
+    /// Updates that were pushed and not yet acknowledged.
+    pub in_flight: u32,
+    /// The number of the row's newest line among its shard's pushes.
+    pub last_pushed: u32,
+    /// Occurrences behind the buffered gradient, up to the largest number that fits.
+    pub samples: u32,
+    /// Updates in the buffered gradient.
+    pub buffered: u16,
+    /// The worker's own updates that the values show and `version` does not count.
+    pub previewed: u16,
+    /// Steps, reads and queues that name this slot.
+    pub pins: u16,
+    pub copy: Standing,
+    /// Whether the row is cached, and how often it was used lately: see [`policy`].
+    pub uses: u8,
+    /// Whether a read of the row is on its way.
+    pub asked: bool,
+    /// Whether the buffered gradient is queued to be pushed.
+    pub due: bool,
+}
+
+/// What a slot's values are good for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Nothing.
+    #[default]
+    Missing,
+    /// The feed has not announced the row since the copy was read.
+    Unmarked,
+    /// It has. Only [`Entry::checked_at`] vouches for the copy now.
+    Marked,
+}
+
+impl Entry {
+    pub fn is_cached(&self) -> bool {
+        self.uses > 0
+    }
+
+    pub fn allow(&mut self, allowance: Allowance) {
+        Allowance { budget: self.budget, watched: self.watched, late: self.late } = allowance;
+    }
+
+    /// The version of the copy, if there is one.
+    pub fn held(&self) -> Option<Version> {
+        (self.copy != Standing::Missing).then_some(self.version)
+    }
+}
+
+/// All slots, and the index from ids to them.
+pub(crate) struct Entries {
+    dim: usize,
+    entries: Vec<Entry>,
+    values: Vec<f32>,
+    gradients: Vec<f32>,
+    index: Index,
+    free: Vec<Slot>,
+    /// A bit for each slot with a buffered gradient.
+    dirty: Vec<u64>,
+    dirty_rows: usize,
+    seed: u64,
+}
+
+impl Entries {
+    /// The most memory that one slot costs, wherever it is spent.
+    pub fn bytes_per_row(dim: usize) -> usize {
+        let queues = 3 * size_of::<Slot>();
+        size_of::<Entry>()
+            + 2 * dim * size_of::<f32>()
+            + index::BYTES_PER_ROW
+            + policy::BYTES_PER_ROW
+            + queues
+    }
+
+    pub fn new(dim: usize, seed: u64) -> Self {
+        Self {
+            dim,
+            entries: Vec::new(),
+            values: Vec::new(),
+            gradients: Vec::new(),
+            index: Index::new(),
+            free: Vec::new(),
+            dirty: Vec::new(),
+            dirty_rows: 0,
+            seed,
+        }
+    }
+
+    /// How many slots there are, free ones included.
+    pub fn slots(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let slot_bytes = size_of::<Entry>() + 2 * self.dim * size_of::<f32>();
+        self.slots() * slot_bytes + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
+    }
+
+    /// Pins each row, giving it an entry like `new` if it has none.
+    pub fn pin_all(&mut self, ids: &[RowId], new: Entry) -> Vec<Slot> {
+        let mut slots = Vec::with_capacity(ids.len());
+        for group in ids.chunks(GROUP) {
+            self.warm(group);
+            slots.extend(group.iter().map(|&id| {
+                let slot = self.find(id).unwrap_or_else(|| self.insert(Entry { id, ..new }));
+                self[slot].pins += 1;
+                slot
+            }));
+        }
+        slots
+    }
+
+    /// Calls `visit` with the entry of each of these rows that has one.
+    pub fn visit(&mut self, mut ids: impl Iterator<Item = RowId>, mut visit: impl FnMut(&mut Entry)) {
+        let mut group = [RowId(0); GROUP];
+        loop {
+            let filled = group.iter_mut().zip(&mut ids).map(|(place, id)| *place = id).count();
+            if filled == 0 {
+                return;
+            }
+            self.warm(&group[..filled]);
+            for &id in &group[..filled] {
+                if let Some(slot) = self.find(id) {
+                    visit(&mut self[slot]);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    pub fn find(&self, id: RowId) -> Option<Slot> {
+        self.index.find(self.tag(id), |slot| self[slot].id == id)
+    }
+
+    #[inline]
+    pub fn unpin(&mut self, slot: Slot) {
+        self[slot].pins -= 1;
+        self.free_if_idle(slot);
+    }
+
+    pub fn unpin_all(&mut self, slots: &[Slot]) {
+        for (place, &slot) in slots.iter().enumerate() {
+            self.prefetch_entry(slots.get(place + AHEAD));
+            self.unpin(slot);
+        }
+    }
+
+    /// To be called whenever one of the reasons for keeping a slot ends.
+    #[inline]
+    pub fn free_if_idle(&mut self, slot: Slot) {
+        let entry = &self[slot];
+        if entry.pins == 0 && entry.in_flight == 0 && entry.buffered == 0 && !entry.is_cached() {
+            self.index.remove(self.tag(entry.id), slot);
+            self.free.push(slot);
+        }
+    }
+
+    #[inline]
+    pub fn values(&self, slot: Slot) -> &[f32] {
+        &self.values[slot as usize * self.dim..][..self.dim]
+    }
+
+    #[inline]
+    pub fn gradient(&self, slot: Slot) -> &[f32] {
+        &self.gradients[slot as usize * self.dim..][..self.dim]
+    }
+
+    /// A slot's entry, values and buffered gradient. The last means nothing unless the row is dirty.
+    #[inline]
+    pub fn row_mut(&mut self, slot: Slot) -> (&mut Entry, &mut [f32], &mut [f32]) {
+        let line = slot as usize * self.dim..(slot as usize + 1) * self.dim;
+        (&mut self.entries[slot as usize], &mut self.values[line.clone()], &mut self.gradients[line])
+    }
+
+    #[inline]
+    pub fn prefetch_entry(&self, slot: Option<&Slot>) {
+        if let Some(&slot) = slot {
+            prefetch(std::slice::from_ref(&self[slot]));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_values(&self, slot: Option<&Slot>) {
+        if let Some(&slot) = slot {
+            prefetch(self.values(slot));
+        }
+    }
+
+    /// Records that the row has come to have a buffered gradient, or no longer has one.
+    #[inline]
+    pub fn set_dirty(&mut self, slot: Slot, dirty: bool) {
+        let (word, bit) = (&mut self.dirty[slot as usize / 64], 1 << (slot % 64));
+        debug_assert_eq!(*word & bit == 0, dirty);
+        *word ^= bit;
+        self.dirty_rows = if dirty { self.dirty_rows + 1 } else { self.dirty_rows - 1 };
+    }
+
+    pub fn dirty_rows(&self) -> usize {
+        self.dirty_rows
+    }
+
+    /// The dirty slots in the `part`th of `parts` interleaved parts.
+    pub fn dirty_slots(&self, part: usize, parts: usize) -> impl Iterator<Item = Slot> {
+        self.dirty.iter().enumerate().skip(part).step_by(parts).flat_map(|(place, &word)| {
+            let bits = std::iter::successors(Some(word), |bits| Some(bits & bits.wrapping_sub(1)));
+            bits.take_while(|&bits| bits != 0).map(move |bits| place as Slot * 64 + bits.trailing_zeros())
+        })
+    }
+
+    /// Starts loading what finding these rows will touch.
+    fn warm(&self, ids: &[RowId]) {
+        ids.iter().for_each(|&id| self.index.prefetch(self.tag(id)));
+        ids.iter().for_each(|&id| self.prefetch_entry(self.index.find(self.tag(id), |_| true).as_ref()));
+    }
+
+    #[inline]
+    fn insert(&mut self, entry: Entry) -> Slot {
+        let slot = self.free.pop().unwrap_or_else(|| self.grow());
+        self[slot] = entry;
+        self.index.insert(self.tag(entry.id), slot);
+        slot
+    }
+
+    fn grow(&mut self) -> Slot {
+        self.entries.push(Entry::default());
+        self.values.resize(self.slots() * self.dim, 0.0);
+        self.gradients.resize(self.slots() * self.dim, 0.0);
+        self.dirty.resize(self.slots().div_ceil(64), 0);
+        Slot::try_from(self.slots() - 1).expect("a worker uses fewer than 2^32 rows at once")
+    }
+
+    #[inline]
+    fn tag(&self, id: RowId) -> Tag {
+        Tag(mix(id.0 ^ self.seed) as u32)
+    }
+}
+
+impl std::ops::Index<Slot> for Entries {
+    type Output = Entry;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &Entry {
+        &self.entries[slot as usize]
+    }
+}
+
+impl std::ops::IndexMut<Slot> for Entries {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut Entry {
+        &mut self.entries[slot as usize]
+    }
+}
+
+const _: () = assert!(size_of::<Entry>() == 64);

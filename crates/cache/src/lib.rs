@@ -1,0 +1,36 @@
+//! One worker's view of one table: its copies of rows, the gradients that it holds back, and its
+//! conversation with each shard. `docs/coherence.md` explains the protocol.
+//!
+//! [`Cache`] does no I/O and reads no clock. Its owner makes the calls, sends what
+//! [`Cache::poll_request`] yields, hands back the replies, and polls a pending call again after each
+//! of them. Giving up on a call that stays pending is the owner's business.
+//!
+//! Every row in use has an entry, whether or not it is worth keeping afterwards. So there is one
+//! path through the code, and a cache of no bytes is the uncached baseline.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod cache;
+mod entry;
+mod error;
+mod exact;
+mod index;
+mod lookup;
+mod pace;
+mod policy;
+mod reader;
+mod refresh;
+mod rules;
+mod settings;
+mod stats;
+mod steps;
+mod update;
+mod writer;
+
+pub use cache::Cache;
+pub use error::{Error, Lost};
+pub use exact::ExactRead;
+pub use lookup::Lookup;
+pub use settings::Settings;
+pub use stats::{Histogram, Stats};
+pub use update::Flush;

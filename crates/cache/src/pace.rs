@@ -1,0 +1,65 @@
+//! When to send again what a shard has refused, or not answered.
+
+use std::time::Duration;
+
+use embank_wire::Time;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(64);
+/// A broken connection is reported, so this only covers a request that a live server dropped. It
+/// doubles each time, or a slow link would be flooded with copies of what it is still carrying.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The retry timers of one stream of requests.
+#[derive(Default)]
+pub(crate) struct Pace {
+    paused_until: Option<Time>,
+    /// Since when answers have been awaited and none has come.
+    silent_since: Option<Time>,
+    pauses: u32,
+    silences: u32,
+}
+
+impl Pace {
+    pub fn may_send(&mut self, now: Time) -> bool {
+        self.paused_until.take_if(|until| *until <= now);
+        self.paused_until.is_none()
+    }
+
+    pub fn sent(&mut self, now: Time) {
+        self.silent_since.get_or_insert(now);
+    }
+
+    /// A request succeeded. Others may still be `awaited`.
+    pub fn answered(&mut self, now: Time, awaited: bool) {
+        *self = Self { silent_since: awaited.then_some(now), ..Self::default() };
+    }
+
+    /// A request was refused for the moment. The refusals of those sent with it share its pause.
+    pub fn refused(&mut self, now: Time) {
+        if self.may_send(now) {
+            self.paused_until = Some(now + LONGEST_PAUSE.min(FIRST_PAUSE * (1 << self.pauses.min(16))));
+            self.pauses = self.pauses.saturating_add(1);
+        }
+        self.silent_since = Some(now);
+    }
+
+    /// Whether to take all unanswered requests for lost.
+    pub fn gives_up(&mut self, now: Time) -> bool {
+        let overdue = self.overdue_at().is_some_and(|at| at <= now);
+        if overdue {
+            self.silent_since = None;
+            self.silences += 1;
+        }
+        overdue
+    }
+
+    /// When one of the answers above next changes.
+    pub fn deadline(&self) -> Option<Time> {
+        self.paused_until.into_iter().chain(self.overdue_at()).min()
+    }
+
+    fn overdue_at(&self) -> Option<Time> {
+        self.silent_since.map(|since| since + FIRST_PATIENCE * (1 << self.silences.min(8)))
+    }
+}

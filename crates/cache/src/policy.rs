@@ -1,0 +1,85 @@
+//! Which rows stay after their use.
+//!
+//! Once the cache is full, a row gets in only on its second sighting within a short memory of the
+//! rows turned away. A scan shows no row twice, so it displaces nothing. The row to go is found by
+//! a clock hand that wears down each row's count of uses, so a hot set that has moved on is gone
+//! after a few turns. `journal/cache-policy.md` has the other policies that were tried.
+
+use embank_rows::{RowId, mix, prefetch};
+
+use crate::entry::{Entries, Slot};
+
+/// What the memory of sightings spends for each row of the cache.
+pub(crate) const BYTES_PER_ROW: usize = size_of::<u16>();
+
+const MOST_USES: u8 = 4;
+const MOST_SIGHTINGS: usize = 1 << 24;
+
+pub(crate) struct Policy {
+    /// Fingerprints of rows that were turned away. Each overwrites whatever was in its place.
+    sightings: Vec<u16>,
+    hand: usize,
+    cached: usize,
+    seed: u64,
+}
+
+impl Policy {
+    pub fn new(capacity: usize, seed: u64) -> Self {
+        Self { sightings: vec![0; capacity.clamp(1, MOST_SIGHTINGS)], hand: 0, cached: 0, seed: mix(seed) }
+    }
+
+    pub fn cached_rows(&self) -> usize {
+        self.cached
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(self.sightings.as_slice())
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: RowId) {
+        prefetch(&self.sightings[self.sighting(id).0..][..1]);
+    }
+
+    /// Counts a use of the row, which may admit it. A `promising` row needs no earlier sighting while
+    /// fewer than `room` rows are cached. The caller evicts down to `room` afterwards.
+    #[inline]
+    pub fn record_use(&mut self, entries: &mut Entries, slot: Slot, promising: bool, room: usize) {
+        let entry = &mut entries[slot];
+        if entry.is_cached() {
+            entry.uses = MOST_USES.min(entry.uses + 1);
+        } else if (promising && self.cached < room) || self.was_seen(entry.id) {
+            entry.uses = 1;
+            self.cached += 1;
+        }
+    }
+
+    /// Takes a row out of the cache, if there are more than `room`.
+    pub fn evict(&mut self, entries: &mut Entries, room: usize) -> Option<Slot> {
+        while self.cached > room {
+            self.hand = if self.hand + 1 < entries.slots() { self.hand + 1 } else { 0 };
+            let slot = self.hand as Slot;
+            let entry = &mut entries[slot];
+            if entry.is_cached() {
+                entry.uses -= 1;
+                if !entry.is_cached() {
+                    self.cached -= 1;
+                    return Some(slot);
+                }
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn was_seen(&mut self, id: RowId) -> bool {
+        let (place, fingerprint) = self.sighting(id);
+        std::mem::replace(&mut self.sightings[place], fingerprint) == fingerprint
+    }
+
+    #[inline]
+    fn sighting(&self, id: RowId) -> (usize, u16) {
+        let hash = mix(id.0 ^ self.seed);
+        ((((hash >> 32) * self.sightings.len() as u64) >> 32) as usize, (hash as u16).max(1))
+    }
+}

@@ -1,0 +1,230 @@
+//! The reads that are on their way to one shard, and what its feed vouches for.
+//!
+//! Answers are taken only in the order of the log: one from behind the cursor is dropped and asked
+//! again. So versions only rise, and no copy can slip in behind its own announcement.
+
+use std::collections::VecDeque;
+
+use embank_rows::number;
+use embank_wire::{LogIndex, Read, RequestId, Rows, Sequence, Time, WantedRows};
+
+use crate::entry::{Entries, Entry, Slot, Standing};
+use crate::pace::Pace;
+use crate::stats::Stats;
+use crate::steps::CallId;
+use crate::writer::{Incarnation, Writer};
+
+number! {
+    /// A read's place among those for its shard. It stays the same through retries.
+    Ticket(u64)
+}
+
+/// A read, until it is answered.
+pub(crate) struct Question {
+    pub call: CallId,
+    pub purpose: Purpose,
+    pub rows: WantedRows,
+}
+
+pub(crate) enum Purpose {
+    /// To refresh the copies in these slots, which the read pins.
+    Copies { slots: Vec<Slot>, after_own_pushes: bool },
+    /// To fill these places of an exact read.
+    Exact { places: Vec<u32> },
+}
+
+/// How every read of a table is made.
+#[derive(Clone, Copy)]
+pub(crate) struct Manner {
+    pub revision: u64,
+    pub follows_feed: bool,
+    pub confirms: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    /// In order of ticket.
+    pending: VecDeque<Pending>,
+    last_ticket: Ticket,
+    last_request: RequestId,
+    pace: Pace,
+    /// The position of the newest answer taken.
+    cursor: Option<LogIndex>,
+    heard: Heard,
+    /// The feed has been followed without a gap for all copies checked at this time or later.
+    unbroken_since: Time,
+    /// The feed has announced all the marks that were acknowledged by this time.
+    current_as_of: Time,
+}
+
+struct Pending {
+    ticket: Ticket,
+    question: Question,
+    attempt: Option<Attempt>,
+    was_sent: bool,
+}
+
+/// How things stood when a read was last sent.
+#[derive(Clone, Copy)]
+struct Attempt {
+    id: RequestId,
+    sent_at: Time,
+    heard: Heard,
+    writer: Incarnation,
+}
+
+/// A place in the feed, counted in announcements since it last lapsed.
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    lapses: u64,
+    ids: usize,
+}
+
+impl Reader {
+    pub fn ask(&mut self, question: Question) {
+        self.last_ticket = self.last_ticket.next();
+        self.pending.push_back(Pending {
+            ticket: self.last_ticket,
+            question,
+            attempt: None,
+            was_sent: false,
+        });
+    }
+
+    pub fn last_ticket(&self) -> Ticket {
+        self.last_ticket
+    }
+
+    /// Whether this read and all before it are answered or cancelled.
+    pub fn is_done_with(&self, ticket: Ticket) -> bool {
+        self.pending.front().is_none_or(|oldest| oldest.ticket > ticket)
+    }
+
+    /// Removes one of a call's reads. Its answer will be ignored.
+    pub fn cancel_one(&mut self, call: CallId) -> Option<Question> {
+        let place = self.pending.iter().position(|pending| pending.question.call == call)?;
+        self.pending.remove(place).map(|pending| pending.question)
+    }
+
+    /// Whether the feed would have announced it, had this copy passed a mark.
+    #[inline]
+    pub fn covers(&self, entry: &Entry) -> bool {
+        entry.copy == Standing::Unmarked && entry.checked_at >= self.unbroken_since
+    }
+
+    /// Whether the copy is within the read bound of all that was acknowledged by `horizon`.
+    #[inline]
+    pub fn vouches_for(&self, entry: &Entry, horizon: Time) -> bool {
+        (self.covers(entry) && self.current_as_of >= horizon)
+            || (entry.copy != Standing::Missing && entry.checked_at >= horizon)
+    }
+
+    /// The next read to send.
+    pub fn poll(&mut self, now: Time, manner: Manner, writer: &Writer, stats: &mut Stats) -> Option<Read> {
+        if self.pace.gives_up(now) {
+            self.pending.iter_mut().for_each(|pending| pending.attempt = None);
+        }
+        if !self.pace.may_send(now) {
+            return None;
+        }
+        let (pending, after) = self.pending.iter_mut().find_map(|pending| {
+            let after = match pending.question.purpose {
+                _ if pending.attempt.is_some() => None,
+                Purpose::Copies { after_own_pushes: true, .. } => writer.last_sent(),
+                _ => Some(Sequence(0)),
+            };
+            Some((pending, after?))
+        })?;
+        self.last_request = self.last_request.next();
+        let (id, heard) = (self.last_request, self.heard);
+        pending.attempt = Some(Attempt { id, sent_at: now, heard, writer: writer.incarnation() });
+        stats.retries += u64::from(std::mem::replace(&mut pending.was_sent, true));
+        self.pace.sent(now);
+        Some(Read {
+            id,
+            revision: manner.revision,
+            writer: writer.id(),
+            after,
+            cursor: self.cursor.filter(|_| manner.follows_feed),
+            confirm: manner.confirms || matches!(pending.question.purpose, Purpose::Exact { .. }),
+            rows: pending.question.rows.clone(),
+        })
+    }
+
+    /// Takes an answer and its feed, unless it is unwanted or out of date. Returns what was asked,
+    /// and the time as of which the answer holds.
+    pub fn handle_rows(
+        &mut self,
+        now: Time,
+        rows: &Rows,
+        writer: &Writer,
+        entries: &mut Entries,
+        stats: &mut Stats,
+    ) -> Option<(Question, Time)> {
+        let place = self.place_of(rows.id)?;
+        let attempt = self.pending[place].attempt.take()?;
+        self.pace.answered(now, self.pending.iter().any(|pending| pending.attempt.is_some()));
+        if Some(rows.position) < self.cursor || !writer.can_preview_on(attempt.writer, rows.applied) {
+            return None;
+        }
+        self.follow_feed(rows, attempt, entries, stats);
+        self.cursor = Some(rows.position);
+        // The answer is from no earlier in the log than any before it, so it inherits their times.
+        self.current_as_of = self.current_as_of.max(self.unbroken_since).max(attempt.sent_at);
+        Some((self.pending.remove(place)?.question, self.current_as_of))
+    }
+
+    /// Asks again after a pause. Returns the writer that the refused read named.
+    pub fn handle_refusal(&mut self, now: Time, id: RequestId) -> Option<Incarnation> {
+        let place = self.place_of(id)?;
+        self.pace.refused(now);
+        self.pending[place].attempt.take().map(|attempt| attempt.writer)
+    }
+
+    pub fn handle_reset(&mut self) {
+        self.pending.iter_mut().for_each(|pending| pending.attempt = None);
+        self.pace = Pace::default();
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.pace.deadline().filter(|_| !self.pending.is_empty())
+    }
+
+    fn place_of(&self, id: RequestId) -> Option<usize> {
+        self.pending.iter().position(|pending| pending.attempt.is_some_and(|attempt| attempt.id == id))
+    }
+
+    fn follow_feed(&mut self, rows: &Rows, attempt: Attempt, entries: &mut Entries, stats: &mut Stats) {
+        if Some(rows.position) == self.cursor {
+            return;
+        }
+        let Some(announced) = rows.feed.announced() else {
+            stats.feed_lapses += u64::from(self.heard.ids > 0);
+            self.heard = Heard { lapses: self.heard.lapses + 1, ids: 0 };
+            // Later than the check of every copy so far.
+            self.unbroken_since = Time(self.current_as_of.0 + 1);
+            return;
+        };
+        // Other answers may have moved the cursor since this read named it, and told part of its news.
+        let known =
+            if attempt.heard.lapses == self.heard.lapses { self.heard.ids - attempt.heard.ids } else { 0 };
+        let news = announced.skip(known);
+        stats.ids_announced += news.len() as u64;
+        if attempt.heard.lapses == self.heard.lapses {
+            self.heard.ids += news.len();
+        } else {
+            self.heard = Heard { lapses: self.heard.lapses + 1, ids: 0 };
+        }
+        if embank_planted::is_on("skipped-announcement") {
+            return;
+        }
+        entries.visit(news, |entry| {
+            if self.covers(entry) {
+                // Until this answer the copy was good, so steps that have already asked may use it
+                // for as long as that news is fresh. Otherwise each would need a second round trip.
+                entry.checked_at = self.current_as_of;
+                entry.copy = Standing::Marked;
+            }
+        });
+    }
+}

@@ -1,0 +1,126 @@
+//! From a shard's answer to copies that can be served.
+//!
+//! A copy is the shard's value plus a preview of each of the worker's own updates that the value
+//! lacks. The answer says which pushes it holds; the rest are still with the writer, or in the buffer.
+
+use embank_rows::{Allowance, Format, RowId, ShardId, TableSpec, Version};
+use embank_wire::{Found, Refusal, Rows, Time};
+
+use crate::cache::{Cache, Shard};
+use crate::entry::{AHEAD, Slot, Standing};
+use crate::reader::Purpose;
+use crate::rules::Rules;
+
+impl Cache {
+    pub(crate) fn handle_rows(&mut self, now: Time, shard: ShardId, rows: &Rows) {
+        let Shard { reader, writer, .. } = &mut self.shards[shard.0 as usize];
+        let answered = reader.handle_rows(now, rows, writer, &mut self.entries, &mut self.stats);
+        let Some((question, as_of)) = answered else { return };
+        // What is applied is also saved, so the answer doubles as an acknowledgement.
+        if let Some(id) = writer.id() {
+            writer.handle_applied(now, id, rows.applied);
+            self.settle_pushes(shard);
+        }
+        self.count_workers(shard, rows.workers);
+
+        let wanted = question.rows.ids();
+        let found = rows.rows.iter(question.rows.format(), self.spec.dim);
+        let taken = match &question.purpose {
+            Purpose::Copies { slots, .. } => self.refresh(shard, slots, found, as_of),
+            Purpose::Exact { places } => self.gather(question.call, places, wanted.clone().zip(found)),
+        };
+        if taken < wanted.len() {
+            self.fail_reads(Refusal::Invalid(format!("shard {shard} sent a malformed answer")));
+        }
+    }
+
+    /// Writes the values of a row that came back new, and returns its version, allowance and squares.
+    #[inline]
+    pub(crate) fn decode(
+        spec: &TableSpec,
+        format: Format,
+        id: RowId,
+        found: Found,
+        values: &mut [f32],
+    ) -> Option<(Version, Option<Allowance>, f32)> {
+        match found {
+            Found::Unwritten => {
+                spec.init.fill(id, values);
+                Some((Version(0), None, spec.optimizer.first_squares()))
+            }
+            Found::Row { version, allowance, squares, line } => {
+                format.decode(line, values);
+                Some((version, Some(allowance), squares))
+            }
+            Found::StillGood { .. } => None,
+        }
+    }
+
+    /// Returns how many of the slots were answered for.
+    fn refresh<'a>(
+        &mut self,
+        shard: ShardId,
+        slots: &[Slot],
+        found: impl Iterator<Item = Found<'a>>,
+        as_of: Time,
+    ) -> usize {
+        let mut scratch = vec![0.0; self.spec.dim];
+        let pulled_before = self.stats.rows_pulled;
+        let mut taken = 0;
+        for (&slot, found) in slots.iter().zip(found) {
+            self.entries.prefetch_entry(slots.get(taken + AHEAD));
+            self.entries.prefetch_values(slots.get(taken + AHEAD));
+            self.refresh_one(shard, slot, found, as_of, &mut scratch);
+            self.entries.unpin(slot);
+            taken += 1;
+        }
+        self.stats.rows_moved[shard.0 as usize] += self.stats.rows_pulled - pulled_before;
+        taken
+    }
+
+    #[inline]
+    fn refresh_one(&mut self, shard: ShardId, slot: Slot, found: Found, as_of: Time, scratch: &mut [f32]) {
+        let (entry, values, buffered) = self.entries.row_mut(slot);
+        let (optimizer, format) = (&self.spec.optimizer, self.settings.wire);
+        entry.asked = false;
+        let unacknowledged = u64::from(entry.in_flight) + u64::from(entry.buffered);
+        if let (Some(held), Found::Row { version, .. } | Found::StillGood { version, .. }) =
+            (entry.held(), found)
+        {
+            let own = u64::from(entry.previewed).saturating_sub(unacknowledged);
+            self.stats.staleness.record(version.0.saturating_sub(held.0 + own));
+        }
+        if let Some((version, allowance, squares)) = Self::decode(&self.spec, format, entry.id, found, values)
+        {
+            self.stats.rows_pulled += 1;
+            self.stats.rows_unwritten += u64::from(allowance.is_none());
+            (entry.version, entry.squares) = (version, squares);
+            entry.allow(allowance.unwrap_or(self.rules.unwritten));
+            entry.previewed = unacknowledged.try_into().unwrap_or(u16::MAX);
+            for _ in 0..=u8::from(embank_planted::is_on("own-gradient-twice")) {
+                for (line, rate) in self.shards[shard.0 as usize].writer.in_flight(entry, self.spec.dim) {
+                    format.decode(line, scratch);
+                    optimizer.preview(values, squares, scratch, rate);
+                }
+                if entry.buffered > 0 {
+                    optimizer.preview(values, squares, buffered, self.rate);
+                }
+            }
+        } else if let (Some(_), Found::StillGood { allowance, .. }) = (entry.held(), found) {
+            self.stats.rows_checked += 1;
+            entry.allow(allowance);
+        } else {
+            // The copy was dropped while the shard checked it.
+            return;
+        }
+        entry.copy = Standing::Unmarked;
+        entry.checked_at = as_of;
+    }
+
+    fn count_workers(&mut self, shard: ShardId, workers: u32) {
+        if std::mem::replace(&mut self.shards[shard.0 as usize].workers, workers) != workers {
+            self.workers = self.shards.iter().map(|shard| shard.workers).fold(1, u32::max);
+            self.rules = Rules::new(&self.spec, &self.bounds, self.workers, self.seed);
+        }
+    }
+}

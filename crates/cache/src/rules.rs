@@ -1,0 +1,63 @@
+//! The worker's half of the trade between model quality and traffic.
+//!
+//! The shard's half is [`embank_rows::Staleness`]. Nothing here can break a promise: the bounds are
+//! enforced elsewhere, whatever these rules say.
+
+use embank_rows::{Allowance, Bounds, Staleness, TableSpec, Version, mix};
+
+use crate::entry::Entry;
+
+/// Buffering stops short of the write bound, so that a row can take more updates while its push is
+/// on the way.
+const SHARE_OF_WRITE_BOUND: f32 = 0.875;
+
+/// The rules for one table while a given number of workers train it.
+#[derive(Clone, Copy)]
+pub(crate) struct Rules {
+    workers: u32,
+    most_buffered: f32,
+    seed: u64,
+    /// The allowance of a row that was never written, for which a shard sends none.
+    pub unwritten: Allowance,
+}
+
+impl Rules {
+    pub fn new(spec: &TableSpec, bounds: &Bounds, workers: u32, seed: u64) -> Self {
+        Self {
+            workers: workers.max(1),
+            most_buffered: bounds.write_bound.min(u16::MAX.into()) as f32 * SHARE_OF_WRITE_BOUND,
+            seed,
+            unwritten: Staleness::new(&spec.optimizer, bounds, workers).allowance(Version(0), 0.0),
+        }
+    }
+
+    /// Whether a prefetched row that occurs `count` times in its batch is read again just before use.
+    #[inline]
+    pub fn is_read_late(&self, entry: &Entry, count: u32) -> bool {
+        entry.late || (entry.version == Version(0) && !entry.watched && count >= 2)
+    }
+
+    /// Whether a row seen for the first time is worth a free slot. A budget of a round shows that
+    /// the row is in use somewhere, and that a copy of it would last.
+    #[inline]
+    pub fn is_promising(&self, entry: &Entry) -> bool {
+        entry.budget >= self.workers
+    }
+
+    /// Whether a row's gradient is sent now that it sums `updates`.
+    #[inline]
+    pub fn is_ripe(&self, entry: &Entry, updates: u32) -> bool {
+        // All workers together then hold back about one budget of updates.
+        let share = (entry.budget as f32 / self.workers as f32).min(self.most_buffered);
+        // Drawn anew after each push, so that neither rows nor workers fall into step.
+        let draw = mix(entry.id.0 ^ self.seed ^ u64::from(entry.last_pushed) << 32) >> 40;
+        updates as f32 >= share * (0.5 + draw as f32 / (1 << 25) as f32)
+    }
+}
+
+/// The version that a gradient computed on this copy is said to have read. It counts the worker's
+/// own pushes that the copy previews, but not the updates that will travel with that gradient.
+#[inline]
+pub(crate) fn read_at(entry: &Entry) -> Version {
+    Version(entry.version.0 + u64::from(entry.previewed.saturating_sub(entry.buffered)))
+}

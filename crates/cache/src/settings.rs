@@ -1,0 +1,69 @@
+//! The settings that each worker chooses for itself. The table's own are [`embank_rows::Bounds`].
+
+use std::time::Duration;
+
+use embank_rows::{Format, Invalid};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::Entries;
+
+/// Buffered gradients are sent by a timer, which cannot be trusted with less.
+const LEAST_MAX_AGE: Duration = Duration::from_millis(10);
+
+/// How one worker caches one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// D: how old the news may be on which a copy is served. With zero, every lookup asks.
+    pub freshness: Duration,
+    /// The longest that a gradient waits before it is sent.
+    pub max_age: Duration,
+    /// The most memory for copies, gradients and their bookkeeping. With 0, nothing is kept.
+    ///
+    /// The rows of batches in use and of pushes in flight are held in any case. They count against
+    /// this up to half of it, and come on top beyond that.
+    pub cache_bytes: u64,
+    /// How rows and gradients travel.
+    pub wire: Format,
+    /// Whether to follow the shards' feeds. Without them every copy is checked at every use, which
+    /// is only good for measuring what they save.
+    pub feed: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            freshness: Duration::from_secs(1),
+            max_age: Duration::from_secs(30),
+            cache_bytes: 1 << 30,
+            wire: Format::F32,
+            feed: true,
+        }
+    }
+}
+
+impl Settings {
+    /// Refuses settings that could not be kept on a table with rows of `dim`.
+    pub fn check(&self, dim: usize) -> Result<(), Invalid> {
+        let row_bytes = Entries::bytes_per_row(dim) as u64;
+        if (1..row_bytes).contains(&self.cache_bytes) {
+            return Err(Invalid(format!(
+                "cache_bytes={} cannot hold one row, which takes {row_bytes} bytes with its gradient \
+                 and bookkeeping; 0 turns the cache off",
+                self.cache_bytes
+            )));
+        }
+        if self.cache_bytes > 0 && !self.max_age.is_zero() && self.max_age < LEAST_MAX_AGE {
+            return Err(Invalid(format!(
+                "max_age={:?} is too short to keep: give at least {LEAST_MAX_AGE:?}, or 0 to send \
+                 every update at once",
+                self.max_age
+            )));
+        }
+        Ok(())
+    }
+
+    /// How many rows of `dim` fit.
+    pub fn rows(&self, dim: usize) -> usize {
+        (self.cache_bytes / Entries::bytes_per_row(dim) as u64).min(1 << 30) as usize
+    }
+}

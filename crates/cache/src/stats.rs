@@ -1,0 +1,139 @@
+//! What a cache did, and why. All counts are since it was opened.
+
+use serde::{Deserialize, Serialize};
+
+/// Where lookups were served, why rows moved, how stale they got and how long steps waited.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Ids looked up, duplicates included.
+    pub lookups: u64,
+    /// Rows looked up, each counted once for its batch.
+    pub distinct_rows: u64,
+    /// Of those, the ones for which not even the id was sent.
+    pub hits: u64,
+
+    /// Rows asked for because no copy was held.
+    pub asked_missing: u64,
+    /// Rows asked for because the feed announced them, or lapsed.
+    pub asked_announced: u64,
+    /// Rows asked for because their budget is too small for the feed to watch them.
+    pub asked_unwatched: u64,
+    /// Prefetched rows asked for again because they tolerate no delay.
+    pub asked_late: u64,
+    /// Rows asked for again because the news about them was older than `freshness` at their use.
+    pub asked_expired: u64,
+
+    /// Rows that came back new.
+    pub rows_pulled: u64,
+    /// Of those, the ones that were never written, and so had no payload.
+    pub rows_unwritten: u64,
+    /// Rows whose copy the shard found still good.
+    pub rows_checked: u64,
+    /// Ids heard on the feeds.
+    pub ids_announced: u64,
+    /// How often a feed could not go on from its cursor.
+    pub feed_lapses: u64,
+
+    /// Updates that calls handed in.
+    pub updates_accepted: u64,
+    /// Of those, the ones that are saved.
+    pub updates_acknowledged: u64,
+    /// Of those, the ones that will never be applied.
+    pub updates_refused: u64,
+    /// Of those, the ones whose outcome will never be known.
+    pub updates_unknown: u64,
+
+    /// Gradients sent, each the sum of one or more updates. Retries do not count.
+    pub rows_pushed: u64,
+    /// Of those, the ones sent at once because the row is not cached.
+    pub pushed_uncached: u64,
+    /// Those sent because the row's budget or the write bound was reached.
+    pub pushed_at_bound: u64,
+    /// Those sent to keep `max_age`.
+    pub pushed_aged: u64,
+    /// Those sent because the row was evicted.
+    pub pushed_evicted: u64,
+    /// Those sent by a flush, or before a large change of rate.
+    pub pushed_flushed: u64,
+
+    /// Requests sent, retries included.
+    pub requests: u64,
+    /// Requests sent again.
+    pub retries: u64,
+    /// Rows pulled and pushed, for each shard.
+    pub rows_moved: Vec<u64>,
+
+    /// Rows in the cache now.
+    pub cached_rows: u64,
+    /// Rows that have a buffered gradient now.
+    pub dirty_rows: u64,
+    /// Memory in use now.
+    pub bytes: u64,
+    /// Rows dropped to make room for others.
+    pub evictions: u64,
+
+    /// How many of other workers' updates a copy lacked when it was replaced or checked. It lacked
+    /// no more than that whenever it was served.
+    pub staleness: Histogram,
+    /// Microseconds from the start of a lookup to its rows.
+    pub lookup_wait_us: Histogram,
+}
+
+/// Counts of values by their power of two: cheap enough to record one for each row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// Bucket 0 counts zeroes, and bucket `n` the values from 2^(n-1) to 2^n - 1. The last takes the rest.
+    pub buckets: [u64; 32],
+    /// The sum of all values.
+    pub sum: u64,
+    /// The largest value.
+    pub max: u64,
+}
+
+impl Histogram {
+    /// Counts one value.
+    #[inline]
+    pub fn record(&mut self, value: u64) {
+        let bits = (u64::BITS - value.leading_zeros()) as usize;
+        self.buckets[bits.min(self.buckets.len() - 1)] += 1;
+        self.sum = self.sum.saturating_add(value);
+        self.max = self.max.max(value);
+    }
+
+    /// How many values were counted.
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+
+    /// Their mean, or 0 for none.
+    pub fn mean(&self) -> f64 {
+        self.sum as f64 / self.count().max(1) as f64
+    }
+
+    /// A value that at least `share` of them do not exceed, at most twice the least such value.
+    pub fn quantile(&self, share: f64) -> u64 {
+        let wanted = (share * self.count() as f64).ceil() as u64;
+        let mut counted = 0;
+        let bounded = &self.buckets[..self.buckets.len() - 1];
+        let bucket = bounded.iter().position(|count| {
+            counted += count;
+            counted >= wanted
+        });
+        bucket.map_or(self.max, |bits| self.max.min((1 << bits) - 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quantile_is_the_top_of_its_bucket_but_never_above_the_largest_value() {
+        let mut histogram = Histogram::default();
+        assert_eq!(histogram.quantile(0.5), 0);
+        (0..100).for_each(|value| histogram.record(value));
+        assert_eq!([0.01, 0.5, 0.99].map(|share| histogram.quantile(share)), [0, 63, 99]);
+        histogram.record(u64::MAX);
+        assert_eq!(histogram.quantile(1.0), u64::MAX);
+    }
+}

@@ -1,0 +1,67 @@
+//! Batches between their prefetch, their lookup and their update.
+//!
+//! A step pins its rows, so ids are hashed once for all three calls, and nothing that it needs is
+//! evicted on the way. Callers may skip any of the calls, so the steps left waiting are bounded.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use embank_rows::{Batch, ShardId, number};
+
+use crate::entry::Slot;
+use crate::reader::Ticket;
+
+/// The most steps that wait for their lookup, and the most that wait for their update.
+const MOST_WAITING: usize = 64;
+/// Evaluation looks up and never updates. Its steps are let go beyond this many of the largest batch.
+const BATCHES_AWAITING_UPDATE: usize = 2;
+
+number! {
+    /// The call on whose behalf a read is made.
+    CallId(u64)
+}
+
+pub(crate) struct Step {
+    pub id: CallId,
+    pub batch: Arc<Batch>,
+    /// One for each distinct row, pinned.
+    pub slots: Vec<Slot>,
+    /// The reads that have to be answered before its rows are worth looking at.
+    pub awaited: Vec<(ShardId, Ticket)>,
+    /// How many rows needed no read.
+    pub hits: usize,
+}
+
+/// The steps that no call is working on, oldest first.
+#[derive(Default)]
+pub(crate) struct Steps {
+    pub prefetched: VecDeque<Step>,
+    pub served: VecDeque<Step>,
+    /// The most distinct rows that a batch has had.
+    pub largest: usize,
+}
+
+impl Steps {
+    /// Removes a step that has waited too long for its next call.
+    pub fn take_abandoned(&mut self) -> Option<Step> {
+        let served_rows: usize = self.served.iter().map(|step| step.slots.len()).sum();
+        if self.prefetched.len() > MOST_WAITING {
+            self.prefetched.pop_front()
+        } else if self.served.len() > MOST_WAITING || served_rows > self.most_served_rows() {
+            self.served.pop_front()
+        } else {
+            None
+        }
+    }
+
+    /// Leaves room for a model that looks one table up many times, in small batches, for one update.
+    fn most_served_rows(&self) -> usize {
+        (BATCHES_AWAITING_UPDATE * self.largest).max((MOST_WAITING * self.largest).min(1 << 15))
+    }
+}
+
+/// Removes the oldest step that has the same rows as `batch`.
+pub(crate) fn take(steps: &mut VecDeque<Step>, batch: &Arc<Batch>) -> Option<Step> {
+    let is_same = |step: &Step| Arc::ptr_eq(&step.batch, batch) || step.batch.distinct() == batch.distinct();
+    steps.remove(steps.iter().position(is_same)?)
+}

@@ -1,0 +1,447 @@
+//! Updates and flushes: from a step's gradients to pushes, and from their outcomes to the caller.
+//!
+//! An update is in exactly one place: a row's buffer, an unacknowledged push, or one of the counts
+//! of acknowledged, refused and unknown updates.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_rate, mix, prefetch};
+use embank_wire::{PushedRow, PushedRowsBuilder, Time};
+
+use crate::cache::Cache;
+use crate::entry::{AHEAD, Slot, Standing};
+use crate::error::{Error, Lost};
+use crate::steps::{self, Step};
+use crate::writer::{Line, Outcome};
+
+/// Buffered gradients go at the newest rate, unless it changes by more than this factor at once.
+const LARGE_RATE_CHANGE: f32 = 1.5;
+
+/// Why a gradient is pushed.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause {
+    Uncached,
+    AtBound,
+    Aged,
+    Evicted,
+    Flushed,
+}
+
+/// A flush under way. It holds nothing, so it can simply be dropped.
+#[must_use]
+pub struct Flush(Vec<Awaited>);
+
+/// What a flush waits for from one shard.
+enum Awaited {
+    /// That so many rows have left the queue of those due.
+    Dequeued(u64),
+    /// That so many pushes have had their outcome.
+    Settled(u64),
+}
+
+/// A hand that passes every slot within `max_age`, and sends what is buffered there.
+///
+/// It moves evenly from the start, so workers that begin together cause no wave when `max_age`
+/// first runs out, and no row needs a timer of its own.
+pub(crate) struct Sweep {
+    tick_nanos: u64,
+    /// The first tick that the hand has not passed.
+    next: u64,
+}
+
+impl Sweep {
+    const TICKS_A_TURN: u64 = 2048;
+    /// Updates move the hand. A timer does so only when there has been none for this many ticks.
+    const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
+
+    pub fn new(max_age: Duration) -> Self {
+        // The rest of `max_age` is for the idle ticks, a late timer and the way to the socket.
+        let turn = u64::try_from(max_age.as_nanos()).unwrap_or(u64::MAX) / 8 * 7;
+        Self { tick_nanos: (turn / Self::TICKS_A_TURN).max(1), next: 0 }
+    }
+
+    pub fn deadline(&self) -> Time {
+        Time((self.next + Self::TICKS_IDLE).saturating_mul(self.tick_nanos))
+    }
+
+    /// Moves the hand, and returns the parts of the slots that it passed.
+    fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
+        let end = now.0 / self.tick_nanos + 1;
+        let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
+        (start..end).map(|tick| (tick % Self::TICKS_A_TURN) as usize)
+    }
+}
+
+/// A push being put together.
+struct Draft {
+    rows: PushedRowsBuilder,
+    lines: Vec<Line>,
+}
+
+impl Cache {
+    /// Accepts one gradient for each of the batch's distinct rows, at `rate` or else the table's.
+    ///
+    /// It accepts all or none. Pending means none: some row is at the write bound, or its shard has
+    /// too much in flight, and the call has to be repeated.
+    pub fn poll_update(
+        &mut self,
+        now: Time,
+        batch: &Arc<Batch>,
+        gradients: &[f32],
+        rate: Option<f32>,
+    ) -> Poll<Result<(), Error>> {
+        let rate = rate.unwrap_or(self.spec.optimizer.lr());
+        self.check_usable()?;
+        check_rate(rate)?;
+        let floats = batch.distinct().len() * self.spec.dim;
+        if gradients.len() != floats {
+            Err(Invalid(format!("the batch needs {floats} floats of gradients; got {}", gradients.len())))?;
+        }
+        let now = self.tick(now);
+        let step = steps::take(&mut self.steps.served, batch).unwrap_or_else(|| self.begin_blind_step(batch));
+        let verdict = match self.lost.take() {
+            Some(lost) => Poll::Ready(Err(lost.into())),
+            None if self.make_room_for(&step) => Poll::Ready(check_gradients(gradients).map_err(Error::from)),
+            None => Poll::Pending,
+        };
+        if verdict == Poll::Ready(Ok(())) {
+            self.accept(now, &step, batch.counts(), gradients, rate);
+        } else {
+            self.steps.served.push_back(step);
+            self.release_abandoned();
+        }
+        verdict
+    }
+
+    /// Starts to send every update that has been accepted so far.
+    pub fn begin_flush(&mut self, now: Time) -> Flush {
+        self.tick(now);
+        self.make_part_due(0, 1, Cause::Flushed);
+        Flush(
+            self.shards
+                .iter()
+                .map(|shard| Awaited::Dequeued(shard.dequeued + shard.due.len() as u64))
+                .collect(),
+        )
+    }
+
+    /// Ready once those updates are acknowledged, or else reported as [`Error::Lost`].
+    pub fn poll_flush(&mut self, flush: &mut Flush) -> Poll<Result<(), Error>> {
+        if let Some(refusal) = self.failure() {
+            return Poll::Ready(Err(refusal.clone().into()));
+        }
+        let mut is_done = true;
+        for (shard, awaited) in self.shards.iter().zip(&mut flush.0) {
+            let (settled, made) = shard.writer.progress();
+            if matches!(*awaited, Awaited::Dequeued(rows) if shard.dequeued >= rows) {
+                *awaited = Awaited::Settled(made);
+            }
+            is_done &= matches!(*awaited, Awaited::Settled(pushes) if settled >= pushes);
+        }
+        if !is_done {
+            return Poll::Pending;
+        }
+        Poll::Ready(self.lost.take().map_or(Ok(()), |lost| Err(lost.into())))
+    }
+
+    /// Refuses all further calls, sends every update, and then lets the writers go.
+    pub fn close(&mut self, now: Time) {
+        let _ = self.begin_flush(now);
+        self.is_closing = true;
+        self.stirred.extend(self.shard_ids());
+    }
+
+    /// Whether every update has had its outcome since [`Self::close`]. Then, or when tired of
+    /// waiting, call [`Self::abandon`].
+    pub fn is_closed(&self) -> bool {
+        self.is_closing
+            && self.entries.dirty_rows() == 0
+            && self.shards.iter().all(|shard| shard.writer.rows() == 0)
+    }
+
+    /// Stops for good, and reports every update that was neither acknowledged nor reported before.
+    pub fn abandon(&mut self) -> Result<(), Lost> {
+        self.is_closing = true;
+        let shards: Vec<_> = self.awaited_shards().map(|shard| shard.to_string()).collect();
+        self.give_up(&format!("no answer in time from shard {}", shards.join(", ")));
+        self.lost.take().map_or(Ok(()), Err)
+    }
+
+    /// Writes off all that is buffered or in flight.
+    pub(crate) fn give_up(&mut self, reason: &str) {
+        for shard in self.shard_ids() {
+            self.shards[shard.0 as usize].writer.give_up(reason);
+            self.settle_pushes(shard);
+        }
+        let dirty: Vec<_> = self.entries.dirty_slots(0, 1).collect();
+        let mut updates = 0;
+        for slot in dirty {
+            updates += u64::from(std::mem::take(&mut self.entries[slot].buffered));
+            self.entries.set_dirty(slot, false);
+        }
+        self.count_outcome(updates, Outcome::Refused(reason.to_owned()));
+    }
+
+    /// Takes the outcomes of a shard's pushes to their rows.
+    pub(crate) fn settle_pushes(&mut self, shard: ShardId) {
+        while let Some((lines, outcome)) = self.shards[shard.0 as usize].writer.take_outcome() {
+            for (place, line) in lines.iter().enumerate() {
+                self.entries.prefetch_entry(lines.get(place + 2 * AHEAD).map(|line| &line.slot));
+                let entry = &mut self.entries[line.slot];
+                entry.in_flight -= line.updates;
+                if !matches!(outcome, Outcome::Acknowledged) {
+                    // The copy previews an update that the table may never get.
+                    entry.copy = Standing::Missing;
+                }
+                self.entries.free_if_idle(line.slot);
+            }
+            self.count_outcome(lines.iter().map(|line| u64::from(line.updates)).sum(), outcome);
+        }
+    }
+
+    /// Queues the row's buffered gradient, if it has one.
+    #[inline]
+    pub(crate) fn make_due(&mut self, slot: Slot, cause: Cause) {
+        let entry = &mut self.entries[slot];
+        if entry.buffered > 0 && !entry.due {
+            entry.due = true;
+            entry.pins += 1;
+            let shard = entry.id.shard(self.shards.len() as u32);
+            let due = &mut self.shards[shard.0 as usize].due;
+            if due.is_empty() {
+                self.stirred.insert(shard);
+            }
+            due.push_back((slot, cause));
+        }
+    }
+
+    pub(crate) fn sweep_aged(&mut self, now: Time) {
+        for part in self.sweep.advance(now) {
+            self.make_part_due(part, Sweep::TICKS_A_TURN as usize, Cause::Aged);
+        }
+    }
+
+    /// Pushes as many of a shard's due rows as may be in flight.
+    pub(crate) fn push_due(&mut self, now: Time, shard: ShardId) {
+        if !self.shards[shard.0 as usize].due.is_empty() {
+            let draft = self.draft(0);
+            self.finish(now, shard, draft);
+        }
+    }
+
+    /// The step of an update that no lookup came before.
+    fn begin_blind_step(&mut self, batch: &Arc<Batch>) -> Step {
+        let step = self.begin_step(batch);
+        if self.steps.served.is_empty() {
+            self.record_uses(&step);
+        }
+        step
+    }
+
+    /// Says whether every row may take another update, and sends the buffers of those that may not.
+    fn make_room_for(&mut self, step: &Step) -> bool {
+        let window = self.window();
+        let is_any_full = self.shards.iter().any(|shard| shard.writer.rows() >= window);
+        let mut has_room = true;
+        for (place, &slot) in step.slots.iter().enumerate() {
+            self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
+            let entry = &self.entries[slot];
+            let in_flight = if embank_planted::is_on("in-flight-uncounted") { 0 } else { entry.in_flight };
+            if is_any_full && self.shards[self.shard_of(entry.id).0 as usize].writer.rows() >= window {
+                return false;
+            }
+            if in_flight + u32::from(entry.buffered) >= self.bounds.write_bound {
+                self.make_due(slot, Cause::AtBound);
+                has_room = false;
+            }
+        }
+        has_room
+    }
+
+    fn accept(&mut self, now: Time, step: &Step, counts: &[u32], gradients: &[f32], rate: f32) {
+        let dim = self.spec.dim;
+        let scale = self.adopt_rate(now, rate);
+        // Before the buffers fill, so that what they get now has a whole turn of the hand.
+        self.sweep_aged(now);
+        let expected_rows = step.slots.len() / self.shards.len();
+        let mut drafts: Vec<Option<Draft>> = self.shards.iter().map(|_| None).collect();
+        let mut scaled = vec![0.0; dim];
+        for (place, (&slot, mut gradient)) in step.slots.iter().zip(gradients.chunks_exact(dim)).enumerate() {
+            if let Some(&later) = step.slots.get(place + AHEAD)
+                && self.entries[later].is_cached()
+            {
+                prefetch(self.entries.values(later));
+                prefetch(self.entries.gradient(later));
+            }
+            if scale != 1.0 {
+                scaled.iter_mut().zip(gradient).for_each(|(scaled, g)| *scaled = scale * g);
+                gradient = &scaled;
+            }
+            if let Some(cause) = self.absorb(slot, counts[place], gradient) {
+                let shard = self.shard_of(self.entries[slot].id);
+                let draft = drafts[shard.0 as usize].get_or_insert_with(|| self.draft(expected_rows));
+                self.add(now, shard, draft, slot, cause, Some(gradient));
+            }
+            self.entries.unpin(slot);
+        }
+        self.stats.updates_accepted += step.slots.len() as u64;
+        for (shard, draft) in self.shard_ids().zip(drafts) {
+            if let Some(draft) = draft {
+                self.finish(now, shard, draft);
+            }
+        }
+    }
+
+    /// Makes ready for gradients at `rate`, and returns the factor to scale them by.
+    fn adopt_rate(&mut self, now: Time, rate: f32) -> f32 {
+        if self.spec.optimizer.is_linear() {
+            // With the rate folded into them, gradients of any steps add up exactly.
+            return rate;
+        }
+        if rate.max(self.rate) > LARGE_RATE_CHANGE * rate.min(self.rate) {
+            self.make_part_due(0, 1, Cause::Flushed);
+            self.shard_ids().for_each(|shard| self.push_due(now, shard));
+        }
+        self.rate = rate;
+        1.0
+    }
+
+    /// Previews one update, and buffers it or says why the row has to be pushed now.
+    ///
+    /// A gradient that is pushed on its own is never written to the buffer.
+    #[inline]
+    fn absorb(&mut self, slot: Slot, samples: u32, gradient: &[f32]) -> Option<Cause> {
+        let (entry, values, buffer) = self.entries.row_mut(slot);
+        if !entry.is_cached() && entry.pins == 1 {
+            entry.copy = Standing::Missing;
+        } else if entry.copy != Standing::Missing {
+            self.spec.optimizer.preview(values, entry.squares, gradient, self.rate);
+            entry.previewed = entry.previewed.saturating_add(1);
+        }
+        entry.samples = entry.samples.saturating_add(samples);
+        if entry.buffered > 0 {
+            accumulate(buffer, gradient, 1.0);
+        }
+        let cause = if !entry.is_cached() {
+            Some(Cause::Uncached)
+        } else if self.settings.max_age.is_zero() {
+            Some(Cause::Aged)
+        } else {
+            self.rules.is_ripe(entry, u32::from(entry.buffered) + 1).then_some(Cause::AtBound)
+        };
+        if cause.is_none() {
+            entry.buffered += 1;
+            if entry.buffered == 1 {
+                buffer.copy_from_slice(gradient);
+                self.entries.set_dirty(slot, true);
+            }
+        }
+        cause
+    }
+
+    fn make_part_due(&mut self, part: usize, parts: usize, cause: Cause) {
+        let dirty: Vec<_> = self.entries.dirty_slots(part, parts).collect();
+        for (place, &slot) in dirty.iter().enumerate() {
+            self.entries.prefetch_entry(dirty.get(place + AHEAD));
+            self.make_due(slot, cause);
+        }
+    }
+
+    fn draft(&self, rows: usize) -> Draft {
+        let rows = rows + rows / 8;
+        Draft {
+            rows: PushedRowsBuilder::new(self.settings.wire, self.spec.dim, rows),
+            lines: Vec::with_capacity(rows),
+        }
+    }
+
+    /// Moves a row's buffered updates into a push, together with its `newest` one if that was absorbed.
+    #[inline]
+    fn add(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        draft: &mut Draft,
+        slot: Slot,
+        cause: Cause,
+        newest: Option<&[f32]>,
+    ) {
+        if draft.lines.len() == self.most_pushed_rows {
+            let full = std::mem::replace(draft, self.draft(0));
+            self.send(now, shard, full);
+        }
+        let (entry, _, buffer) = self.entries.row_mut(slot);
+        let buffered = std::mem::take(&mut entry.buffered);
+        let updates = u32::from(buffered) + u32::from(newest.is_some());
+        let row = PushedRow {
+            id: entry.id,
+            updates,
+            samples: std::mem::take(&mut entry.samples),
+            read_at: entry.read_at,
+        };
+        let gradient = newest.filter(|_| buffered == 0).unwrap_or(buffer);
+        draft.rows.add(row, gradient, mix(self.seed ^ self.stats.rows_pushed));
+
+        let number = self.shards[shard.0 as usize].writer.next_line().wrapping_add(draft.lines.len() as u32);
+        draft.lines.push(Line { slot, updates, previous: std::mem::replace(&mut entry.last_pushed, number) });
+        entry.in_flight += updates;
+        if buffered > 0 {
+            self.entries.set_dirty(slot, false);
+        }
+        self.stats.rows_pushed += 1;
+        *match cause {
+            Cause::Uncached => &mut self.stats.pushed_uncached,
+            Cause::AtBound => &mut self.stats.pushed_at_bound,
+            Cause::Aged => &mut self.stats.pushed_aged,
+            Cause::Evicted => &mut self.stats.pushed_evicted,
+            Cause::Flushed => &mut self.stats.pushed_flushed,
+        } += 1;
+    }
+
+    /// Fills the push up with the shard's due rows, as far as its window allows, and sends it.
+    fn finish(&mut self, now: Time, id: ShardId, mut draft: Draft) {
+        let window = self.window();
+        loop {
+            let shard = &mut self.shards[id.0 as usize];
+            if shard.writer.rows() + draft.lines.len() >= window {
+                break;
+            }
+            let Some((slot, cause)) = shard.due.pop_front() else { break };
+            shard.dequeued += 1;
+            if let Some((later, _)) = shard.due.get(AHEAD) {
+                self.entries.prefetch_entry(Some(later));
+                prefetch(self.entries.gradient(*later));
+            }
+            self.entries[slot].due = false;
+            if self.entries[slot].buffered > 0 {
+                self.add(now, id, &mut draft, slot, cause, None);
+            }
+            self.entries.unpin(slot);
+        }
+        self.send(now, id, draft);
+    }
+
+    fn send(&mut self, now: Time, shard: ShardId, draft: Draft) {
+        if !draft.lines.is_empty() {
+            self.stats.rows_moved[shard.0 as usize] += draft.lines.len() as u64;
+            self.shards[shard.0 as usize].writer.push(now, self.rate, draft.rows.finish(), draft.lines);
+            self.stirred.insert(shard);
+        }
+    }
+
+    fn count_outcome(&mut self, updates: u64, outcome: Outcome) {
+        let (refused, unknown, reason) = match outcome {
+            Outcome::Acknowledged => return self.stats.updates_acknowledged += updates,
+            _ if updates == 0 => return,
+            Outcome::Refused(reason) => (updates, 0, reason),
+            Outcome::Unknown(reason) => (0, updates, reason),
+        };
+        self.stats.updates_refused += refused;
+        self.stats.updates_unknown += unknown;
+        let lost = self.lost.get_or_insert(Lost { reason, ..Lost::default() });
+        lost.refused += refused;
+        lost.unknown += unknown;
+    }
+}
