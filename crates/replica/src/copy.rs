@@ -1,0 +1,106 @@
+//! Sends the rows to a follower that has only the log, at a set pace, while pushes go on.
+//!
+//! The scan takes rows as it finds them and keeps no snapshot. The follower replays its log from
+//! where the scan began, and each row skips the entries that it already contains.
+
+use std::collections::VecDeque;
+
+use embank_placement::RowsHeld;
+use embank_shard::Scan;
+use embank_wire::{LogIndex, Time};
+
+use crate::Core;
+use crate::interface::time_for;
+use crate::message::{Ack, Chunk, Content};
+
+/// The most chunks sent and not yet written.
+const WINDOW: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Copier {
+    attempt: Option<Attempt>,
+    /// The follower gave the last attempt up, for lack of room. The next starts no sooner than this.
+    retry_at: Time,
+}
+
+struct Attempt {
+    copy: u64,
+    position: LogIndex,
+    /// `None` once the last chunk is made.
+    scan: Option<Scan>,
+    written: u64,
+    /// The chunks from number `written` on, and how many of them have been sent.
+    window: VecDeque<Chunk>,
+    sent: usize,
+    next_block: Time,
+    /// When the window is sent again, if nothing more is written by then.
+    resend_at: Time,
+}
+
+impl Copier {
+    pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
+        let Some(attempt) = &mut self.attempt else { return };
+        if ack.rows != RowsHeld::Missing || (ack.copy < attempt.copy && attempt.written > 0) {
+            self.attempt = None;
+        } else if ack.copy == attempt.copy {
+            let Some(written) = ack.chunks else {
+                *self = Self { attempt: None, retry_at: core.now + core.settings.failure_timeout };
+                return;
+            };
+            while attempt.written < written && attempt.window.pop_front().is_some() {
+                attempt.written += 1;
+                attempt.sent = attempt.sent.saturating_sub(1);
+                attempt.resend_at = core.now + core.settings.failure_timeout;
+            }
+        }
+    }
+
+    pub fn has_failed(&self, core: &Core) -> bool {
+        core.now < self.retry_at
+    }
+
+    /// The next chunk to send, if one is due.
+    pub fn poll_chunk(&mut self, core: &mut Core) -> Option<Chunk> {
+        let Some(shard) = core.state.shard() else {
+            self.attempt = None;
+            return None;
+        };
+        let resend_at = core.now + core.settings.failure_timeout;
+        // The follower's log starts at some committed entry, and must cover the whole scan.
+        if self.attempt.is_none() && shard.applied() == core.log.committed && !self.has_failed(core) {
+            let (position, scan) = (shard.applied(), Some(shard.scan()));
+            let (copy, window, next_block) = (core.next_serial(), VecDeque::new(), core.now);
+            self.attempt =
+                Some(Attempt { copy, position, scan, written: 0, window, sent: 0, next_block, resend_at });
+        }
+        let attempt = self.attempt.as_mut()?;
+        if core.now >= attempt.resend_at {
+            (attempt.sent, attempt.resend_at) = (0, resend_at);
+        }
+        if attempt.sent == attempt.window.len() && attempt.window.len() < WINDOW {
+            attempt.scan_on(core);
+        }
+        let chunk = attempt.window.get(attempt.sent)?.clone();
+        attempt.sent += 1;
+        Some(chunk)
+    }
+}
+
+impl Attempt {
+    fn scan_on(&mut self, core: &mut Core) {
+        let (Some(scan), Some(shard)) = (&mut self.scan, core.state.shard()) else { return };
+        if core.now < self.next_block {
+            return core.wake_by(self.next_block);
+        }
+        let content = if let Some(block) = shard.next_block(scan, core.config.batch_bytes) {
+            self.next_block = core.now + time_for(block.len(), core.config.copy_bytes_per_s);
+            core.out.stats.bytes_copied += block.len() as u64;
+            Content::Block(block)
+        } else {
+            self.scan = None;
+            Content::End(shard.applied())
+        };
+        let number = self.written + self.window.len() as u64;
+        self.window.push_back(Chunk { copy: self.copy, number, position: self.position, content });
+    }
+}

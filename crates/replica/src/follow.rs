@@ -1,0 +1,147 @@
+//! A backup or a learner: it takes the log, and the rows if it lacks them, from one epoch's primary.
+
+use embank_placement::RowsHeld;
+use embank_wire::{Epoch, LogIndex, ServerId};
+
+use crate::Core;
+use crate::message::{Ack, Append, Chunk, Content, Message, Probe, Stamp};
+
+pub(crate) struct Follow {
+    pub epoch: Epoch,
+    pub primary: ServerId,
+    pub is_backup: bool,
+    /// 0 until the log has been matched with the primary's. From then on it is a prefix of that.
+    session: u64,
+    stamp: Option<Stamp>,
+    copy: u64,
+    /// How many chunks of that copy have come, and where its scan ended if the last has.
+    chunks: u64,
+    copy_end: Option<LogIndex>,
+    /// `None` if the primary is owed an answer even though nothing changed.
+    last_ack: Option<Ack>,
+}
+
+impl Follow {
+    pub fn new(epoch: Epoch, primary: ServerId, is_backup: bool) -> Self {
+        Self {
+            epoch,
+            primary,
+            is_backup,
+            session: 0,
+            stamp: None,
+            copy: 0,
+            chunks: 0,
+            copy_end: None,
+            last_ack: None,
+        }
+    }
+
+    pub fn handle(&mut self, message: Message, core: &mut Core) {
+        match message {
+            Message::Probe(probe) => self.reconcile(probe, core),
+            Message::Append(append) => self.append(append, core),
+            Message::Chunk(chunk) if self.session > 0 => self.take_chunk(chunk, core),
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, core: &mut Core) {
+        if let Some(end) = self.copy_end.take_if(|end| *end <= core.log.tip()) {
+            core.state.finish_copy(end, &mut core.log, &mut core.out);
+        }
+        let ack = Ack {
+            session: self.session,
+            stamp: self.stamp,
+            received: core.log.tip(),
+            saved: core.log.saved,
+            rows: core.state.held(),
+            room: core.room,
+            copy: self.copy,
+            chunks: core.state.copy_backlog().map(|backlog| self.chunks.saturating_sub(backlog)),
+        };
+        // News of entries received is of no use until they are saved, and would double the messages.
+        let is_news = |last: &Ack| ack != Ack { received: ack.received, stamp: ack.stamp, ..last.clone() };
+        if self.session > 0 && self.last_ack.as_ref().is_none_or(is_news) {
+            core.out.send(self.primary, self.epoch, Message::Ack(ack.clone()));
+            self.last_ack = Some(ack);
+        }
+    }
+
+    /// Makes the log a prefix of the primary's.
+    fn reconcile(&mut self, probe: Probe, core: &mut Core) {
+        // An older probe shows a shorter log than we may have acknowledged since.
+        if probe.session > self.session {
+            let shared = core.log.shape.last_shared(&probe.shape);
+            // Applied entries cannot be undone. They are at stake only after an accepted loss.
+            let shared = shared.filter(|shared| shared.index >= core.log.committed);
+            let is_empty = core.log.tip() == LogIndex(0);
+            match (shared, probe.anchor) {
+                (Some(shared), anchor) if !is_empty || anchor.is_none_or(|anchor| anchor == shared) => {
+                    if shared.index < core.log.tip() {
+                        core.log.truncate(shared, &mut core.out);
+                    }
+                }
+                (_, Some(anchor)) => {
+                    core.log.reset(anchor, &mut core.out);
+                    core.state.restart(&core.log, &mut core.out);
+                    self.copy_end = None;
+                }
+                // The primary could not replace our rows, so they are worth more than its log.
+                (_, None) => return,
+            }
+            self.session = probe.session;
+        }
+        self.last_ack = None;
+    }
+
+    fn append(&mut self, append: Append, core: &mut Core) {
+        if append.session < self.session {
+            return;
+        }
+        if append.session > self.session || append.after > core.log.tip() {
+            return core.out.send(self.primary, self.epoch, Message::Lost(append.session));
+        }
+        if !self.is_backup && !core.room.disk {
+            // Nobody slows down for a learner, so it must protect its disk by falling silent.
+            return;
+        }
+        if self.is_backup {
+            core.grant = Some((self.epoch, core.now + core.settings.lease()));
+        }
+        if append.records.is_empty() {
+            self.last_ack = None;
+        }
+        self.stamp = self.stamp.max(Some(append.stamp));
+        for record in append.records {
+            let tip = core.log.shape.tip;
+            if record.index == tip.index.next() && (tip.epoch..=self.epoch).contains(&record.epoch) {
+                core.log.append(record);
+            }
+        }
+        core.log.commit(append.committed);
+        if append.has_rows {
+            core.log.anchor = core.log.anchor.max(append.committed.min(core.log.tip()));
+        }
+        if let Some(digest) = append.digest {
+            core.state.expect_digest(digest);
+        }
+    }
+
+    fn take_chunk(&mut self, chunk: Chunk, core: &mut Core) {
+        let is_wanted = core.state.held() == RowsHeld::Missing && chunk.position >= core.log.base();
+        if chunk.copy > self.copy && chunk.number == 0 && is_wanted {
+            (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
+            core.state.begin_copy(chunk.position, &mut core.out);
+        }
+        if !core.room.memory {
+            core.state.abandon_copy(&mut core.out);
+        }
+        if (chunk.copy, chunk.number) == (self.copy, self.chunks) {
+            self.chunks += 1;
+            match chunk.content {
+                Content::Block(block) => core.state.add_block(block, &mut core.out),
+                Content::End(end) => self.copy_end = Some(end).filter(|&end| end >= chunk.position),
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What a replica's driver gives it and gets from it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embank_rows::ShardId;
+use embank_store::Command;
+use embank_wire::{Refusal, Reply, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Message, PeerMessage};
+
+/// A replica's bounds and paces. They may differ between servers.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Writes wait while this much of the log is uncommitted. Also the most applied in one go.
+    pub uncommitted_bytes: usize,
+    /// Requests that cannot be handled yet are refused as busy beyond this.
+    pub held_bytes: usize,
+    /// The most log sent to one follower and not yet on its disk.
+    pub window_bytes: usize,
+    /// The most log kept in memory. Whoever needs older entries reads the disk.
+    pub recent_bytes: usize,
+    /// The size of a message of log entries, and of a block of rows.
+    pub batch_bytes: usize,
+    /// No segment is written until the log has grown by this much, and by as much as the rows take.
+    pub min_log_bytes: u64,
+    /// The least pace of a segment. It goes faster if it must, to stay ahead of the log.
+    pub segment_bytes_per_s: u64,
+    /// The pace of a copy to another server.
+    pub copy_bytes_per_s: u64,
+    /// A writer that is silent for this long is closed. Its worker loses nothing by that.
+    pub writer_expiry: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            uncommitted_bytes: 32 << 20,
+            held_bytes: 64 << 20,
+            window_bytes: 32 << 20,
+            recent_bytes: 64 << 20,
+            batch_bytes: 1 << 20,
+            min_log_bytes: 128 << 20,
+            segment_bytes_per_s: 16 << 20,
+            copy_bytes_per_s: 200 << 20,
+            writer_expiry: Duration::from_secs(120),
+        }
+    }
+}
+
+/// Tells workers' connections apart, so that replies find their way back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Whether the server can take more. A shard refuses writes while either holder lacks room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// It is within its memory budget.
+    pub memory: bool,
+    /// Its disk has more than the reserve free.
+    pub disk: bool,
+}
+
+impl Room {
+    /// Room for everything.
+    pub const AMPLE: Self = Self { memory: true, disk: true };
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Answer a worker, if its connection is still there.
+    Reply(ConnectionId, Reply),
+    /// Send to another server. The message may be lost, repeated or overtaken.
+    Peer(ServerId, PeerMessage),
+    /// Run on the replica's disk, in order. If that fails, stop the process.
+    Disk(Command),
+    /// The entry submitted with this ticket is committed and applied, or may never be.
+    Submitted(u64, Result<(), Refusal>),
+    /// Two other servers hold the shard: drop the replica and delete its folder.
+    Retire,
+}
+
+/// Counts since the replica started, and its present backlogs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Reads answered.
+    pub reads: u64,
+    /// Rows in those reads.
+    pub rows_read: u64,
+    /// Pushes logged as the primary.
+    pub pushes: u64,
+    /// Rows in those pushes.
+    pub rows_pushed: u64,
+    /// Pushes that had been logged already.
+    pub duplicates: u64,
+    /// Requests refused as malformed, such as for a gradient that is not finite.
+    pub invalid: u64,
+    /// Writes refused for lack of memory or disk.
+    pub refused_full: u64,
+    /// Requests refused because they could not be held any longer.
+    pub refused_busy: u64,
+    /// Writers closed for their silence.
+    pub writers_expired: u64,
+    /// Results of entries compared with the primary's.
+    pub digests_compared: u64,
+    /// Those that differed. Each made this replica discard its rows and take a new copy.
+    pub digests_mismatched: u64,
+    /// Segments finished, copies from the primary included.
+    pub segments_written: u64,
+    /// Bytes of rows sent to other servers.
+    pub bytes_copied: u64,
+    /// Bytes added to the log.
+    pub bytes_logged: u64,
+    /// Now: the bytes of requests that wait.
+    pub held_bytes: u64,
+    /// Now: the entries that are logged and not yet applied.
+    pub unapplied_entries: u64,
+}
+
+/// Where the parts of a replica leave what they want done.
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    pub shard: ShardId,
+    pub outputs: VecDeque<Output>,
+    pub stats: Stats,
+}
+
+impl Outbox {
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn disk(&mut self, command: Command) {
+        self.push(Output::Disk(command));
+    }
+
+    pub fn send(&mut self, to: ServerId, epoch: embank_wire::Epoch, message: Message) {
+        self.push(Output::Peer(to, PeerMessage { shard: self.shard, epoch, message }));
+    }
+}
+
+/// How long `bytes` take at a pace.
+pub(crate) fn time_for(bytes: usize, bytes_per_s: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64)
+}

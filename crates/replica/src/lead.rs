@@ -1,0 +1,157 @@
+//! The primary of one epoch: it opens the epoch, commits entries, and holds the lease.
+//!
+//! An epoch opens in three steps. The primary waits out any lease that it granted as a backup, and
+//! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
+//! makes the epoch active. Only then is anything committed, or any worker answered.
+
+use embank_placement::{Follower, Member, Pair, RowsHeld};
+use embank_planted::is_on;
+use embank_shard::Entry;
+use embank_store::Record;
+use embank_wire::{Epoch, LogIndex, Refusal, ServerId};
+
+use crate::Core;
+use crate::interface::Room;
+use crate::message::Message;
+use crate::progress::Progress;
+
+/// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
+const LEASE_TRUSTED: u32 = 9;
+
+pub(crate) struct Lead {
+    pub epoch: Epoch,
+    is_active: bool,
+    /// The epoch's first entry, once it is logged.
+    start: Option<LogIndex>,
+    backup: Option<Progress>,
+    learner: Option<Progress>,
+}
+
+impl Lead {
+    pub fn new(pair: Pair, core: &mut Core) -> Self {
+        let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
+        Self { epoch: pair.epoch, is_active: false, start: None, backup, learner: None }
+    }
+
+    /// Takes in what can change within an epoch.
+    pub fn obey(&mut self, is_active: bool, learner: Option<Member>, core: &mut Core) {
+        self.is_active = is_active;
+        if self.learner.as_ref().map(|progress| progress.member) != learner {
+            self.learner = learner.map(|learner| Progress::new(learner, self.epoch, core));
+        }
+    }
+
+    /// Ends the epoch, and tells the backup that it need not wait out the lease.
+    pub fn resign(self, core: &mut Core) {
+        if let Some(backup) = self.backup {
+            core.out.send(backup.member.server, self.epoch, Message::Release);
+        }
+    }
+
+    pub fn handle(&mut self, from: ServerId, message: Message, core: &mut Core) {
+        if let Some(progress) = self.followers().find(|progress| progress.member.server == from) {
+            progress.handle(message, core);
+        }
+    }
+
+    pub fn followers(&mut self) -> impl Iterator<Item = &mut Progress> {
+        self.backup.iter_mut().chain(&mut self.learner)
+    }
+
+    /// Opens the epoch if it is time, and commits what both holders have saved.
+    pub fn commit(&mut self, core: &mut Core) {
+        if self.start.is_none() {
+            match core.grant.filter(|&(_, until)| core.now < until && !is_on("no-lease-wait")) {
+                Some((_, until)) => core.wake_by(until),
+                // So whoever finds this entry in a log knows that all earlier leases are over.
+                None => self.start = Some(self.log(&Entry::Epoch, core)),
+            }
+        }
+        if self.is_active && self.is_level(core) {
+            let backup = self.backup.as_ref().filter(|_| !is_on("no-wait-for-backup"));
+            core.log.commit(backup.map_or(core.log.saved, |backup| backup.saved.min(core.log.saved)));
+            if self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
+                core.log.anchor = core.log.committed;
+            }
+        }
+    }
+
+    pub fn log(&mut self, entry: &Entry, core: &mut Core) -> LogIndex {
+        let index = core.log.tip().next();
+        core.log.append(Record { epoch: self.epoch, index, payload: entry.encode() });
+        index
+    }
+
+    /// Sends the followers what is due. `reads_waiting` is the last read that needs confirming.
+    pub fn replicate(&mut self, reads_waiting: u64, core: &mut Core) {
+        if let Some(backup) = &mut self.backup {
+            backup.advance(self.is_active, reads_waiting, core);
+        }
+        if let Some(learner) = &mut self.learner {
+            learner.advance(self.is_active, 0, core);
+        }
+    }
+
+    /// Whether the rows hold all that any primary has acknowledged.
+    pub fn is_open(&self, core: &Core) -> bool {
+        let applied = core.state.shard().map(|shard| shard.applied());
+        self.is_active && self.start.is_some() && applied >= self.start
+    }
+
+    /// Whether no other primary can have committed anything yet, going by the clock.
+    pub fn has_lease(&self, core: &Core) -> bool {
+        let lease = core.settings.lease() * LEASE_TRUSTED / 10;
+        self.backup
+            .as_ref()
+            .is_none_or(|backup| backup.stamp.is_some_and(|stamp| core.now < stamp.sent + lease))
+    }
+
+    /// Whether no other primary had committed anything when read number `read` arrived, by the
+    /// backup's word.
+    pub fn has_confirmed(&self, read: u64) -> bool {
+        self.backup.as_ref().is_none_or(|backup| backup.stamp.is_some_and(|stamp| stamp.reads >= read))
+    }
+
+    pub fn is_held_back(&self, core: &Core) -> bool {
+        self.learner.as_ref().is_some_and(|learner| learner.holds_back_writes(core))
+    }
+
+    /// Refuses if either holder is short of memory or disk.
+    pub fn check_room(&self, core: &Core) -> Result<(), Refusal> {
+        let backup = self.backup.iter().map(|backup| (backup.member.server, backup.room));
+        for (server, Room { memory, disk }) in backup.chain([(core.me.server, core.room)]) {
+            if !memory {
+                return Err(Refusal::Full(format!(
+                    "server {server} has reached its memory budget: raise it, add servers or drop a table"
+                )));
+            }
+            if !disk {
+                return Err(Refusal::Full(format!("the disk of server {server} is full: free some of it")));
+            }
+        }
+        Ok(())
+    }
+
+    /// The followers that are getting anywhere have been sent the log up to here.
+    pub fn sent_to_all(&self, core: &Core) -> LogIndex {
+        let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stalled(core));
+        moving.map(|progress| progress.sent().unwrap_or(progress.saved)).fold(core.log.tip(), LogIndex::min)
+    }
+
+    /// What to tell the coordinators about the backup and the learner.
+    pub fn verdicts(&self, core: &Core) -> (Follower, Option<(Member, Follower)>) {
+        let is_level = self.is_level(core);
+        let alone = if is_level { Follower::Level } else { Follower::Behind };
+        let backup = self.backup.as_ref().map_or(alone, |backup| backup.verdict(is_level, core));
+        (
+            backup,
+            self.learner.as_ref().map(|learner| (learner.member, learner.verdict(learner.keeps_up(), core))),
+        )
+    }
+
+    /// Whether both holders have saved the epoch's first entry.
+    fn is_level(&self, core: &Core) -> bool {
+        let saved = self.backup.iter().map(|backup| backup.saved).fold(core.log.saved, LogIndex::min);
+        self.start.is_some_and(|start| saved >= start)
+    }
+}

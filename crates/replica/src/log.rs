@@ -1,0 +1,237 @@
+//! A replica's view of its log: what is in it, what is saved, and the recent part in memory.
+//!
+//! Entries gather between two calls of [`Log::flush`], which sends them to the disk with one sync.
+//! That, and the disk's folding of the syncs that queue behind a slow one, is the group commit.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embank_placement::{Durability, Position};
+use embank_store::{Command, Record, Recovered};
+use embank_wire::{Epoch, LogIndex, Time};
+
+use crate::interface::Outbox;
+use crate::shape::Shape;
+
+/// With durability "memory": how often the log is synced all the same.
+const LAZY_SYNC: Duration = Duration::from_millis(200);
+/// With durability "memory": how far acknowledgements may run ahead of the disk.
+const MAX_UNSYNCED_BYTES: u64 = 256 << 20;
+/// Counted for each entry on top of its payload, so that tiny ones are bounded too.
+const RECORD_OVERHEAD: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct Log {
+    pub shape: Shape,
+    /// Entries up to here are on this replica's disk, or in its memory if that is all that is asked.
+    pub saved: LogIndex,
+    /// Entries up to here will never be removed, unless an operator accepts a loss.
+    pub committed: LogIndex,
+    /// Another replica with rows has, or had, the log up to here. What follows is not trimmed, and a
+    /// new backup takes all of it: with that replica's rows it makes up the shard.
+    pub anchor: LogIndex,
+    /// The bytes appended since the process started.
+    pub appended_bytes: u64,
+    /// Consecutive, and ending at the tip.
+    recent: VecDeque<Record>,
+    recent_bytes: usize,
+    /// How many of `recent`, at its end, the disk has not been given.
+    unwritten: usize,
+    syncs: VecDeque<Sync>,
+    last_sync: Sync,
+    synced_bytes: u64,
+}
+
+/// A sync that has been asked for. Its ticket is the count of bytes that it covers.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sync {
+    bytes: u64,
+    through: LogIndex,
+    asked: Time,
+}
+
+pub(crate) fn weight(record: &Record) -> usize {
+    record.payload.len() + RECORD_OVERHEAD
+}
+
+impl Log {
+    pub fn new(found: &Recovered) -> Self {
+        let position = |(epoch, index): (Epoch, LogIndex)| Position { epoch, index };
+        let (base, tip) = (position(found.base), position(found.last));
+        let starts =
+            found.epochs.iter().copied().map(position).filter(|start| start.epoch > base.epoch).collect();
+        Self {
+            shape: Shape { base, starts, tip },
+            saved: tip.index,
+            committed: found.committed,
+            anchor: base.index,
+            appended_bytes: 0,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            unwritten: 0,
+            syncs: VecDeque::new(),
+            last_sync: Sync::default(),
+            synced_bytes: 0,
+        }
+    }
+
+    pub fn tip(&self) -> LogIndex {
+        self.shape.tip.index
+    }
+
+    pub fn base(&self) -> LogIndex {
+        self.shape.base.index
+    }
+
+    /// Panics if the log does not reach `index`.
+    pub fn position(&self, index: LogIndex) -> Position {
+        self.shape.position(index).unwrap_or_else(|| panic!("entry {index} is outside {:?}", self.shape))
+    }
+
+    pub fn append(&mut self, record: Record) {
+        self.shape.extend(Position { epoch: record.epoch, index: record.index });
+        self.appended_bytes += weight(&record) as u64;
+        self.recent_bytes += weight(&record);
+        self.recent.push_back(record);
+        self.unwritten += 1;
+    }
+
+    pub fn commit(&mut self, through: LogIndex) {
+        self.committed = self.committed.max(through.min(self.tip()));
+    }
+
+    /// Hands the new entries to the disk.
+    pub fn write(&mut self, out: &mut Outbox) {
+        if self.unwritten > 0 {
+            let records = self.recent.range(self.recent.len() - self.unwritten..).cloned().collect();
+            out.disk(Command::Append { records, committed: self.committed });
+            self.unwritten = 0;
+        }
+    }
+
+    /// Hands the new entries to the disk, and has them synced as `durability` asks.
+    pub fn flush(&mut self, now: Time, durability: Durability, out: &mut Outbox) {
+        self.write(out);
+        let is_lazy =
+            durability == Durability::Memory && self.appended_bytes - self.synced_bytes < MAX_UNSYNCED_BYTES;
+        if is_lazy {
+            self.saved = self.tip();
+        }
+        if self.appended_bytes > self.last_sync.bytes && (!is_lazy || now >= self.last_sync.asked + LAZY_SYNC)
+        {
+            self.last_sync = Sync { bytes: self.appended_bytes, through: self.tip(), asked: now };
+            self.syncs.push_back(self.last_sync);
+            out.disk(Command::Sync { ticket: self.appended_bytes });
+        }
+    }
+
+    pub fn handle_synced(&mut self, ticket: u64) {
+        while let Some(sync) = self.syncs.pop_front_if(|sync| sync.bytes <= ticket) {
+            self.saved = self.saved.max(sync.through);
+            self.synced_bytes = sync.bytes;
+        }
+    }
+
+    /// When the oldest outstanding sync was asked for.
+    pub fn syncing_since(&self) -> Option<Time> {
+        self.syncs.front().map(|sync| sync.asked)
+    }
+
+    /// Removes the uncommitted entries after `tip`.
+    pub fn truncate(&mut self, tip: Position, out: &mut Outbox) {
+        assert!(tip.index >= self.committed, "committed entries cannot be undone");
+        self.write(out);
+        out.disk(Command::Truncate { after: tip.index });
+        self.shape.cut_after(tip);
+        self.forget_after(tip.index);
+    }
+
+    /// Discards the log and the segment, and starts again after `base`, which is committed.
+    pub fn reset(&mut self, base: Position, out: &mut Outbox) {
+        self.write(out);
+        out.disk(Command::Reset { after: (base.epoch, base.index) });
+        self.shape = Shape::empty_after(base);
+        self.forget_after(LogIndex(0));
+        (self.committed, self.anchor) = (base.index, base.index);
+    }
+
+    fn forget_after(&mut self, index: LogIndex) {
+        while let Some(record) = self.recent.pop_back_if(|record| record.index > index) {
+            self.recent_bytes -= weight(&record);
+        }
+        self.saved = self.saved.min(index);
+        for sync in &mut self.syncs {
+            sync.through = sync.through.min(index);
+        }
+    }
+
+    /// Lets the disk drop the entries up to `through`, or up to the anchor if that comes first.
+    pub fn trim(&mut self, through: LogIndex, out: &mut Outbox) {
+        let through = through.min(self.anchor);
+        if through > self.base() {
+            self.shape.cut_through(self.position(through));
+            out.disk(Command::Trim { through });
+        }
+    }
+
+    /// Drops from memory the entries up to `unneeded`, and more if they exceed `max_bytes`.
+    pub fn evict(&mut self, unneeded: LogIndex, max_bytes: usize) {
+        while self.recent.len() > self.unwritten
+            && let Some(record) =
+                self.recent.pop_front_if(|r| r.index <= unneeded || self.recent_bytes > max_bytes)
+        {
+            self.recent_bytes -= weight(&record);
+        }
+    }
+}
+
+/// Reads a log in order: from memory if it can, and else from the disk, a batch ahead.
+#[derive(Debug, Default)]
+pub(crate) struct Cursor {
+    fetched: VecDeque<Record>,
+    asked: Option<LogIndex>,
+}
+
+impl Cursor {
+    /// The entry at `index`, which must be in the log, or `None` until the disk has answered.
+    pub fn read(
+        &mut self,
+        log: &Log,
+        index: LogIndex,
+        batch_bytes: usize,
+        out: &mut Outbox,
+    ) -> Option<Record> {
+        if let Some(first) = log.recent.front().filter(|first| first.index <= index) {
+            self.fetched.clear();
+            return Some(log.recent[(index.0 - first.index.0) as usize].clone());
+        }
+        // The log may have been cut and rewritten since the disk read these.
+        let wanted = log.position(index);
+        let record =
+            self.fetched.pop_front().filter(|r| Position { epoch: r.epoch, index: r.index } == wanted);
+        if record.is_none() {
+            self.fetched.clear();
+        }
+        let from = self.fetched.back().or(record.as_ref()).map_or(index, |last| last.index.next());
+        let on_disk_only = log.recent.front().map_or(log.tip().next(), |first| first.index);
+        if self.asked.is_none() && from < on_disk_only && self.is_running_low(batch_bytes) {
+            self.asked = Some(from);
+            out.disk(Command::Read { from, max_bytes: batch_bytes });
+        }
+        record
+    }
+
+    fn is_running_low(&self, batch_bytes: usize) -> bool {
+        self.fetched
+            .iter()
+            .try_fold(0, |sum, r| Some(sum + weight(r)).filter(|&sum| sum <= batch_bytes))
+            .is_some()
+    }
+
+    /// Takes the disk's answer, if this cursor asked for it.
+    pub fn handle_records(&mut self, from: LogIndex, records: &[Record]) {
+        if self.asked.take_if(|asked| *asked == from).is_some() {
+            self.fetched.extend(records.iter().cloned());
+        }
+    }
+}

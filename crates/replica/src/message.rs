@@ -1,0 +1,131 @@
+//! What the replicas of a shard say to each other.
+//!
+//! A primary talks to each follower in *sessions*. One starts with a [`Probe`], at which the follower
+//! cuts its log back to what the two share. After any loss the primary simply starts another.
+
+use bytes::Bytes;
+use embank_placement::{Position, RowsHeld};
+use embank_rows::ShardId;
+use embank_store::Record;
+use embank_wire::{Epoch, LogIndex, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::interface::Room;
+use crate::shape::Shape;
+
+/// From one replica of a shard to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerMessage {
+    /// Which shard.
+    pub shard: ShardId,
+    /// Messages of any epoch but the receiver's own are ignored. This is the fence.
+    pub(crate) epoch: Epoch,
+    pub(crate) message: Message,
+}
+
+impl PeerMessage {
+    /// About how large it is.
+    pub fn bytes(&self) -> usize {
+        match &self.message {
+            Message::Append(append) => append.records.iter().map(|record| record.payload.len()).sum(),
+            Message::Chunk(Chunk { content: Content::Block(block), .. }) => block.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Probe(Probe),
+    Append(Append),
+    Chunk(Chunk),
+    Ack(Ack),
+    /// From a follower: something of this session went missing.
+    Lost(u64),
+    /// From a primary that has left this epoch: its lease need not be waited out.
+    Release,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub session: u64,
+    pub shape: Shape,
+    /// Where a follower with no usable log starts one. Absent if the primary has no rows to give it.
+    pub anchor: Option<Position>,
+}
+
+/// Log entries. With none, a heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub session: u64,
+    pub stamp: Stamp,
+    /// The entry before `records`.
+    pub after: LogIndex,
+    pub records: Vec<Record>,
+    pub committed: LogIndex,
+    pub has_rows: bool,
+    /// The result of a recent entry on the primary.
+    pub digest: Option<(LogIndex, u64)>,
+}
+
+/// Echoed by the backup, which thereby says that it was still in the epoch after this moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// By the primary's clock. Its lease runs from here.
+    pub sent: Time,
+    /// How many reads the primary had received. These need no clock.
+    pub reads: u64,
+}
+
+/// Part of a copy of the rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    /// Rises with each attempt within an epoch.
+    pub copy: u64,
+    /// From 0.
+    pub number: u64,
+    /// Where the scan began.
+    pub position: LogIndex,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Block(Bytes),
+    /// The scan ended at this position.
+    End(LogIndex),
+}
+
+/// A follower's whole state, so that any one of them may be lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub session: u64,
+    pub stamp: Option<Stamp>,
+    pub received: LogIndex,
+    /// As far as the cluster's durability asks.
+    pub saved: LogIndex,
+    pub rows: RowsHeld,
+    pub room: Room,
+    /// The latest copy that it has heard of.
+    pub copy: u64,
+    /// How many of that one's chunks it has written, unless it gave up.
+    pub chunks: Option<u64>,
+}
+
+impl Ack {
+    /// The planted bug `no-fencing`: what a replica would tell a deposed primary if it did not check epochs.
+    pub fn unfenced(append: &Append) -> Self {
+        let saved = append.records.last().map_or(append.after, |record| record.index);
+        let (session, stamp) = (append.session, Some(append.stamp));
+        Self {
+            session,
+            stamp,
+            received: saved,
+            saved,
+            rows: RowsHeld::Ready,
+            room: Room::AMPLE,
+            copy: 0,
+            chunks: None,
+        }
+    }
+}

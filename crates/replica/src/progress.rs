@@ -1,0 +1,237 @@
+//! A primary's dealings with one follower: probing it, streaming the log, and judging how it does.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embank_placement::{Follower, Member, RowsHeld};
+use embank_wire::{Epoch, LogIndex, Time};
+
+use crate::copy::Copier;
+use crate::interface::Room;
+use crate::log::{Cursor, weight};
+use crate::message::{Ack, Append, Message, Probe, Stamp};
+use crate::{Core, DISK_PATIENCE};
+
+/// The follower may get the new map a moment after us, so the first probes come quickly.
+const FIRST_PROBE_GAP: Duration = Duration::from_millis(2);
+/// How many failure timeouts a learner may lag before writes are slowed for it.
+const LAG_PATIENCE: u32 = 5;
+
+pub(crate) struct Progress {
+    pub member: Member,
+    epoch: Epoch,
+    session: u64,
+    phase: Phase,
+    /// When the next probe or heartbeat is due.
+    due: Time,
+    /// How many reads the last heartbeat covered.
+    reads_covered: u64,
+    /// What it last said.
+    pub saved: LogIndex,
+    pub stamp: Option<Stamp>,
+    pub rows: RowsHeld,
+    pub room: Room,
+    /// Since when it has owed us any answer, and since when a higher `saved`.
+    silent_since: Option<Time>,
+    unsaved_since: Option<Time>,
+    /// What was committed at the last heartbeat, and since when it has failed to keep up with that.
+    mark: LogIndex,
+    lagging_since: Option<Time>,
+    /// The log's tip and its `saved` when writes were first slowed for it.
+    brake: Option<(LogIndex, LogIndex)>,
+    pub cursor: Cursor,
+    copier: Copier,
+}
+
+enum Phase {
+    Probing {
+        gap: Duration,
+    },
+    /// `in_flight` has the last index and the bytes of each batch that is sent and not saved.
+    Streaming {
+        sent: LogIndex,
+        in_flight: VecDeque<(LogIndex, usize)>,
+        in_flight_bytes: usize,
+    },
+}
+
+impl Progress {
+    pub fn new(member: Member, epoch: Epoch, core: &mut Core) -> Self {
+        Self {
+            member,
+            epoch,
+            session: core.next_serial(),
+            phase: Phase::Probing { gap: FIRST_PROBE_GAP },
+            due: core.now,
+            reads_covered: 0,
+            saved: LogIndex(0),
+            stamp: None,
+            rows: RowsHeld::Missing,
+            room: Room::AMPLE,
+            silent_since: None,
+            unsaved_since: None,
+            mark: core.log.committed,
+            lagging_since: Some(core.now),
+            brake: None,
+            cursor: Cursor::default(),
+            copier: Copier::default(),
+        }
+    }
+
+    pub fn handle(&mut self, message: Message, core: &mut Core) {
+        match message {
+            Message::Ack(ack) if ack.session == self.session && ack.received <= core.log.tip() => {
+                self.handle_ack(&ack, core);
+            }
+            Message::Lost(session) if session == self.session => self.start_session(core),
+            _ => {}
+        }
+    }
+
+    fn start_session(&mut self, core: &mut Core) {
+        self.session = core.next_serial();
+        self.phase = Phase::Probing { gap: FIRST_PROBE_GAP };
+        self.due = core.now;
+    }
+
+    fn handle_ack(&mut self, ack: &Ack, core: &mut Core) {
+        if let Phase::Probing { .. } = self.phase {
+            self.phase =
+                Phase::Streaming { sent: ack.received, in_flight: VecDeque::new(), in_flight_bytes: 0 };
+            self.saved = self.saved.min(ack.saved);
+            self.due = core.now;
+        }
+        if ack.saved > self.saved {
+            self.saved = ack.saved.min(ack.received);
+            self.unsaved_since = None;
+        }
+        if let Phase::Streaming { in_flight, in_flight_bytes, .. } = &mut self.phase {
+            while let Some((_, bytes)) = in_flight.pop_front_if(|(last, _)| *last <= self.saved) {
+                *in_flight_bytes -= bytes;
+            }
+        }
+        self.stamp = self.stamp.max(ack.stamp);
+        (self.rows, self.room, self.silent_since) = (ack.rows, ack.room, None);
+        self.copier.handle_ack(ack, core);
+    }
+
+    /// Sends what is due. A heartbeat is, if the last one did not cover `reads_waiting`.
+    pub fn advance(&mut self, is_active: bool, reads_waiting: u64, core: &mut Core) {
+        if matches!(self.phase, Phase::Streaming { sent, .. } if sent < core.log.base()) {
+            self.start_session(core);
+        }
+        if let Phase::Probing { gap } = &mut self.phase {
+            if core.now >= self.due {
+                self.due = core.now + *gap;
+                *gap = core.settings.heartbeat().min(*gap * 2);
+                let anchor = core.has_rows().then(|| core.log.position(core.log.anchor));
+                self.send(
+                    Message::Probe(Probe { session: self.session, shape: core.log.shape.clone(), anchor }),
+                    core,
+                );
+            }
+        } else {
+            self.stream(reads_waiting, core);
+            while is_active
+                && self.rows == RowsHeld::Missing
+                && let Some(chunk) = self.copier.poll_chunk(core)
+            {
+                core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
+            }
+        }
+        core.wake_by(self.due);
+    }
+
+    fn stream(&mut self, reads_waiting: u64, core: &mut Core) {
+        let stamp = Stamp { sent: core.now, reads: core.reads };
+        let mut wants_answer = core.now >= self.due || self.reads_covered < reads_waiting;
+        while let Phase::Streaming { sent, in_flight, in_flight_bytes } = &mut self.phase {
+            let (after, mut records, mut bytes) = (*sent, Vec::new(), 0);
+            while *sent < core.log.tip()
+                && bytes < core.config.batch_bytes
+                && *in_flight_bytes < core.config.window_bytes
+                && let Some(record) =
+                    self.cursor.read(&core.log, sent.next(), core.config.batch_bytes, &mut core.out)
+            {
+                *sent = record.index;
+                bytes += weight(&record);
+                records.push(record);
+            }
+            if bytes > 0 {
+                in_flight.push_back((*sent, bytes));
+                *in_flight_bytes += bytes;
+            }
+            if *sent > self.saved {
+                self.unsaved_since.get_or_insert(core.now);
+            }
+            if bytes == 0 {
+                // A heartbeat is answered without waiting for the disk, so a slow sync costs no lease.
+                if !std::mem::take(&mut wants_answer) {
+                    break;
+                }
+                self.beat(core);
+            }
+            let (committed, has_rows, digest) = (core.log.committed, core.has_rows(), core.state.digest);
+            let append = Append { session: self.session, stamp, after, records, committed, has_rows, digest };
+            self.send(Message::Append(append), core);
+        }
+    }
+
+    fn beat(&mut self, core: &Core) {
+        self.reads_covered = core.reads;
+        if core.now < self.due {
+            return;
+        }
+        self.due = core.now + core.settings.heartbeat();
+        if self.saved >= self.mark {
+            (self.lagging_since, self.brake) = (None, None);
+        } else if core.now
+            >= *self.lagging_since.get_or_insert(core.now) + core.settings.failure_timeout * LAG_PATIENCE
+        {
+            self.brake.get_or_insert((core.log.tip(), self.saved));
+        }
+        self.mark = core.log.committed;
+    }
+
+    fn send(&mut self, message: Message, core: &mut Core) {
+        if !matches!(&message, Message::Append(append) if !append.records.is_empty()) {
+            self.silent_since.get_or_insert(core.now);
+        }
+        core.out.send(self.member.server, self.epoch, message);
+    }
+
+    /// The last entry sent, unless it is being probed.
+    pub fn sent(&self) -> Option<LogIndex> {
+        if let Phase::Streaming { sent, .. } = self.phase { Some(sent) } else { None }
+    }
+
+    /// Whether it has the rows and keeps up with the log.
+    pub fn keeps_up(&self) -> bool {
+        self.rows == RowsHeld::Ready && self.lagging_since.is_none()
+    }
+
+    /// Whether writes must wait for it. A learner that would otherwise never catch up gets two
+    /// entries for every new one.
+    pub fn holds_back_writes(&self, core: &Core) -> bool {
+        let is_over = |(tip, saved): (LogIndex, LogIndex)| {
+            2 * (core.log.tip().0 - tip.0) > self.saved.0.saturating_sub(saved.0)
+        };
+        self.brake.is_some_and(is_over) && !self.is_stalled(core)
+    }
+
+    pub fn is_stalled(&self, core: &Core) -> bool {
+        let timeout = core.settings.failure_timeout;
+        // Longer than a coordinator waits, so that a dead follower is not taken for a broken link.
+        self.silent_since.is_some_and(|since| core.now >= since + timeout * 3 / 2)
+            || self.unsaved_since.is_some_and(|since| core.now >= since + timeout * DISK_PATIENCE)
+            || self.copier.has_failed(core)
+    }
+
+    pub fn verdict(&self, is_level: bool, core: &Core) -> Follower {
+        match (self.is_stalled(core), is_level) {
+            (true, _) => Follower::Stalled,
+            (false, true) => Follower::Level,
+            (false, false) => Follower::Behind,
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a primary does for workers. It outlasts an epoch if the primary stays the same.
+//!
+//! A request that cannot be handled yet is held rather than refused, so a change of epoch that takes
+//! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
+
+use embank_placement::ClusterMap;
+use embank_shard::Entry;
+use embank_wire::{Answer, Ask, Catalog, ClusterId, History, Refusal, Reply, Request, Subject, Target, Time};
+
+use crate::Core;
+use crate::interface::{ConnectionId, Outbox, Output};
+use crate::lead::Lead;
+use crate::reads::Reads;
+use crate::writes::{Write, Writes};
+
+/// Counted for each held request on top of its rows.
+const REQUEST_OVERHEAD: usize = 256;
+/// How many failure timeouts a request is held for.
+const HOLD_PATIENCE: u32 = 2;
+
+pub(crate) struct Service {
+    cluster: ClusterId,
+    /// The map's catalog, and the last revision of it that we logged.
+    catalog: Catalog,
+    catalog_logged: u64,
+    writes: Writes,
+    reads: Reads,
+}
+
+/// Whom an answer is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    Worker { connection: ConnectionId, target: Target, history: History, subject: Subject },
+    Operator { ticket: u64 },
+}
+
+/// A request that waits its turn.
+pub(crate) struct Held<T> {
+    pub caller: Caller,
+    pub what: T,
+    pub bytes: usize,
+    pub until: Time,
+}
+
+impl Service {
+    pub fn new(map: &ClusterMap) -> Self {
+        let (writes, reads) = Default::default();
+        Self { cluster: map.cluster, catalog: map.catalog.clone(), catalog_logged: 0, writes, reads }
+    }
+
+    pub fn obey(&mut self, map: &ClusterMap) {
+        if map.catalog.revision > self.catalog.revision {
+            self.catalog = map.catalog.clone();
+        }
+    }
+
+    /// Sends everyone who waits to the next primary.
+    pub fn resign(self, out: &mut Outbox) {
+        self.writes
+            .callers()
+            .chain(self.reads.callers())
+            .for_each(|caller| caller.refuse(Refusal::NotPrimary, out));
+    }
+
+    pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
+        let Request { target, cluster, history, ask } = request;
+        let caller = Caller::Worker { connection, target, history, subject: ask.subject() };
+        if cluster != self.cluster || history < self.catalog.history {
+            return caller.refuse(Refusal::HistoryChanged, &mut core.out);
+        }
+        let table = target.table;
+        match ask {
+            Ask::Open(_) => self.take_write(caller, Entry::Open { table }, core),
+            Ask::Push(push) => self.take_write(caller, Entry::Push { table, push }, core),
+            Ask::Close(writer) => self.take_write(caller, Entry::Close { writer }, core),
+            Ask::Read(read) => {
+                if let Some(writer) = read.writer {
+                    self.writes.hear(writer, core.now);
+                }
+                let held = Held::new(caller, read.rows.bytes(), read, core);
+                self.reads.hold(held, core);
+            }
+        }
+    }
+
+    pub fn take_write(&mut self, caller: Caller, entry: Entry, core: &mut Core) {
+        let bytes = match &entry {
+            Entry::Push { push, .. } => push.rows.bytes(),
+            Entry::Load { rows, .. } => rows.bytes(),
+            _ => 0,
+        };
+        self.writes.hold(Write::new(caller, bytes, entry, core), core);
+    }
+
+    /// Answers what has been applied, and takes up what was held.
+    pub fn advance(&mut self, lead: &mut Lead, core: &mut Core) {
+        self.writes.answer_applied(core);
+        if let Some(shard) = core.state.shard().filter(|_| lead.is_open(core)) {
+            if shard.catalog().revision >= self.catalog.revision {
+                // Reads first: they keep a worker waiting, and no write admitted now could change them.
+                self.reads.answer(lead, core);
+                self.writes.admit(lead, core);
+            } else if self.catalog_logged < self.catalog.revision {
+                // Nothing is logged behind it until it is applied, so all is checked against the right tables.
+                self.catalog_logged = self.catalog.revision;
+                lead.log(&Entry::Catalog(self.catalog.clone()), core);
+            }
+        }
+        self.writes.give_up_overdue(core);
+        self.reads.give_up_overdue(core);
+    }
+
+    /// The number of the last read that waits for the backup's word.
+    pub fn reads_waiting(&self) -> u64 {
+        self.reads.unconfirmed
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.writes.held_bytes + self.reads.held_bytes
+    }
+}
+
+impl<T> Held<T> {
+    pub fn new(caller: Caller, bytes: usize, what: T, core: &Core) -> Self {
+        let until = core.now + core.settings.failure_timeout * HOLD_PATIENCE;
+        Self { caller, what, bytes: bytes + REQUEST_OVERHEAD, until }
+    }
+}
+
+impl Caller {
+    pub fn answer(self, answer: Answer, out: &mut Outbox) {
+        if let Self::Worker { connection, target, .. } = self {
+            out.push(Output::Reply(connection, Reply { target, answer }));
+        }
+    }
+
+    pub fn refuse(self, refusal: Refusal, out: &mut Outbox) {
+        match refusal {
+            Refusal::Busy => out.stats.refused_busy += 1,
+            Refusal::Full(_) => out.stats.refused_full += 1,
+            Refusal::Invalid(_) => out.stats.invalid += 1,
+            _ => {}
+        }
+        match self {
+            Self::Worker { subject, .. } => self.answer(Answer::Refused { subject, refusal }, out),
+            Self::Operator { ticket } => out.push(Output::Submitted(ticket, Err(refusal))),
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Writes: which reach the log, and what their callers are told once the log is applied.
+//!
+//! The applied state knows each writer's last applied push. Here we add what is logged and not yet
+//! applied. That needs no rebuilding after a failover, because a new primary admits nothing until
+//! its whole log is applied. Every answer is read from the applied state, so it is a committed fact.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use embank_planted::is_on;
+use embank_shard::{Entry, Shard, WriterState};
+use embank_wire::{Answer, LogIndex, Refusal, Sequence, Subject, Time, WriterId};
+
+use crate::Core;
+use crate::interface::Output;
+use crate::lead::Lead;
+use crate::serve::{Caller, Held};
+
+pub(crate) type Write = Held<Entry>;
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    /// In order of arrival, which keeps each writer's pushes in order.
+    held: VecDeque<Write>,
+    pub held_bytes: usize,
+    /// Callers that are answered once the log is applied up to an index.
+    waiting: VecDeque<Waiter>,
+    waiting_bytes: usize,
+    writers: BTreeMap<WriterId, Writer>,
+    next_sweep: Time,
+}
+
+struct Waiter {
+    index: LogIndex,
+    caller: Caller,
+    bytes: usize,
+}
+
+/// What the primary knows of an open writer beyond the applied state.
+struct Writer {
+    logged: Sequence,
+    is_closing: bool,
+    heard: Time,
+}
+
+enum Verdict {
+    Log,
+    /// It repeats an entry that is logged and not yet applied.
+    Wait,
+    /// The applied state has the answer.
+    Answer,
+    Hold,
+}
+
+impl Writes {
+    pub fn hold(&mut self, write: Write, core: &mut Core) {
+        if self.held_bytes > core.config.held_bytes {
+            return write.caller.refuse(Refusal::Busy, &mut core.out);
+        }
+        self.held_bytes += write.bytes;
+        self.held.push_back(write);
+    }
+
+    /// Notes that a writer's worker is alive.
+    pub fn hear(&mut self, writer: WriterId, now: Time) {
+        if let Some(writer) = self.writers.get_mut(&writer) {
+            writer.heard = now;
+        }
+    }
+
+    /// Logs the held writes, as far as the uncommitted log may grow.
+    pub fn admit(&mut self, lead: &mut Lead, core: &mut Core) {
+        while self.waiting_bytes < core.config.uncommitted_bytes
+            && !lead.is_held_back(core)
+            && let Some(write) = self.held.pop_front()
+        {
+            match self.judge(&write, lead, core) {
+                Ok(Verdict::Hold) => return self.held.push_front(write),
+                Ok(Verdict::Log) => {
+                    self.log(&write.what, lead, core);
+                    self.wait(&write, core.log.tip());
+                }
+                Ok(Verdict::Wait) => self.wait(&write, core.log.tip()),
+                Ok(Verdict::Answer) => answer(write.caller, LogIndex(0), core),
+                Err(refusal) => write.caller.refuse(refusal, &mut core.out),
+            }
+            self.held_bytes -= write.bytes;
+        }
+        if core.now >= self.next_sweep {
+            self.next_sweep = core.now + core.config.writer_expiry / 8;
+            self.close_silent_writers(lead, core);
+        }
+    }
+
+    fn judge(&mut self, write: &Write, lead: &Lead, core: &mut Core) -> Result<Verdict, Refusal> {
+        let Some(shard) = core.state.shard() else { return Ok(Verdict::Hold) };
+        if let Caller::Worker { history, .. } = write.caller {
+            shard.check_history(history)?;
+        }
+        match &write.what {
+            Entry::Push { table, push } => {
+                let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
+                    return Ok(Verdict::Answer);
+                };
+                if writer.is_closing {
+                    return Ok(Verdict::Wait);
+                } else if push.sequence > writer.logged.next() {
+                    return Err(Refusal::Gap);
+                } else if push.sequence <= writer.logged && !is_on("no-dedup") {
+                    core.out.stats.duplicates += 1;
+                    return Ok(if push.sequence <= applied { Verdict::Answer } else { Verdict::Wait });
+                }
+                match shard.check(&write.what) {
+                    // A checkpoint needs a moment to catch up. That is no reason to send rows twice.
+                    Err(Refusal::Busy)
+                        if shard.catalog().table(*table).is_some_and(|table| !table.loading) =>
+                    {
+                        return Ok(Verdict::Hold);
+                    }
+                    checked => checked.and_then(|()| lead.check_room(core))?,
+                }
+            }
+            Entry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
+                None => return Ok(Verdict::Answer),
+                Some((_, writer)) if writer.is_closing => return Ok(Verdict::Wait),
+                Some(_) => {}
+            },
+            Entry::Load { .. } => shard.check(&write.what).and_then(|()| lead.check_room(core))?,
+            other => shard.check(other)?,
+        }
+        Ok(Verdict::Log)
+    }
+
+    /// The writer's last applied push and what we know beyond that, if it is open.
+    fn open_writer(&mut self, shard: &Shard, id: WriterId, now: Time) -> Option<(Sequence, &mut Writer)> {
+        let WriterState::Open { applied } = shard.writer(id) else { return None };
+        let writer =
+            self.writers.entry(id).or_insert(Writer { logged: applied, is_closing: false, heard: now });
+        writer.heard = now;
+        Some((applied, writer))
+    }
+
+    fn log(&mut self, entry: &Entry, lead: &mut Lead, core: &mut Core) {
+        lead.log(entry, core);
+        match entry {
+            Entry::Push { push, .. } => {
+                core.out.stats.pushes += 1;
+                core.out.stats.rows_pushed += push.rows.ids().len() as u64;
+                self.writers
+                    .entry(push.writer)
+                    .and_modify(|writer| writer.logged = writer.logged.max(push.sequence));
+            }
+            Entry::Close { writer } => {
+                self.writers.entry(*writer).and_modify(|writer| writer.is_closing = true);
+            }
+            _ => {}
+        }
+    }
+
+    fn wait(&mut self, write: &Write, index: LogIndex) {
+        self.waiting_bytes += write.bytes;
+        self.waiting.push_back(Waiter { index, caller: write.caller, bytes: write.bytes });
+    }
+
+    /// Expiry goes through the log like any close, so that all replicas agree on which pushes came first.
+    fn close_silent_writers(&mut self, lead: &mut Lead, core: &mut Core) {
+        let Some(shard) = core.state.shard() else { return };
+        self.writers.retain(|&id, _| matches!(shard.writer(id), WriterState::Open { .. }));
+        for id in shard.writers() {
+            if !self.writers.contains_key(&id) {
+                self.open_writer(shard, id, core.now);
+            }
+        }
+        let is_silent =
+            |writer: &Writer| !writer.is_closing && core.now >= writer.heard + core.config.writer_expiry;
+        let silent: Vec<WriterId> =
+            self.writers.iter().filter(|(_, w)| is_silent(w)).map(|(&id, _)| id).collect();
+        for writer in silent {
+            core.out.stats.writers_expired += 1;
+            self.log(&Entry::Close { writer }, lead, core);
+        }
+    }
+
+    pub fn answer_applied(&mut self, core: &mut Core) {
+        let Some(applied) = core.state.shard().map(Shard::applied) else { return };
+        while let Some(waiter) = self.waiting.pop_front_if(|waiter| waiter.index <= applied) {
+            self.waiting_bytes -= waiter.bytes;
+            answer(waiter.caller, waiter.index, core);
+        }
+    }
+
+    pub fn give_up_overdue(&mut self, core: &mut Core) {
+        while let Some(write) = self.held.pop_front_if(|write| write.until <= core.now) {
+            self.held_bytes -= write.bytes;
+            write.caller.refuse(Refusal::Busy, &mut core.out);
+        }
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.waiting.iter().map(|waiter| waiter.caller).chain(self.held.iter().map(|write| write.caller))
+    }
+}
+
+/// Tells a caller what has become of its write, whose entry, if it has one, is at `index`.
+fn answer(caller: Caller, index: LogIndex, core: &mut Core) {
+    let (history, subject) = match caller {
+        Caller::Worker { history, subject, .. } => (history, subject),
+        Caller::Operator { ticket } => return core.out.push(Output::Submitted(ticket, Ok(()))),
+    };
+    let Some(shard) = core.state.shard() else { return caller.refuse(Refusal::Busy, &mut core.out) };
+    let writer = match subject {
+        Subject::Push(writer, _) | Subject::Close(writer) => writer,
+        Subject::Open(_) | Subject::Read(_) => WriterId(index.0),
+    };
+    let answer = shard.check_history(history).and_then(|()| match (subject, shard.writer(writer)) {
+        (Subject::Open(_), WriterState::Unknown) => Err(Refusal::Busy),
+        (Subject::Open(id), _) => Ok(Answer::Opened { id, writer }),
+        (_, WriterState::Open { applied }) => Ok(Answer::Acknowledged { writer, applied }),
+        (_, WriterState::Closed { applied }) => Ok(Answer::Closed { writer, applied }),
+        // It was opened by a later primary: we have been deposed and do not know it yet.
+        (_, WriterState::Unknown) if writer.0 > shard.applied().0 => Err(Refusal::NotPrimary),
+        (_, WriterState::Unknown) => Err(Refusal::UnknownWriter),
+    });
+    match answer {
+        Ok(answer) => caller.answer(answer, &mut core.out),
+        Err(refusal) => caller.refuse(refusal, &mut core.out),
+    }
+}
