@@ -1,0 +1,150 @@
+//! A worker's session: connecting, opening tables, and closing without losing anything in silence.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use embank_cache::{Lost, Settings};
+use embank_rows::{Bounds, TableSpec};
+use parking_lot::Mutex;
+
+use crate::connection::Traffic;
+use crate::error::{Error, Result};
+use crate::operator::{Operator, new_runtime};
+use crate::options::Options;
+use crate::router;
+use crate::shared::Shared;
+use crate::state::State;
+use crate::table::{self, Table};
+
+/// Telling shards that a writer is done is a courtesy, since it would expire anyway.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+/// One worker's connections to a cluster. Any number of threads may share it.
+///
+/// Dropping it closes it, but only [`Self::close`] can return what was lost.
+pub struct Client {
+    shared: Arc<Shared>,
+    operator: Operator,
+    router: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Client {
+    /// Connects through `address`: a coordinator's `host:port`, or several with commas.
+    pub fn connect(address: &str, options: Options) -> Result<Self> {
+        let operator = Operator::new(address, options.clone())?;
+        let routes = operator.routes()?;
+        let shared = Arc::new(Shared::new(options, &routes));
+        let (runtime, routing) =
+            (new_runtime()?, router::run(shared.clone(), operator.coordinators(), routes));
+        let thread = std::thread::Builder::new().name("embank-router".into()).spawn(move || {
+            runtime.block_on(routing);
+            // Without waiting for a name server that may never answer.
+            runtime.shutdown_background();
+        });
+        let thread = thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        Ok(Self { shared, operator, router: Mutex::new(Some(thread)) })
+    }
+
+    /// Opens the table called `name`, creating it if need be, and sets its bounds.
+    ///
+    /// Opening a table again with the same settings gives the same cache.
+    pub fn table(&self, name: &str, spec: TableSpec, bounds: Bounds, settings: Settings) -> Result<Table> {
+        spec.check()?;
+        settings.check(spec.dim)?;
+        let (description, routes) = self.operator.open_table(name, spec, bounds)?;
+        let handle = self.shared.state.lock().open(&description, &routes, settings)?;
+        Ok(Table { shared: self.shared.clone(), handle, description })
+    }
+
+    /// Deletes a table from the cluster, and with it any updates to it that this worker still holds.
+    pub fn drop_table(&self, name: &str) -> Result<()> {
+        let dropped = self.operator.drop_table(name)?;
+        let mut state = self.shared.state.lock();
+        state.handles_of(dropped.id).into_iter().for_each(|handle| drop(state.abandon(handle)));
+        Ok(())
+    }
+
+    /// Calls that are off the data path, made with this client's address and token.
+    pub fn operator(&self) -> &Operator {
+        &self.operator
+    }
+
+    /// What has crossed the connections to servers.
+    pub fn traffic(&self) -> Traffic {
+        *self.shared.traffic.lock()
+    }
+
+    /// Flushes every open table of the current history.
+    pub fn flush(&self) -> Result<()> {
+        let mut state = self.shared.state.lock();
+        let handles: Vec<_> = state.current().collect();
+        table::flush(&self.shared, &mut state, &handles, self.shared.options.timeout)
+    }
+
+    /// Frees the cache of `table` if its history is over, and gives up its updates without a word.
+    /// That is what a caller wants who carries on from a restore.
+    pub fn forget_if_superseded(&self, table: &Table) {
+        let mut state = self.shared.state.lock();
+        if state.current().all(|handle| handle != table.handle) {
+            let _ = state.abandon(table.handle);
+        }
+    }
+
+    /// Flushes every table and disconnects. If updates are lost, the error counts them.
+    pub fn close(&self) -> Result<()> {
+        self.close_within(self.shared.options.timeout)
+    }
+
+    /// Closes, but gives up on unacknowledged updates after `timeout`, if that is sooner than usual.
+    pub fn close_within(&self, timeout: Duration) -> Result<()> {
+        let result = self.close_tables(timeout.min(self.shared.options.timeout));
+        self.shared.wake_router.notify_one();
+        if let Some(router) = self.router.lock().take() {
+            let _ = router.join();
+        }
+        result
+    }
+
+    fn close_tables(&self, timeout: Duration) -> Result<()> {
+        let shared = &self.shared;
+        let mut state = shared.state.lock();
+        state.begin_closing(shared.now());
+        shared.send(&mut state);
+        let mut wait_until =
+            |is_done: fn(&State) -> bool, timeout| {
+                shared.wait(&mut state, timeout, |state, _| {
+                    if is_done(state) { Poll::Ready(Ok(())) } else { Poll::Pending }
+                })
+            };
+        let delivered = wait_until(State::is_settled, timeout).and_then(|()| {
+            match wait_until(State::has_no_writers, FAREWELL) {
+                Err(Error::Unavailable(_)) => Ok(()),
+                ended => ended,
+            }
+        });
+        let handles = state.handles();
+        let losses = handles.iter().filter_map(|&handle| state.abandon(handle).err());
+        let lost = losses.reduce(|a, b| Lost {
+            refused: a.refused + b.refused,
+            unknown: a.unknown + b.unknown,
+            ..a
+        });
+        state.is_stopped = true;
+        shared.wake_callers.notify_all();
+        match (lost, delivered) {
+            (None, delivered) => delivered,
+            (Some(lost), Ok(())) => Err(lost.into()),
+            (Some(lost), Err(why)) => Err(Lost { reason: format!("{}; {why}", lost.reason), ..lost }.into()),
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        if let Err(error) = self.close() {
+            tracing::error!(%error, "a client was dropped before its updates were acknowledged");
+        }
+    }
+}

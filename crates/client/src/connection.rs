@@ -1,0 +1,178 @@
+//! One connection to one server, from dialling to its first failure. The router then makes another.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use embank_link::{Error, Receiver, Security, Sender};
+use embank_wire::{Ask, MAX_ROWS_BYTES, Request, Role};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::router::Event;
+
+/// A server that owes an answer and sends nothing for this long is dialled again. After a partition
+/// TCP would recover too, but only when its retransmission timer, by then very long, next fires.
+const SILENCE: Duration = Duration::from_secs(4);
+/// The silence allowed is longer by the time that what was sent would take at this speed.
+const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
+/// More than a request takes without its rows.
+const REQUEST_BYTES: usize = 128;
+
+/// What has crossed a client's connections to servers, not counting TCP's and TLS's own bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[allow(missing_docs, reason = "the names say it all")]
+pub struct Traffic {
+    pub frames_sent: u64,
+    pub frames_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
+
+/// What all of a client's connections have in common.
+pub(crate) struct Dialler {
+    pub security: Security,
+    pub events: mpsc::Sender<Event>,
+    pub traffic: Arc<Mutex<Traffic>>,
+}
+
+/// Names a connection, and so tells its news from a predecessor's. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ConnectionId(u64);
+
+/// The router's end of a connection. Dropping it closes the socket.
+pub(crate) struct Connection {
+    pub outbox: Outbox,
+    task: AbortHandle,
+}
+
+/// Where any thread leaves requests for a connection.
+#[derive(Clone)]
+pub(crate) struct Outbox {
+    pub id: ConnectionId,
+    /// Unbounded here because the caches bound what they have in flight.
+    queue: mpsc::UnboundedSender<Vec<Request>>,
+}
+
+impl Connection {
+    /// Dials `address` after `pause`, and reports what happens as [`Event`]s.
+    pub fn open(dialler: &Arc<Dialler>, address: &str, pause: Duration) -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        let id = ConnectionId(NEXT.fetch_add(1, Relaxed));
+        let (queue, requests) = mpsc::unbounded_channel();
+        let task = Task { id, dialler: dialler.clone(), owed: Mutex::default() };
+        let address = address.to_owned();
+        let task = tokio::spawn(async move {
+            sleep(pause).await;
+            let Err(error) = task.run(&address, requests).await;
+            task.report(Event::Disconnected(id, crate::Error::at(&address, error).to_string())).await;
+        });
+        Self { outbox: Outbox { id, queue }, task: task.abort_handle() }
+    }
+}
+
+impl Outbox {
+    /// Sends `requests` in one frame, if they fit. If the connection has failed, an event will say so.
+    pub fn send(&self, requests: Vec<Request>) {
+        let _ = self.queue.send(requests);
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Task {
+    id: ConnectionId,
+    dialler: Arc<Dialler>,
+    /// When the server must have sent something, if anything was sent since it last did.
+    owed: Mutex<Option<Instant>>,
+}
+
+impl Task {
+    async fn run(
+        &self,
+        address: &str,
+        requests: mpsc::UnboundedReceiver<Vec<Request>>,
+    ) -> Result<Infallible, Error> {
+        let link = embank_link::connect(address, &self.dialler.security, Role::Worker).await?;
+        self.report(Event::Connected(self.id)).await;
+        // Both at once: a server that cannot write to us may stop reading.
+        tokio::select! {
+            biased;
+            failed = self.write(link.sender, requests) => failed,
+            failed = self.read(link.receiver) => failed,
+        }
+    }
+
+    async fn write(
+        &self,
+        mut sender: Sender,
+        mut outbox: mpsc::UnboundedReceiver<Vec<Request>>,
+    ) -> Result<Infallible, Error> {
+        while let Some(requests) = outbox.recv().await {
+            let mut rest = &requests[..];
+            while !rest.is_empty() {
+                sender.queue(take_frame(&mut rest))?;
+                self.count_sent(sender.queued_bytes());
+                sender.flush().await?;
+            }
+        }
+        Err(Error::Closed)
+    }
+
+    async fn read(&self, mut receiver: Receiver) -> Result<Infallible, Error> {
+        loop {
+            let before = receiver.bytes_received();
+            let received = timeout(SILENCE / 2, receiver.receive()).await;
+            let bytes = receiver.bytes_received() - before;
+            self.dialler.traffic.lock().bytes_received += bytes;
+            match received {
+                Ok(replies) => {
+                    *self.owed.lock() = None;
+                    self.dialler.traffic.lock().frames_received += 1;
+                    self.report(Event::Replies(self.id, replies?)).await;
+                }
+                Err(silence) if bytes == 0 && self.owed.lock().is_some_and(|due| due < Instant::now()) => {
+                    return Err(Error::Io(silence.into()));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn count_sent(&self, bytes: usize) {
+        let mut traffic = self.dialler.traffic.lock();
+        traffic.frames_sent += 1;
+        traffic.bytes_sent += bytes as u64;
+        let mut owed = self.owed.lock();
+        *owed.get_or_insert_with(|| Instant::now() + SILENCE) +=
+            Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+    }
+
+    async fn report(&self, event: Event) {
+        // The router is gone only when the runtime is about to go too.
+        let _ = self.dialler.events.send(event).await;
+    }
+}
+
+/// Takes from the front as many requests as surely fit in a frame, and at least one.
+fn take_frame<'a>(requests: &mut &'a [Request]) -> &'a [Request] {
+    let mut bytes = 0;
+    let fitting = requests.iter().take_while(|request| {
+        bytes += REQUEST_BYTES
+            + match &request.ask {
+                Ask::Push(push) => push.rows.bytes(),
+                Ask::Read(read) => read.rows.bytes(),
+                Ask::Open(_) | Ask::Close(_) => 0,
+            };
+        bytes <= MAX_ROWS_BYTES
+    });
+    requests.split_off(..fitting.count().max(1)).expect("no more than there are")
+}

@@ -1,0 +1,40 @@
+//! What a worker or an operator uses to talk to a cluster. Every call blocks.
+//!
+//! A [`Client`] keeps one cache for each open [`Table`], behind one lock. Callers run the cache on
+//! their own thread, so a lookup that the cache can serve wakes nobody. One background thread, the
+//! router, owns every socket: it writes what the caches ask, one frame to each server, hands them the
+//! replies, runs their timers and follows the routes.
+//!
+//! ```no_run
+//! # use std::sync::Arc;
+//! # use embank_client::{Client, Options, Settings};
+//! # use embank_rows::{Batch, Bounds, Init, Optimizer, RowId, TableSpec};
+//! let client = Client::connect("127.0.0.1:7400", Options::default())?;
+//! let spec = TableSpec { dim: 2, optimizer: Optimizer::Sgd { lr: 0.1 }, init: Init::Zeros };
+//! let table = client.table("ads", spec, Bounds::default(), Settings::default())?;
+//! let batch = Arc::new(Batch::new(&[RowId(7), RowId(9), RowId(7)]));
+//! let mut values = [0.0; 4];
+//! table.lookup(&batch, &mut values, None)?;
+//! table.update(&batch, &[1.0, 2.0, 3.0, 4.0], None)?;
+//! client.close()?;
+//! # Ok::<(), embank_client::Error>(())
+//! ```
+
+mod client;
+mod connection;
+mod error;
+mod operator;
+mod options;
+mod router;
+mod shared;
+mod state;
+mod table;
+mod watch;
+
+pub use client::Client;
+pub use connection::Traffic;
+pub use embank_cache::{Histogram, Lost, Settings, Stats};
+pub use error::{Error, Result};
+pub use operator::Operator;
+pub use options::Options;
+pub use table::{Lookup, Table, lookup_many, prefetch_many};

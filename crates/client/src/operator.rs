@@ -1,0 +1,223 @@
+//! Calls that are off the data path: to any coordinator that answers, or to a shard's primary.
+//!
+//! All of them are safe to repeat, so each is retried until it is answered or the timeout ends.
+
+use std::collections::HashMap;
+use std::fmt::Debug;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use embank_link::Link;
+use embank_rows::{Bounds, ShardId, TableSpec};
+use embank_wire::control::{Answer, Call, Census, ServerAnswer, ServerCall};
+use embank_wire::status::Status;
+use embank_wire::{Role, Routes, Table};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
+use tokio::time::{sleep, timeout};
+
+use crate::error::{Error, Result};
+use crate::options::{self, BETWEEN_INTERRUPT_CHECKS, Options, backoff};
+
+/// How long the first attempt may take. Each later one gets this much more, so that a silent node is
+/// passed over quickly and a slow one still gets to answer in the end.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A server may have real work to do before it answers.
+const PATIENCE_WITH_SERVERS: Duration = Duration::from_secs(10);
+
+/// Makes blocking calls on a cluster. Any number of threads may share one.
+pub struct Operator {
+    coordinators: Vec<String>,
+    /// The place in `coordinators`, modulo their number, of the one to try next.
+    favourite: AtomicUsize,
+    options: Options,
+    /// Forgotten whenever a call on a server fails.
+    known_routes: Mutex<Option<Routes>>,
+    /// Connections to servers, by address, between calls.
+    idle: Mutex<HashMap<String, Vec<Link>>>,
+    runtime: Runtime,
+}
+
+impl Operator {
+    /// Checks `address`, a coordinator's `host:port` or several with commas, but connects to nothing.
+    pub fn new(address: &str, options: Options) -> Result<Self> {
+        Ok(Self {
+            coordinators: options::coordinators(address)?,
+            favourite: AtomicUsize::new(0),
+            options,
+            known_routes: Mutex::default(),
+            idle: Mutex::default(),
+            runtime: new_runtime()?,
+        })
+    }
+
+    /// Makes any call on a coordinator. The answers that say no come back as errors.
+    pub fn call(&self, call: Call) -> Result<Answer> {
+        self.retry(PATIENCE, async || self.ask_coordinator(&call).await)
+    }
+
+    /// Makes any call on the primary of `shard`. The answers that say no come back as errors.
+    pub fn call_primary(&self, shard: ShardId, call: ServerCall) -> Result<ServerAnswer> {
+        self.retry(PATIENCE_WITH_SERVERS, async || self.ask_primary(shard, &call).await)
+    }
+
+    /// The cluster as a coordinator sees it.
+    pub fn status(&self) -> Result<Status> {
+        match self.call(Call::Status)? {
+            Answer::Status(status) => Ok(*status),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Where the shards are served now.
+    pub fn routes(&self) -> Result<Routes> {
+        self.retry(PATIENCE, async || self.ask_routes().await)
+    }
+
+    /// Creates the table unless it exists with this `spec`, and sets its bounds.
+    pub fn open_table(&self, name: &str, spec: TableSpec, bounds: Bounds) -> Result<(Table, Routes)> {
+        spec.check()?;
+        bounds.check()?;
+        match self.call(Call::OpenTable { name: name.into(), spec, bounds }) {
+            Ok(Answer::Table(table, routes)) => Ok((table, routes)),
+            Ok(other) => Err(unexpected(other)),
+            Err(Error::Refused(why)) => Err(Error::Invalid(why)),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The table called `name`.
+    pub fn table(&self, name: &str) -> Result<Table> {
+        find(&self.status()?, name).cloned()
+    }
+
+    /// Deletes the table called `name`, and returns what it was.
+    pub fn drop_table(&self, name: &str) -> Result<Table> {
+        let table = self.table(name)?;
+        self.call(Call::DropTable { table: table.id })?;
+        Ok(table)
+    }
+
+    /// Counts the rows and the updates applied in the table called `name`, shard by shard.
+    pub fn census(&self, name: &str) -> Result<Census> {
+        let status = self.status()?;
+        let (cluster, table) = (status.cluster, find(&status, name)?.id);
+        status.shards.iter().try_fold(Census::default(), |sum, shard| {
+            match self.call_primary(shard.id, ServerCall::Census { cluster, shard: shard.id, table })? {
+                ServerAnswer::Census(it) => {
+                    Ok(Census { rows: sum.rows + it.rows, versions: sum.versions + it.versions })
+                }
+                other => Err(unexpected(other)),
+            }
+        })
+    }
+
+    /// All the coordinators, from the one that last answered.
+    pub(crate) fn coordinators(&self) -> Vec<String> {
+        let from_favourite = self.coordinators.iter().cycle().skip(self.favourite.load(Relaxed));
+        from_favourite.take(self.coordinators.len()).cloned().collect()
+    }
+
+    /// Repeats `attempt` for as long as it is unavailable.
+    fn retry<T>(&self, patience: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let mut trouble = format!("no answer from {}", self.coordinators.join(", "));
+        let attempts = async {
+            let mut failures = 0;
+            loop {
+                let tried = self.favourite.load(Relaxed);
+                match timeout(patience * (failures + 1), attempt()).await {
+                    Ok(Err(Error::Unavailable(why))) => trouble = why,
+                    Ok(settled) => return settled,
+                    Err(_silence) => {}
+                }
+                self.favourite.store(tried + 1, Relaxed);
+                *self.known_routes.lock() = None;
+                failures += 1;
+                sleep(backoff(failures)).await;
+            }
+        };
+        let ended = {
+            let mut attempts = std::pin::pin!(attempts);
+            let began = std::time::Instant::now();
+            loop {
+                // Outside the runtime, since a signal handler may well make calls of its own.
+                let slice = async { timeout(BETWEEN_INTERRUPT_CHECKS, &mut attempts).await };
+                match self.runtime.block_on(slice) {
+                    Ok(settled) => break Some(settled),
+                    Err(_) if (self.options.interrupted)() => break Some(Err(Error::Interrupted)),
+                    Err(_) if began.elapsed() >= self.options.timeout => break None,
+                    Err(_) => {}
+                }
+            }
+        };
+        ended.unwrap_or_else(|| Err(Error::timed_out(self.options.timeout, &trouble)))
+    }
+
+    async fn ask_coordinator(&self, call: &Call) -> Result<Answer> {
+        let address = &self.coordinators[self.favourite.load(Relaxed) % self.coordinators.len()];
+        let role = if call.is_open_to_workers() { Role::Worker } else { Role::Operator };
+        match exchange(address, &mut self.connect(address, role).await?, call).await? {
+            Answer::Refused(why) => Err(Error::Refused(why)),
+            Answer::Denied(why) => Err(Error::Denied(why)),
+            Answer::Unavailable(why) => Err(Error::Unavailable(format!("{address}: {why}"))),
+            answer => Ok(answer),
+        }
+    }
+
+    async fn ask_routes(&self) -> Result<Routes> {
+        match self.ask_coordinator(&Call::Watch).await? {
+            Answer::Routes(routes) => Ok(self.known_routes.lock().insert(routes).clone()),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    async fn ask_primary(&self, shard: ShardId, call: &ServerCall) -> Result<ServerAnswer> {
+        let known = self.known_routes.lock().clone();
+        let routes = match known {
+            Some(routes) => routes,
+            None => self.ask_routes().await?,
+        };
+        let address = routes
+            .address(shard)
+            .ok_or_else(|| Error::Unavailable(format!("shard {shard} has no primary")))?;
+        let idle = self.idle.lock().get_mut(address).and_then(Vec::pop);
+        let mut link = match idle {
+            Some(link) => link,
+            None => self.connect(address, Role::Operator).await?,
+        };
+        let answer = exchange(address, &mut link, call).await?;
+        self.idle.lock().entry(address.into()).or_default().push(link);
+        match answer {
+            ServerAnswer::Refused(why) => Err(Error::Refused(why)),
+            ServerAnswer::Unavailable(why) => Err(Error::Unavailable(format!("shard {shard}: {why}"))),
+            answer => Ok(answer),
+        }
+    }
+
+    async fn connect(&self, address: &str, role: Role) -> Result<Link> {
+        embank_link::connect(address, &self.options.security, role)
+            .await
+            .map_err(|error| Error::at(address, error))
+    }
+}
+
+pub(crate) fn new_runtime() -> Result<Runtime> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(|error| Error::Unavailable(format!("cannot set up sockets: {error}")))
+}
+
+async fn exchange<A: DeserializeOwned>(address: &str, link: &mut Link, call: &impl Serialize) -> Result<A> {
+    link.sender.send(call).await.map_err(|error| Error::at(address, error))?;
+    link.receiver.receive().await.map_err(|error| Error::at(address, error))
+}
+
+fn find<'a>(status: &'a Status, name: &str) -> Result<&'a Table> {
+    let table = status.tables.iter().find(|table| table.name == name && !table.loading);
+    table.ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))
+}
+
+fn unexpected(answer: impl Debug) -> Error {
+    Error::Refused(format!("the cluster's answer makes no sense: {answer:?}"))
+}

@@ -1,0 +1,84 @@
+//! Where callers and the router meet: one lock, one clock, and a way for each to wake the other.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use embank_wire::{Routes, Time};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use crate::connection::Traffic;
+use crate::error::{Error, Result};
+use crate::options::{BETWEEN_INTERRUPT_CHECKS, Options};
+use crate::state::State;
+
+pub(crate) struct Shared {
+    pub options: Options,
+    pub state: Mutex<State>,
+    pub traffic: Arc<Mutex<Traffic>>,
+    pub wake_router: Notify,
+    pub wake_callers: Condvar,
+    origin: Instant,
+}
+
+impl Shared {
+    pub fn new(options: Options, routes: &Routes) -> Self {
+        Self {
+            options,
+            state: Mutex::new(State::new(routes)),
+            traffic: Arc::default(),
+            wake_router: Notify::new(),
+            wake_callers: Condvar::new(),
+            origin: Instant::now(),
+        }
+    }
+
+    /// Read it with the lock held, so that the caches never see time run backwards.
+    pub fn now(&self) -> Time {
+        Time(0) + self.origin.elapsed()
+    }
+
+    /// Sends what the caches ask, from the calling thread.
+    pub fn send(&self, state: &mut State) {
+        state.send(self.now());
+        self.watch_timers(state);
+    }
+
+    /// Wakes the router if it would otherwise sleep through a timer.
+    pub fn watch_timers(&self, state: &mut State) {
+        if let Some(due) =
+            state.next_timer().filter(|&due| state.router_due.is_none_or(|planned| due < planned))
+        {
+            state.router_due = Some(due);
+            self.wake_router.notify_one();
+        }
+    }
+
+    /// Calls `poll` now and after all news until it is ready, for `timeout` at most.
+    pub fn wait<T>(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        timeout: Duration,
+        mut poll: impl FnMut(&mut State, Time) -> Poll<Result<T>>,
+    ) -> Result<T> {
+        let deadline = self.now() + timeout;
+        let mut next_check = self.now() + BETWEEN_INTERRUPT_CHECKS;
+        loop {
+            let now = self.now();
+            if let Poll::Ready(result) = poll(state, now) {
+                return result;
+            }
+            self.send(state);
+            if now >= deadline {
+                return Err(Error::timed_out(timeout, &state.blame()));
+            } else if now < next_check {
+                self.wake_callers.wait_for(state, next_check.min(deadline) - now);
+            } else if MutexGuard::unlocked(state, self.options.interrupted) {
+                return Err(Error::Interrupted);
+            } else {
+                next_check = self.now() + BETWEEN_INTERRUPT_CHECKS;
+            }
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! What lies behind a client's lock: its caches, and how each shard can be reached.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::time::Duration;
+
+use embank_cache::{Cache, Lost, Settings, Stats};
+use embank_rows::{ShardId, TableId};
+use embank_wire::{Ask, ClusterId, History, Refusal, Reply, Request, Routes, Table, Target, Time};
+
+use crate::connection::{ConnectionId, Outbox};
+use crate::error::{Error, Result};
+
+/// How long an update's pushes wait for the next step's reads, so that both share a frame.
+const LINGER: Duration = Duration::from_millis(1);
+/// A timeout's message names this many shards at most.
+const SHARDS_BLAMED: usize = 3;
+
+/// Tells a client's open tables apart. Never reused.
+pub(crate) type Handle = u32;
+
+/// How a shard can be reached.
+#[derive(Clone)]
+pub(crate) enum Reach {
+    Via(Outbox),
+    /// Not at all, for this reason.
+    Not(String),
+}
+
+pub(crate) struct State {
+    cluster: ClusterId,
+    history: History,
+    /// For each shard.
+    reach: Vec<Reach>,
+    open: BTreeMap<Handle, Open>,
+    /// What is remembered of tables that were closed.
+    closed: BTreeMap<Handle, Stats>,
+    /// Nothing is sent before this, unless a caller needs an answer.
+    lingering_until: Option<Time>,
+    is_closing: bool,
+    /// The writers that were asked to close since then, and have not been heard from.
+    parting: BTreeSet<Target>,
+    pub coordinator_trouble: Option<String>,
+    /// When the router will next run of its own accord.
+    pub router_due: Option<Time>,
+    pub is_stopped: bool,
+}
+
+struct Open {
+    table: Table,
+    history: History,
+    settings: Settings,
+    cache: Cache,
+}
+
+impl State {
+    pub fn new(routes: &Routes) -> Self {
+        Self {
+            cluster: routes.cluster,
+            history: routes.history,
+            reach: vec![Reach::Not("not dialled yet".into()); routes.primaries.len()],
+            open: BTreeMap::new(),
+            closed: BTreeMap::new(),
+            lingering_until: None,
+            is_closing: false,
+            parting: BTreeSet::new(),
+            coordinator_trouble: None,
+            router_due: None,
+            is_stopped: false,
+        }
+    }
+
+    /// Makes a cache for `table`, which came with `routes`, unless there is one just like it.
+    pub fn open(&mut self, table: &Table, routes: &Routes, settings: Settings) -> Result<Handle> {
+        if self.is_closing {
+            return Err(Error::Closed);
+        }
+        if routes.cluster != self.cluster {
+            return Err(Error::Refused("another cluster has started at this address: connect again".into()));
+        }
+        let is_alike = |it: &Open| (&it.table, it.history, it.settings) == (table, routes.history, settings);
+        if let Some((&handle, _)) = self.open.iter().find(|(_, it)| is_alike(it)) {
+            return Ok(handle);
+        }
+        let mut cache = Cache::new(table, self.reach.len() as u32, settings, rand::random())?;
+        for (shard, _) in (0..).zip(&self.reach).filter(|(_, reach)| reach.connection().is_none()) {
+            cache.handle_reset(ShardId(shard));
+        }
+        let handle = (self.open.len() + self.closed.len()) as Handle;
+        self.open.insert(handle, Open { table: table.clone(), history: routes.history, settings, cache });
+        self.handle_history(routes.history);
+        Ok(handle)
+    }
+
+    /// Refuses all further calls, and starts to deliver every update.
+    pub fn begin_closing(&mut self, now: Time) {
+        self.is_closing = true;
+        self.open.values_mut().for_each(|open| open.cache.close(now));
+    }
+
+    /// Whether every update has had its outcome since closing began.
+    pub fn is_settled(&self) -> bool {
+        self.open.values().all(|open| open.cache.is_closed())
+    }
+
+    /// Whether the shards have confirmed that this worker is gone.
+    pub fn has_no_writers(&self) -> bool {
+        self.parting.is_empty()
+    }
+
+    /// Frees a cache, and says what it had yet to deliver or report.
+    pub fn abandon(&mut self, handle: Handle) -> Result<(), Lost> {
+        let Some(Open { mut cache, .. }) = self.open.remove(&handle) else { return Ok(()) };
+        let lost = cache.abandon();
+        self.closed.insert(handle, cache.stats());
+        lost
+    }
+
+    pub fn cache(&mut self, handle: Handle) -> Result<&mut Cache> {
+        self.open.get_mut(&handle).map(|open| &mut open.cache).ok_or(Error::Closed)
+    }
+
+    pub fn stats(&self, handle: Handle) -> Stats {
+        self.open.get(&handle).map_or_else(|| self.closed[&handle].clone(), |open| open.cache.stats())
+    }
+
+    /// The open tables of the current history.
+    pub fn current(&self) -> impl Iterator<Item = Handle> {
+        self.open.iter().filter(|(_, open)| open.history == self.history).map(|(&handle, _)| handle)
+    }
+
+    pub fn handles(&self) -> Vec<Handle> {
+        self.open.keys().copied().collect()
+    }
+
+    pub fn handles_of(&self, table: TableId) -> Vec<Handle> {
+        self.open.iter().filter(|(_, open)| open.table.id == table).map(|(&handle, _)| handle).collect()
+    }
+
+    /// Sends all that the caches ask, in one list for each server.
+    pub fn send(&mut self, now: Time) {
+        self.lingering_until = None;
+        let mut frames = BTreeMap::<ConnectionId, (&Outbox, Vec<Request>)>::new();
+        for (&handle, Open { table, history, cache, .. }) in &mut self.open {
+            while let Some((shard, ask)) = cache.poll_request(now) {
+                let Reach::Via(outbox) = &self.reach[shard.0 as usize] else {
+                    unreachable!("a cache asks nothing of a shard that was reset")
+                };
+                let target = Target { shard, table: table.id, handle };
+                if self.is_closing && matches!(ask, Ask::Close(_)) {
+                    self.parting.insert(target);
+                }
+                let (_, requests) = frames.entry(outbox.id).or_insert((outbox, Vec::new()));
+                requests.push(Request { target, cluster: self.cluster, history: *history, ask });
+            }
+        }
+        frames.into_values().for_each(|(outbox, requests)| outbox.send(requests));
+    }
+
+    /// Has [`Self::handle_timers`] send shortly, unless a call does so first.
+    pub fn send_soon(&mut self, now: Time) {
+        self.lingering_until.get_or_insert(now + LINGER);
+    }
+
+    pub fn handle_timers(&mut self, now: Time) {
+        if self.lingering_until.is_none_or(|until| until <= now) {
+            self.open.values_mut().for_each(|open| open.cache.handle_timer(now));
+            self.send(now);
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.lingering_until.or_else(|| self.open.values().filter_map(|open| open.cache.next_timer()).min())
+    }
+
+    pub fn handle_reply(&mut self, now: Time, via: ConnectionId, Reply { target, answer }: Reply) {
+        self.parting.remove(&target);
+        let is_current = self.reach.get(target.shard.0 as usize).and_then(Reach::connection) == Some(via);
+        if is_current && let Ok(cache) = self.cache(target.handle) {
+            cache.handle_reply(now, target.shard, answer);
+        }
+    }
+
+    /// Ends the caches of older histories at once, rather than when a shard next refuses them.
+    pub fn handle_history(&mut self, history: History) {
+        self.history = self.history.max(history);
+        for open in self.open.values_mut().filter(|open| open.history < self.history) {
+            open.cache.fail(Refusal::HistoryChanged);
+        }
+    }
+
+    pub fn set_reach(&mut self, shard: ShardId, reach: Reach) {
+        let now_via = reach.connection();
+        if std::mem::replace(&mut self.reach[shard.0 as usize], reach).connection() != now_via {
+            for Open { cache, .. } in self.open.values_mut() {
+                cache.handle_reset(shard);
+                if now_via.is_some() {
+                    cache.handle_connected(shard);
+                }
+            }
+        }
+    }
+
+    /// Why calls are still waiting, for a person.
+    pub fn blame(&self) -> String {
+        let awaited: BTreeSet<_> = self.open.values().flat_map(|open| open.cache.awaited_shards()).collect();
+        let mut text = format!("{} of {} shards have not answered", awaited.len(), self.reach.len());
+        for shard in awaited.iter().take(SHARDS_BLAMED) {
+            let why = match &self.reach[shard.0 as usize] {
+                Reach::Via(_) => "its server is connected, but silent, busy or full",
+                Reach::Not(why) => why,
+            };
+            let _ = write!(text, "; shard {shard}: {why}");
+        }
+        if let Some(why) = &self.coordinator_trouble {
+            let _ = write!(text, "; nor has any coordinator: {why}");
+        }
+        text + ". `embank status` may say more"
+    }
+}
+
+impl Reach {
+    fn connection(&self) -> Option<ConnectionId> {
+        match self {
+            Self::Via(outbox) => Some(outbox.id),
+            Self::Not(_) => None,
+        }
+    }
+}
