@@ -1,0 +1,54 @@
+"""A parameter server for huge embedding tables, with a bounded cache on every worker.
+
+>>> import embank, numpy as np
+>>> with embank.local() as client:
+...     table = client.table("ads", dim=2, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+...     table.update([7], np.array([[1.0, 2.0]], dtype=np.float32))
+...     table.lookup([7, 8]).tolist()
+[[-1.0, -2.0], [0.0, 0.0]]
+
+The PyTorch modules are in `embank.torch`, which is imported when it is first used.
+"""
+
+import importlib
+from types import ModuleType
+
+from embank._batch import Batch
+from embank._client import Client, connect
+from embank._errors import Denied, Error, HistoryChanged, Refused, Unavailable, UpdatesLost
+from embank._local import local
+from embank._native import __version__
+from embank._settings import Adagrad, Adam, Normal, RowwiseAdagrad, Sgd, TableInfo, Uniform, Zeros
+from embank._stats import Histogram, Stats
+from embank._table import Table
+
+__all__ = [
+    "Adagrad",
+    "Adam",
+    "Batch",
+    "Client",
+    "Denied",
+    "Error",
+    "Histogram",
+    "HistoryChanged",
+    "Normal",
+    "Refused",
+    "RowwiseAdagrad",
+    "Sgd",
+    "Stats",
+    "Table",
+    "TableInfo",
+    "Unavailable",
+    "Uniform",
+    "UpdatesLost",
+    "Zeros",
+    "__version__",
+    "connect",
+    "local",
+]
+
+
+def __getattr__(name: str) -> ModuleType:
+    if name == "torch":
+        return importlib.import_module("embank.torch")
+    raise AttributeError(f"module 'embank' has no attribute {name!r}")

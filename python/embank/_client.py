@@ -1,0 +1,223 @@
+"""The connection to a cluster."""
+
+import atexit
+import json
+import math
+import os
+import sys
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from functools import partial
+from types import TracebackType
+from typing import Any, Literal
+
+from embank import _native
+from embank._batch import Ids, Values, as_batch
+from embank._errors import Error
+from embank._settings import CacheSettings, Init, Optimizer, TableInfo
+from embank._table import Rows, Table
+
+_Path = str | os.PathLike[str]
+
+# Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
+_SECONDS_AFTER_CTRL_C = 2.0
+
+
+def connect(
+    address: str | Sequence[str],
+    *,
+    timeout: float = 60.0,
+    token: str | None = None,
+    token_file: _Path | None = None,
+    tls_ca: _Path | None = None,
+) -> "Client":
+    """Connect to a cluster. Use the result in a `with` block, which flushes when it is left.
+
+    Args:
+        address: `host:port` of a coordinator; or several, in a list or joined by commas.
+        timeout: The seconds that any one call waits before it raises `Unavailable`.
+        token: The cluster's token. By default `EMBANK_TOKEN`, or the contents of `token_file`.
+        token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`.
+        tls_ca: The PEM file of the authority that signed the nodes' certificates. Giving it turns
+            TLS on. By default `EMBANK_TLS_CA`.
+
+    Raises:
+        Unavailable: No coordinator answered within the timeout.
+        Denied: The token, a certificate or the protocol version is wrong.
+    """
+    joined = address if isinstance(address, str) else ",".join(address)
+    client = Client(joined, timeout=timeout, token=token, token_file=token_file, tls_ca=tls_ca)
+    client._connect()
+    return client
+
+
+class Client:
+    """One worker's connections to a cluster, made by `connect` or `local`.
+
+    It flushes when it is closed, and at the latest when the program exits normally. It cannot be
+    used in a forked child. It pickles as its address: the copy takes its token from `token_file` or
+    the environment, and connects when it is first used.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        *,
+        timeout: float,
+        token: str | None = None,
+        token_file: _Path | None = None,
+        tls_ca: _Path | None = None,
+        on_close: Callable[[], None] | None = None,
+    ) -> None:
+        self._address = address
+        self._options: dict[str, Any] = {"timeout": timeout, "token_file": token_file, "tls_ca": tls_ca}
+        self._token = token
+        self._on_close = on_close
+        self._connected: _native.Client | None = None
+        self._connecting = threading.Lock()
+        self._closed = False
+
+    @property
+    def address(self) -> str:
+        """The coordinators' addresses, joined by commas."""
+        return self._address
+
+    def table(
+        self,
+        name: str,
+        dim: int | None = None,
+        *,
+        optimizer: Optimizer | None = None,
+        init: Init | None = None,
+        read_bound: int | None = None,
+        write_bound: int | None = None,
+        adaptive: bool | None = None,
+        safety: float | None = None,
+        window_rows: int | None = None,
+        freshness: float = 1.0,
+        max_age: float = 30.0,
+        cache_bytes: int = 1 << 30,
+        wire: Literal["f32", "int8"] = "f32",
+    ) -> Table:
+        """Open a table, creating it if need be. Every worker may make the same call.
+
+        Settings of the table that are left out keep their values, if it exists. `dim`, `optimizer`
+        and `init` can never change. The bounds can, between training runs. The last four arguments
+        are this worker's own; opening a table again with the same ones gives the same cache.
+
+        Args:
+            name: Letters, digits, `_`, `-` and `.`.
+            dim: The floats in a row. Needed for a new table.
+            optimizer: What the shards do with a gradient. By default `RowwiseAdagrad(lr=0.05)`.
+            init: The values of a row that was never updated. By default `Zeros()`.
+            read_bound: The most updates that a served row may lack. By default 32,000.
+            write_bound: The most unacknowledged updates of one row on one worker. By default 64.
+            adaptive: Hold young and very hot rows to tighter bounds. By default true.
+            safety: Scales the staleness that rows earn. By default it follows from the optimizer.
+            window_rows: How long overlapping gradients may join one step. 0 turns that off.
+            freshness: Other workers' updates count against the read bound after this many seconds.
+            max_age: The seconds within which every update is sent.
+            cache_bytes: This worker's memory for the table. 0 turns the cache off.
+            wire: `"f32"` is exact; `"int8"` sends a quarter of the bytes, with unbiased rounding.
+
+        Raises:
+            ValueError: The settings are impossible, or differ from those that cannot change.
+        """
+        fixed = {"dim": dim, "optimizer": optimizer, "init": init}
+        bounds = {"read_bound": read_bound, "write_bound": write_bound, "adaptive": adaptive}
+        tuning = {"safety": safety, "window_rows": window_rows}
+        given: dict[str, Any] = {key: it for key, it in (fixed | bounds | tuning).items() if it is not None}
+        existing = self._existing(name)
+        if existing is None and dim is None:
+            raise ValueError(f"there is no table called {name!r}; to create it, give its dim")
+        info = replace(existing, **given) if existing else TableInfo(name, **given)
+        cache = CacheSettings(freshness, max_age, cache_bytes, wire)
+        opened = self._connect().table(info, cache)
+        table = Table(self, opened.info(), cache)
+        table._opened = opened
+        return table
+
+    def tables(self) -> list[TableInfo]:
+        """Return the settings of the cluster's tables."""
+        return self._connect().tables()
+
+    def status(self) -> dict[str, Any]:
+        """Return what `embank status --json` prints."""
+        status: dict[str, Any] = json.loads(self._connect().status())
+        return status
+
+    def census(self, name: str) -> tuple[int, int]:
+        """Return a table's rows, and the updates applied to them. This needs the operator's token."""
+        return self._connect().census(name)
+
+    def drop_table(self, name: str) -> None:
+        """Delete a table and all its rows. This needs the operator's token."""
+        self._connect().drop_table(name)
+
+    def lookup_many(
+        self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
+    ) -> list[Values]:
+        """Do `table.lookup(ids, out=...)` for each pair, in one exchange with each server."""
+        outs = [None] * len(wanted) if out is None else out
+        rows = [Rows(table, ids, into) for (table, ids), into in zip(wanted, outs, strict=True)]
+        _native.lookup([each.for_native() for each in rows])
+        return [each.values for each in rows]
+
+    def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]]) -> None:
+        """Do `table.prefetch(ids)` for each pair, in one exchange with each server."""
+        _native.prefetch([(table._open(), as_batch(ids)._native) for table, ids in wanted])
+
+    def flush(self) -> None:
+        """Flush every table that this client has opened."""
+        self._connect().flush()
+
+    def close(self) -> None:
+        """Flush, then disconnect. Closing again does nothing.
+
+        Raises:
+            UpdatesLost: The flush failed. It counts the updates refused and of unknown outcome.
+        """
+        self._close(None)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(
+        self, _type: type[BaseException] | None, error: BaseException | None, _trace: TracebackType | None
+    ) -> None:
+        self._close(error)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return partial(Client, **self._options), (self._address,)
+
+    def __repr__(self) -> str:
+        return f"Client({self._address!r})"
+
+    def _existing(self, name: str) -> TableInfo | None:
+        return next((table for table in self.tables() if table.name == name), None)
+
+    def _close(self, cause: BaseException | None) -> None:
+        connected, self._connected, self._closed = self._connected, None, True
+        if connected is None or connected.is_forked():
+            return
+        atexit.unregister(self._close_at_exit)
+        try:
+            connected.close(_SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf)
+        finally:
+            if self._on_close:
+                self._on_close()
+
+    def _close_at_exit(self) -> None:
+        self._close(getattr(sys, "last_value", None))
+
+    def _connect(self) -> _native.Client:
+        if self._connected is not None:
+            return self._connected
+        with self._connecting:
+            if self._closed:
+                raise Error("the client is closed")
+            if self._connected is None:
+                self._connected = _native.Client(self._address, token=self._token, **self._options)
+                atexit.register(self._close_at_exit)
+            return self._connected

@@ -1,0 +1,196 @@
+"""One worker's view of one table."""
+
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any, Literal, overload
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from embank import _native
+from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
+from embank._errors import Refused
+from embank._settings import CacheSettings, Init, Optimizer, TableInfo
+from embank._stats import Stats, parse_stats
+
+if TYPE_CHECKING:
+    from embank._client import Client
+
+
+class Table:
+    """A table on the cluster, with this worker's cache of it. `Client.table` makes one.
+
+    Every call takes ids of any shape, or a `Batch`. Below, `lines` stands for `ids.shape`, or for
+    `(len(batch),)`. Calls release the GIL, may come from several threads, and honour Ctrl-C.
+
+    A table pickles as its cluster's address and its settings, with no token and no rows. The copy
+    connects when it is first used, and is a worker of its own.
+    """
+
+    def __init__(self, client: "Client", info: TableInfo, cache: CacheSettings) -> None:
+        self._client = client
+        self._info = info
+        self._cache = cache
+        self._opened: _native.Table | None = None
+
+    @property
+    def client(self) -> "Client":
+        """The client that opened the table."""
+        return self._client
+
+    @property
+    def info(self) -> TableInfo:
+        """The table's settings, as they were when it was opened."""
+        return self._info
+
+    @property
+    def name(self) -> str:
+        """The table's name."""
+        return self._info.name
+
+    @property
+    def dim(self) -> int:
+        """The number of floats in a row."""
+        return self._info.dim
+
+    @property
+    def optimizer(self) -> Optimizer:
+        """The optimizer that the shards run."""
+        return self._info.optimizer
+
+    @property
+    def init(self) -> Init:
+        """The values of a row that was never updated."""
+        return self._info.init
+
+    def prefetch(self, ids: Ids) -> None:
+        """Start fetching the rows that a later `lookup` of `ids` will need, and return at once."""
+        self._client.prefetch_many([(self, ids)])
+
+    @overload
+    def lookup(self, ids: Ids, versions: Literal[False] = False, *, out: Values | None = None) -> Values: ...
+
+    @overload
+    def lookup(
+        self, ids: Ids, versions: Literal[True], *, out: Values | None = None
+    ) -> tuple[Values, Versions]: ...
+
+    def lookup(
+        self, ids: Ids, versions: bool = False, *, out: Values | None = None
+    ) -> Values | tuple[Values, Versions]:
+        """Return rows for training: within the read bound, and with this worker's own updates.
+
+        Args:
+            ids: The rows wanted.
+            versions: Also return the version of each row, as uint64 of shape `lines`.
+            out: A C-contiguous float32 array to fill and return, such as pinned memory.
+
+        Returns:
+            float32 of shape `lines + (dim,)`.
+
+        Raises:
+            Unavailable: A shard that holds some of the rows did not answer within the timeout.
+        """
+        rows = Rows(self, ids, out)
+        _native.lookup([rows.for_native()])
+        return (rows.values, rows.versions) if versions else rows.values
+
+    def update(self, ids: Ids, gradients: ArrayLike, lr: float | None = None) -> None:
+        """Accept one step's gradients: all of them or, if this raises, none.
+
+        The gradients of equal ids are summed into one update. Each update reaches its shard exactly
+        once, in the background. The call waits only while a row is at its write bound or the buffers
+        are full.
+
+        Args:
+            ids: The rows to update.
+            gradients: Finite floats of shape `lines + (dim,)`.
+            lr: The rate for these updates, if not the table's own.
+
+        Raises:
+            Unavailable: There was no room within the timeout.
+            UpdatesLost: Earlier updates were refused. This call's were not accepted.
+        """
+        batch = as_batch(ids)
+        flat = as_gradients(gradients, (*_lines(ids, batch), self.dim))
+        self._open().update(batch._native, flat, not isinstance(ids, Batch), lr)
+
+    def flush(self) -> None:
+        """Return once every update accepted so far is acknowledged, and so held by two machines.
+
+        Raises:
+            Unavailable: Some are still waiting after the timeout. They go on being retried.
+            UpdatesLost: Some will never be acknowledged.
+        """
+        self._open().flush()
+
+    def read(self, ids: Ids) -> tuple[Values, Versions]:
+        """Return `(values, versions)` as the shards hold them now, shaped as by `lookup`.
+
+        This creates no rows and leaves the cache alone, so it suits evaluation. Updates that this
+        worker still buffers are not included: `flush` first.
+        """
+        rows = Rows(self, ids, None)
+        _native.read(rows.for_native())
+        return rows.values, rows.versions
+
+    def stats(self) -> Stats:
+        """Return this worker's counts for the table, since it was opened."""
+        return parse_stats(self._open().stats())
+
+    def reopen(self) -> None:
+        """Move this handle to the table that now has its name, with the bounds that it now has.
+
+        This is the way on after `HistoryChanged`. The old history's cache and counts are discarded,
+        and with them any updates that it held, as a restore intends.
+        """
+        old, self._opened = self._opened, None
+        self._open()
+        if old is not None:
+            self._client._connect().forget_if_superseded(old)
+
+    def _open(self) -> _native.Table:
+        if self._opened is None:
+            now = self._client._existing(self.name)
+            if now is None:
+                raise Refused(f"the table {self.name!r} was dropped")
+            self._info = replace(now, dim=self.dim)
+            self._opened = self._client._connect().table(self._info, self._cache)
+        return self._opened
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Table, (self._client, self._info, self._cache)
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> "Table":
+        return self  # A copy of a model shares its rows, so it may as well share their cache.
+
+    def __repr__(self) -> str:
+        return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer})"
+
+
+class Rows:
+    """The arrays that one lookup or read fills."""
+
+    def __init__(self, table: Table, ids: Ids, out: Values | None) -> None:
+        self._table = table
+        self._batch = as_batch(ids)
+        self._line_per_id = not isinstance(ids, Batch)
+        lines = _lines(ids, self._batch)
+        shape = (*lines, table.dim)
+        self.values = np.empty(shape, np.float32) if out is None else _checked_out(out, shape)
+        self.versions = np.empty(lines, np.uint64)
+
+    def for_native(self) -> tuple[_native.Table, _native.Batch, Values, Versions, bool]:
+        flat = self.values.reshape(-1), self.versions.reshape(-1)
+        return self._table._open(), self._batch._native, *flat, self._line_per_id
+
+
+def _lines(ids: Ids, batch: Batch) -> tuple[int, ...]:
+    return (len(batch),) if isinstance(ids, Batch) else batch.shape
+
+
+def _checked_out(out: Values, shape: tuple[int, ...]) -> Values:
+    if not isinstance(out, np.ndarray) or out.dtype != np.float32:
+        raise TypeError("out must be a NumPy array of float32")
+    if out.shape != shape or not out.flags.carray:
+        raise ValueError(f"out must be writable, C-contiguous and of shape {shape}; its shape is {out.shape}")
+    return out
