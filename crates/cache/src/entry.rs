@@ -235,12 +235,11 @@ impl Entries {
         self.dirty_rows
     }
 
-    /// The dirty slots in the `part`th of `parts` interleaved parts.
-    pub fn dirty_slots(&self, part: usize, parts: usize) -> impl Iterator<Item = Slot> {
-        self.dirty.iter().enumerate().skip(part).step_by(parts).flat_map(|(place, &word)| {
-            let bits = std::iter::successors(Some(word), |bits| Some(bits & bits.wrapping_sub(1)));
-            bits.take_while(|&bits| bits != 0).map(move |bits| place as Slot * 64 + bits.trailing_zeros())
-        })
+    /// The dirty slots among every `step`th from `first`.
+    pub fn dirty_slots(&self, first: usize, step: usize) -> Vec<Slot> {
+        let slots = if self.dirty_rows > 0 { self.slots() } else { 0 };
+        let is_dirty = |slot: &usize| self.dirty[slot / 64] >> (slot % 64) & 1 == 1;
+        (first..slots).step_by(step).filter(is_dirty).map(|slot| slot as Slot).collect()
     }
 
     /// Starts loading what finding these rows will touch.

@@ -13,11 +13,14 @@ use crate::entry::{Entries, Slot};
 pub(crate) const BYTES_PER_ROW: usize = size_of::<u16>();
 
 const MOST_USES: u8 = 4;
+const WAYS: usize = 8;
 const MOST_SIGHTINGS: usize = 1 << 24;
 
 pub(crate) struct Policy {
-    /// Fingerprints of rows that were turned away. Each overwrites whatever was in its place.
-    sightings: Vec<u16>,
+    /// Fingerprints of rows that were turned away. Each replaces any one of its set: with a fixed
+    /// victim, rows that come in turn could wipe each other out for ever.
+    sightings: Vec<[u16; WAYS]>,
+    turned_away: u64,
     hand: usize,
     cached: usize,
     seed: u64,
@@ -25,7 +28,8 @@ pub(crate) struct Policy {
 
 impl Policy {
     pub fn new(capacity: usize, seed: u64) -> Self {
-        Self { sightings: vec![0; capacity.clamp(1, MOST_SIGHTINGS)], hand: 0, cached: 0, seed: mix(seed) }
+        let sightings = vec![[0; WAYS]; capacity.clamp(WAYS, MOST_SIGHTINGS) / WAYS];
+        Self { sightings, turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
     }
 
     pub fn cached_rows(&self) -> usize {
@@ -74,7 +78,13 @@ impl Policy {
     #[inline]
     fn was_seen(&mut self, id: RowId) -> bool {
         let (place, fingerprint) = self.sighting(id);
-        std::mem::replace(&mut self.sightings[place], fingerprint) == fingerprint
+        let set = &mut self.sightings[place];
+        let was_seen = set.contains(&fingerprint);
+        if !was_seen {
+            self.turned_away += 1;
+            set[mix(self.turned_away) as usize % WAYS] = fingerprint;
+        }
+        was_seen
     }
 
     #[inline]

@@ -175,9 +175,8 @@ impl Cache {
             self.shards[shard.0 as usize].writer.give_up(reason);
             self.settle_pushes(shard);
         }
-        let dirty: Vec<_> = self.entries.dirty_slots(0, 1).collect();
         let mut updates = 0;
-        for slot in dirty {
+        for slot in self.entries.dirty_slots(0, 1) {
             updates += u64::from(std::mem::take(&mut self.entries[slot].buffered));
             self.entries.set_dirty(slot, false);
         }
@@ -342,7 +341,7 @@ impl Cache {
     }
 
     fn make_part_due(&mut self, part: usize, parts: usize, cause: Cause) {
-        let dirty: Vec<_> = self.entries.dirty_slots(part, parts).collect();
+        let dirty = self.entries.dirty_slots(part, parts);
         for (place, &slot) in dirty.iter().enumerate() {
             self.entries.prefetch_entry(dirty.get(place + AHEAD));
             self.make_due(slot, cause);

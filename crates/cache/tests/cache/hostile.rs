@@ -1,0 +1,336 @@
+//! The promises, checked at every call, on a network that loses, repeats and reorders.
+//!
+//! The simulator does the same across real failovers. This one has no replication to wait for, so
+//! it reaches far more of the cache's own corners in a second.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_cache::{Error, ExactRead, Lookup, Settings};
+use embank_rows::{Batch, Bounds, RowId, ShardId, Version};
+use embank_wire::{Ask, Refusal, Time};
+use rand::prelude::*;
+
+use crate::rig::{DIM, Message, Rig, SGD, SHARDS, Served, batch, tally};
+
+const ROWS: usize = 40;
+const EVENTS: usize = 20_000;
+
+#[test]
+fn every_call_keeps_the_promises() {
+    let seeds = std::env::var("EMBANK_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let mut lookups = 0;
+    for seed in 0..seeds {
+        lookups += World::new(seed).run().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+    assert!(lookups > 100 * seeds, "only {lookups} lookups finished");
+}
+
+#[test]
+fn each_planted_bug_breaks_its_promise() {
+    for (bug, promise) in [
+        ("skipped-announcement", "read bound"),
+        ("stale-after-freshness", "read bound"),
+        ("in-flight-uncounted", "write bound"),
+        ("own-gradient-twice", "own updates"),
+        ("version-falls", "version"),
+    ] {
+        let mut broken =
+            (0..150).filter_map(|seed| embank_planted::with(bug, || World::new(seed).run().err()));
+        assert!(broken.any(|broken| broken.starts_with(promise)), "{bug} was not caught");
+    }
+}
+
+struct World {
+    rig: Rig,
+    dice: StdRng,
+    trainers: Vec<Trainer>,
+    /// When each row reached each of its versions.
+    versions: Vec<Vec<(Time, Version)>>,
+    /// Whether updates can be refused or forgotten, which blurs what a worker's own column must be.
+    loses_updates: bool,
+    lookups: u64,
+}
+
+struct Trainer {
+    freshness: Duration,
+    call: Option<Call>,
+    prefetched: VecDeque<Arc<Batch>>,
+    last_served: Option<Arc<Batch>>,
+    accepted: [u64; ROWS],
+    seen: [Version; ROWS],
+    reported: u64,
+}
+
+enum Call {
+    Lookup(Arc<Batch>, Lookup, Time),
+    Update(Arc<Batch>),
+    Read(Arc<Batch>, ExactRead, Time),
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let mut dice = StdRng::seed_from_u64(seed);
+        let bounds = Bounds {
+            read_bound: *[0, 3, 9, 30, 1000].choose(&mut dice).unwrap(),
+            write_bound: *[1, 2, 5, 64].choose(&mut dice).unwrap(),
+            adaptive: dice.random(),
+            safety: Some(4.0),
+            ..Bounds::default()
+        };
+        let settings = [(); DIM].map(|()| Settings {
+            freshness: Duration::from_millis(*[0, 5, 100, 1000].choose(&mut dice).unwrap()),
+            max_age: Duration::from_millis(*[0, 50, 30_000].choose(&mut dice).unwrap()),
+            cache_bytes: *[0, 2_000, 1 << 20, 1 << 20].choose(&mut dice).unwrap(),
+            feed: dice.random_bool(0.9),
+            ..Settings::default()
+        });
+        let trainer = |settings: &Settings| Trainer {
+            freshness: settings.freshness,
+            call: None,
+            prefetched: VecDeque::new(),
+            last_served: None,
+            accepted: [0; ROWS],
+            seen: [Version(0); ROWS],
+            reported: 0,
+        };
+        Self {
+            rig: Rig::new(SGD, bounds, &settings),
+            trainers: settings.iter().map(trainer).collect(),
+            versions: vec![vec![(Time(0), Version(0))]; ROWS],
+            loses_updates: dice.random_bool(0.25),
+            lookups: 0,
+            dice,
+        }
+    }
+
+    /// Returns how many lookups finished, or the first broken promise.
+    fn run(mut self) -> Result<u64, String> {
+        for _ in 0..EVENTS {
+            self.rig.now = self.rig.now + Duration::from_micros(100);
+            let worker = self.dice.random_range(0..DIM);
+            match self.dice.random_range(0..1000) {
+                0..3 => self.fault(worker),
+                3..350 => self.act(worker)?,
+                _ => self.carry(),
+            }
+            self.rig.workers[worker].handle_timer(self.rig.now);
+            self.rig.collect();
+            self.rig.sent.clear();
+        }
+        self.check_totals()?;
+        Ok(self.lookups)
+    }
+
+    fn fault(&mut self, worker: usize) {
+        let shard = ShardId(self.dice.random_range(0..SHARDS));
+        match self.dice.random_range(0..5) {
+            0 => self.rig.now = self.rig.now + Duration::from_millis(self.dice.random_range(0..3000)),
+            1 => self.rig.holds_pushes = self.dice.random_bool(0.3),
+            2 if self.loses_updates => {
+                self.rig.refusal = self.dice.random_bool(0.3).then(|| Refusal::Full("on purpose".into()));
+                self.rig.expire_writers(shard);
+            }
+            2 => self.rig.refusal = self.dice.random_bool(0.2).then_some(Refusal::NotPrimary),
+            _ => {
+                // What is already in the network may still arrive.
+                self.rig.workers[worker].handle_reset(shard);
+                self.rig.workers[worker].handle_connected(shard);
+            }
+        }
+    }
+
+    /// Delivers, repeats or loses one message: mostly the oldest.
+    fn carry(&mut self) {
+        let network = &self.rig.network;
+        let skipped = if self.dice.random_bool(0.8) { 0 } else { self.dice.random_range(0..=network.len()) };
+        let Some(place) = (skipped..network.len()).find(|&place| self.rig.can_deliver(&network[place]))
+        else {
+            return;
+        };
+        let packet = self.rig.network.remove(place).unwrap();
+        match self.dice.random_range(0..500) {
+            0 => return,
+            1..5 => self.rig.network.push_back(packet.clone()),
+            _ => {}
+        }
+        let pushed = match &packet.message {
+            Message::Ask(Ask::Push(push)) => push.rows.ids().collect(),
+            _ => Vec::new(),
+        };
+        self.rig.deliver(packet);
+        for id in pushed {
+            self.versions[id.0 as usize].push((self.rig.now, self.rig.truth(id).1));
+        }
+    }
+
+    /// Starts a call, goes on with one, or gives up on it.
+    fn act(&mut self, worker: usize) -> Result<(), String> {
+        let Some(call) = self.trainers[worker].call.take().or_else(|| self.begin(worker)) else {
+            return Ok(());
+        };
+        let (cache, now) = (&mut self.rig.workers[worker], self.rig.now);
+        let gives_up = self.dice.random_bool(0.02);
+        self.trainers[worker].call = match call {
+            Call::Lookup(batch, mut lookup, began) => {
+                let mut served = Served::blank(&batch);
+                match cache.poll_lookup(now, &mut lookup, &mut served.values, Some(&mut served.versions)) {
+                    Poll::Pending if gives_up => {
+                        cache.cancel_lookup(lookup);
+                        None
+                    }
+                    Poll::Pending => Some(Call::Lookup(batch, lookup, began)),
+                    Poll::Ready(result) => {
+                        return self.check_lookup(worker, batch, began, &result.map(|()| served).unwrap());
+                    }
+                }
+            }
+            Call::Read(batch, read, began) => {
+                let mut served = Served::blank(&batch);
+                match cache.poll_read(&read, &mut served.values, &mut served.versions) {
+                    Poll::Pending if gives_up => {
+                        cache.cancel_read(read);
+                        None
+                    }
+                    Poll::Pending => Some(Call::Read(batch, read, began)),
+                    Poll::Ready(result) => {
+                        return self.check_versions(
+                            worker,
+                            &batch,
+                            &result.map(|()| served).unwrap(),
+                            began,
+                            0,
+                        );
+                    }
+                }
+            }
+            Call::Update(batch) => match cache.poll_update(now, &batch, &tally(worker, &batch), None) {
+                Poll::Pending => (!gives_up).then_some(Call::Update(batch)),
+                Poll::Ready(Ok(())) => return self.check_update(worker, &batch),
+                Poll::Ready(Err(Error::Lost(lost))) => {
+                    self.trainers[worker].reported += lost.refused + lost.unknown;
+                    None
+                }
+                Poll::Ready(Err(error)) => return Err(error.to_string()),
+            },
+        };
+        Ok(())
+    }
+
+    fn begin(&mut self, worker: usize) -> Option<Call> {
+        let skewed = |dice: &mut StdRng| (dice.random::<f64>().powi(3) * ROWS as f64) as u64;
+        let new = batch((0..self.dice.random_range(0..6)).map(|_| skewed(&mut self.dice)));
+        let (trainer, cache, now) = (&mut self.trainers[worker], &mut self.rig.workers[worker], self.rig.now);
+        match self.dice.random_range(0..40) {
+            0 => Some(Call::Read(new.clone(), cache.begin_read(now, &new), now)),
+            1 => {
+                let _ = cache.begin_flush(now);
+                None
+            }
+            2..10 if trainer.prefetched.len() < 3 => {
+                cache.prefetch(now, &new).unwrap();
+                trainer.prefetched.push_back(new);
+                None
+            }
+            2..24 => {
+                let batch = trainer.prefetched.pop_front().unwrap_or(new);
+                Some(Call::Lookup(batch.clone(), cache.begin_lookup(now, &batch), now))
+            }
+            _ => Some(Call::Update(trainer.last_served.take().unwrap_or(new))),
+        }
+    }
+
+    fn check_lookup(
+        &mut self,
+        worker: usize,
+        batch: Arc<Batch>,
+        began: Time,
+        served: &Served,
+    ) -> Result<(), String> {
+        let horizon = Time(began.0 - self.trainers[worker].freshness.as_nanos() as u64);
+        self.check_versions(worker, &batch, served, horizon, self.rig.table.bounds.read_bound)?;
+        let stats = self.rig.workers[worker].stats();
+        for ((id, values), version) in
+            batch.distinct().iter().zip(served.values.chunks(DIM)).zip(&served.versions)
+        {
+            let (own, accepted) = (values[worker] as u64, self.trainers[worker].accepted[id.0 as usize]);
+            if own > accepted || own + stats.updates_refused + stats.updates_unknown < accepted {
+                return Err(format!("own updates: worker {worker} sees {own} of its {accepted} in row {id}"));
+            }
+            let others = values.iter().sum::<f32>() as u64 - own;
+            if !(others..=others + own).contains(&version.0) {
+                return Err(format!("version {version} of row {id} does not fit its values {values:?}"));
+            }
+        }
+        self.lookups += 1;
+        self.trainers[worker].last_served = Some(batch);
+        Ok(())
+    }
+
+    fn check_versions(
+        &mut self,
+        worker: usize,
+        batch: &Batch,
+        served: &Served,
+        horizon: Time,
+        bound: u32,
+    ) -> Result<(), String> {
+        for (id, &version) in batch.distinct().iter().zip(&served.versions) {
+            let versions = &self.versions[id.0 as usize];
+            let saved = versions[versions.partition_point(|&(at, _)| at <= horizon) - 1].1;
+            if version.0 + u64::from(bound) < saved.0 {
+                return Err(format!(
+                    "read bound: worker {worker} got row {id} at {version}, long after {saved}"
+                ));
+            }
+            let seen = std::mem::replace(&mut self.trainers[worker].seen[id.0 as usize], version);
+            if version < seen {
+                return Err(format!("version fell: worker {worker} got row {id} at {version} after {seen}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_update(&mut self, worker: usize, batch: &Batch) -> Result<(), String> {
+        let stats = self.rig.workers[worker].stats();
+        for &id in batch.distinct() {
+            let accepted = &mut self.trainers[worker].accepted[id.0 as usize];
+            *accepted += 1;
+            let unsaved = *accepted - self.rig.truth(id).0[worker] as u64;
+            if unsaved
+                > u64::from(self.rig.table.bounds.write_bound) + stats.updates_refused + stats.updates_unknown
+            {
+                return Err(format!(
+                    "write bound: worker {worker} has {unsaved} updates of row {id} unsaved"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Once the faults end, every update must be in the table once, or have been reported.
+    fn check_totals(&mut self) -> Result<(), String> {
+        (self.rig.holds_pushes, self.rig.refusal) = (false, None);
+        self.rig.workers.iter_mut().for_each(|cache| cache.close(self.rig.now));
+        self.rig.wait(Duration::from_secs(3600));
+        for (worker, trainer) in self.trainers.iter().enumerate() {
+            let applied: u64 = (0..ROWS as u64).map(|id| self.rig.truth(RowId(id)).0[worker] as u64).sum();
+            let cache = &mut self.rig.workers[worker];
+            let is_closed = cache.is_closed();
+            let reported =
+                trainer.reported + cache.abandon().err().map_or(0, |lost| lost.refused + lost.unknown);
+            let stats = cache.stats();
+            let (acknowledged, accepted) = (stats.updates_acknowledged, trainer.accepted.iter().sum::<u64>());
+            let adds_up = acknowledged + reported == accepted
+                && (acknowledged..=acknowledged + stats.updates_unknown).contains(&applied);
+            if !is_closed || !adds_up || (reported > 0 && !self.loses_updates) {
+                return Err(format!(
+                    "worker {worker}: {applied} of {accepted} applied, {reported} reported; {stats:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,7 @@
+//! The cache against real shards, with no replication between them and a network under the test's hand.
+
+mod coherence;
+mod hostile;
+mod memory;
+mod rig;
+mod writing;

@@ -1,0 +1,86 @@
+//! What the cache keeps, and how much.
+
+use std::ops::Range;
+
+use embank_cache::Settings;
+use embank_rows::ShardId;
+
+use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
+
+const BATCH: u64 = 200;
+
+fn rig() -> (Rig, u64) {
+    let settings = Settings { cache_bytes: 1 << 20, ..Settings::default() };
+    (Rig::new(SGD, fixed(1_000_000, 64), &[settings]), settings.rows(DIM) as u64)
+}
+
+/// Trains on each of these rows once, and returns the share of them that had to be pulled.
+fn pass(rig: &mut Rig, ids: Range<u64>) -> f64 {
+    let before = rig.workers[0].stats().rows_pulled;
+    for start in ids.clone().step_by(BATCH as usize) {
+        rig.step(0, &batch(start..ids.end.min(start + BATCH)));
+        rig.sent.clear();
+        assert!(rig.workers[0].stats().bytes <= 1 << 20, "{:?}", rig.workers[0].stats());
+    }
+    (rig.workers[0].stats().rows_pulled - before) as f64 / (ids.end - ids.start) as f64
+}
+
+#[test]
+fn an_endless_stream_of_new_ids_stays_within_the_bytes_and_loses_no_update() {
+    let (mut rig, rows) = rig();
+    // Each row comes twice, so that it is admitted and has to be evicted with its gradient.
+    for start in (0..30 * rows).step_by(500) {
+        (0..2).for_each(|_| _ = pass(&mut rig, start..start + 500));
+    }
+    rig.flush(0);
+    let stats = rig.workers[0].stats();
+    assert!(stats.pushed_evicted > 20 * rows, "{stats:?}");
+    let versions: u64 = rig.shards.iter().map(|shard| shard.census(rig.table.id).unwrap().versions).sum();
+    assert_eq!([versions, stats.updates_acknowledged], [stats.updates_accepted; 2]);
+}
+
+#[test]
+fn a_scan_does_not_empty_the_cache() {
+    let (mut rig, rows) = rig();
+    let hot = 0..rows / 2;
+    pass(&mut rig, hot.clone());
+    pass(&mut rig, 1 << 40..(1 << 40) + 30 * rows);
+    assert!(pass(&mut rig, hot) < 0.01);
+}
+
+#[test]
+fn a_hot_set_that_moves_is_followed() {
+    let (mut rig, rows) = rig();
+    for era in 0..4 {
+        let hot = era * rows..era * rows + rows / 2;
+        let pulled: Vec<_> = (0..20).map(|_| pass(&mut rig, hot.clone())).collect();
+        assert!(pulled[7] < 0.05, "{pulled:?}");
+    }
+}
+
+#[test]
+fn calls_that_are_never_followed_up_hold_a_bounded_amount() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings { cache_bytes: 0, ..Settings::default() }]);
+    let mut ids = (0..).step_by(BATCH as usize).map(|start| batch(start..start + BATCH));
+    let mut bytes_after = |rig: &mut Rig, rounds| {
+        for _ in 0..rounds {
+            rig.stalled.clear();
+            rig.lookup(0, &ids.next().unwrap());
+            rig.stalled.extend((0..SHARDS).map(ShardId));
+            rig.workers[0].prefetch(rig.now, &ids.next().unwrap()).unwrap();
+            assert!(rig.try_lookup(0, &ids.next().unwrap()).is_none());
+        }
+        rig.workers[0].stats().bytes
+    };
+    assert_eq!(bytes_after(&mut rig, 100), bytes_after(&mut rig, 400));
+}
+
+#[test]
+fn a_stalled_shard_takes_only_so_many_updates() {
+    let (mut rig, _) = rig();
+    rig.holds_pushes = true;
+    let mut batches = (0..1000).map(|step| batch(step * BATCH..(step + 1) * BATCH));
+    assert!(batches.any(|batch| rig.try_update(0, &batch).is_none()));
+    rig.holds_pushes = false;
+    rig.flush(0);
+}

@@ -1,0 +1,284 @@
+//! Workers, shards and the messages between them.
+//!
+//! The table is a tally: SGD at rate 1 from zeroes, and each worker adds one to its own column.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_cache::{Cache, Error, Settings};
+use embank_rows::{Batch, Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
+use embank_shard::{Entry, Outcome, Shard, WriterState};
+use embank_wire::WantedRowsBuilder;
+use embank_wire::{Answer, Ask, Catalog, Found, Read, Refusal, RequestId, Sequence, Table, Time};
+
+pub const SHARDS: u32 = 2;
+pub const DIM: usize = 4;
+pub const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
+
+pub struct Rig {
+    pub now: Time,
+    pub table: Table,
+    pub shards: Vec<Shard>,
+    pub workers: Vec<Cache>,
+    pub network: VecDeque<Packet>,
+    /// Messages to and from these shards stay in the network.
+    pub stalled: BTreeSet<ShardId>,
+    /// Whether pushes stay in the network while everything else is delivered.
+    pub holds_pushes: bool,
+    /// What every shard says to pushes instead of applying them.
+    pub refusal: Option<Refusal>,
+    /// Every request that a worker has sent.
+    pub sent: Vec<Ask>,
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub worker: usize,
+    pub shard: ShardId,
+    pub message: Message,
+}
+
+#[derive(Clone)]
+pub enum Message {
+    Ask(Ask),
+    Answer(Answer),
+}
+
+/// What a lookup or a read returned.
+#[derive(Debug, PartialEq)]
+pub struct Served {
+    pub values: Vec<f32>,
+    pub versions: Vec<Version>,
+}
+
+impl Served {
+    pub fn blank(batch: &Batch) -> Self {
+        let rows = batch.distinct().len();
+        Self { values: vec![f32::NAN; rows * DIM], versions: vec![Version(0); rows] }
+    }
+}
+
+pub fn batch(ids: impl IntoIterator<Item = u64>) -> Arc<Batch> {
+    Arc::new(Batch::new(&ids.into_iter().map(RowId).collect::<Vec<_>>()))
+}
+
+/// Bounds that every row has from the start.
+pub fn fixed(read_bound: u32, write_bound: u32) -> Bounds {
+    Bounds { read_bound, write_bound, adaptive: false, ..Bounds::default() }
+}
+
+/// Gradients that add one to the worker's column.
+pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
+    (0..batch.distinct().len() * DIM).map(|place| if place % DIM == worker { -1.0 } else { 0.0 }).collect()
+}
+
+impl Rig {
+    pub fn new(optimizer: Optimizer, bounds: Bounds, workers: &[Settings]) -> Self {
+        let spec = TableSpec { dim: DIM, optimizer, init: Init::Zeros };
+        let table = Table { id: TableId(1), name: "tally".into(), spec, bounds, revision: 1, loading: false };
+        let catalog =
+            Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };
+        let shard = |id| {
+            // Small enough that feeds lapse and writers are forgotten.
+            let settings = embank_shard::Settings::new(ShardId(id), SHARDS, 0);
+            Shard::new(embank_shard::Settings { feed_ids: 64, tombstones: 2, ..settings })
+        };
+        let worker = |(seed, &settings)| Cache::new(&table, SHARDS, settings, seed).unwrap();
+        let mut rig = Self {
+            now: Time(0) + Duration::from_secs(100),
+            shards: (0..SHARDS).map(shard).collect(),
+            workers: (0..).zip(workers).map(worker).collect(),
+            table,
+            network: VecDeque::new(),
+            stalled: BTreeSet::new(),
+            holds_pushes: false,
+            refusal: None,
+            sent: Vec::new(),
+        };
+        (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), Entry::Catalog(catalog.clone()))));
+        rig
+    }
+
+    /// A lookup, or `None` if it cannot finish without the messages that are held back.
+    pub fn try_lookup(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Result<Served, Error>> {
+        let mut lookup = self.workers[worker].begin_lookup(self.now, batch);
+        let mut served = Served::blank(batch);
+        let Served { values, versions } = &mut served;
+        let result =
+            self.drive(worker, |cache, now| cache.poll_lookup(now, &mut lookup, values, Some(versions)));
+        self.workers[worker].cancel_lookup(lookup);
+        Some(result?.map(|()| served))
+    }
+
+    pub fn lookup(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
+        self.try_lookup(worker, batch).expect("the lookup blocked").unwrap()
+    }
+
+    pub fn read(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
+        let read = self.workers[worker].begin_read(self.now, batch);
+        let mut served = Served::blank(batch);
+        let result =
+            self.drive(worker, |cache, _| cache.poll_read(&read, &mut served.values, &mut served.versions));
+        result.expect("the read blocked").unwrap();
+        served
+    }
+
+    pub fn try_update(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Result<(), Error>> {
+        self.drive(worker, |cache, now| cache.poll_update(now, batch, &tally(worker, batch), None))
+    }
+
+    pub fn update(&mut self, worker: usize, batch: &Arc<Batch>) {
+        self.try_update(worker, batch).expect("the update blocked").unwrap();
+    }
+
+    /// A lookup and an update.
+    pub fn step(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
+        let served = self.lookup(worker, batch);
+        self.update(worker, batch);
+        served
+    }
+
+    pub fn try_flush(&mut self, worker: usize) -> Option<Result<(), Error>> {
+        let mut flush = self.workers[worker].begin_flush(self.now);
+        self.drive(worker, |cache, _| cache.poll_flush(&mut flush))
+    }
+
+    pub fn flush(&mut self, worker: usize) {
+        self.try_flush(worker).expect("the flush blocked").unwrap();
+    }
+
+    /// Polls a call, delivering messages in between, until it is ready or nothing more can happen.
+    pub fn drive<T>(
+        &mut self,
+        worker: usize,
+        mut call: impl FnMut(&mut Cache, Time) -> Poll<T>,
+    ) -> Option<T> {
+        loop {
+            let polled = call(&mut self.workers[worker], self.now);
+            let has_moved = self.settle();
+            match polled {
+                Poll::Ready(result) => return Some(result),
+                Poll::Pending if has_moved => {}
+                Poll::Pending => return None,
+            }
+        }
+    }
+
+    /// Lets time pass, waking workers only when they have asked for it.
+    pub fn wait(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.settle();
+        while let Some(timer) =
+            self.workers.iter().filter_map(Cache::next_timer).min().filter(|&at| at <= end)
+        {
+            self.now = self.now.max(timer);
+            self.workers.iter_mut().for_each(|worker| worker.handle_timer(self.now));
+            self.settle();
+        }
+        self.now = end;
+    }
+
+    /// Delivers in order all that is not held back, and says whether there was anything.
+    pub fn settle(&mut self) -> bool {
+        let mut has_moved = false;
+        loop {
+            self.collect();
+            let Some(place) = self.network.iter().position(|packet| self.can_deliver(packet)) else {
+                return has_moved;
+            };
+            let packet = self.network.remove(place).unwrap();
+            self.deliver(packet);
+            has_moved = true;
+        }
+    }
+
+    /// Moves the workers' requests into the network.
+    pub fn collect(&mut self) {
+        for (worker, cache) in self.workers.iter_mut().enumerate() {
+            while let Some((shard, ask)) = cache.poll_request(self.now) {
+                self.sent.push(ask.clone());
+                self.network.push_back(Packet { worker, shard, message: Message::Ask(ask) });
+            }
+        }
+    }
+
+    pub fn can_deliver(&self, packet: &Packet) -> bool {
+        let is_held = match &packet.message {
+            Message::Ask(Ask::Push(_)) => self.holds_pushes,
+            Message::Ask(Ask::Read(Read { writer: Some(writer), after, .. })) => {
+                let writer = self.shards[packet.shard.0 as usize].writer(*writer);
+                matches!(writer, WriterState::Open { applied } if applied < *after)
+            }
+            _ => false,
+        };
+        !is_held && !self.stalled.contains(&packet.shard)
+    }
+
+    pub fn deliver(&mut self, Packet { worker, shard, message }: Packet) {
+        match message {
+            Message::Answer(answer) => self.workers[worker].handle_reply(self.now, shard, answer),
+            Message::Ask(ask) => {
+                let subject = ask.subject();
+                let answer =
+                    self.answer(shard, ask).unwrap_or_else(|refusal| Answer::Refused { subject, refusal });
+                self.network.push_back(Packet { worker, shard, message: Message::Answer(answer) });
+            }
+        }
+    }
+
+    /// Closes every writer of a shard, as its primary does with those that stay silent.
+    pub fn expire_writers(&mut self, shard: ShardId) {
+        let writers: Vec<_> = self.shards[shard.0 as usize].writers().collect();
+        writers.into_iter().for_each(|writer| drop(self.commit(shard, Entry::Close { writer })));
+    }
+
+    /// A row as its shard has it.
+    pub fn truth(&self, id: RowId) -> ([f32; DIM], Version) {
+        let mut rows = WantedRowsBuilder::new(1);
+        rows.add(id, None);
+        let read = Read {
+            id: RequestId(0),
+            revision: self.table.revision,
+            writer: None,
+            after: Sequence(0),
+            cursor: None,
+            confirm: false,
+            rows: rows.finish(Format::F32),
+        };
+        let found = self.shards[id.shard(SHARDS).0 as usize].read(self.table.id, &read).unwrap().rows;
+        let mut values = [0.0; DIM];
+        let Some(Found::Row { version, line, .. }) = found.iter(Format::F32, DIM).next() else {
+            return (values, Version(0));
+        };
+        Format::F32.decode(line, &mut values);
+        (values, version)
+    }
+
+    pub fn commit(&mut self, shard: ShardId, entry: Entry) -> Outcome {
+        let shard = &mut self.shards[shard.0 as usize];
+        match shard.check(&entry) {
+            Ok(()) => shard.apply(shard.applied().next(), &entry).outcome,
+            Err(refusal) => Outcome::Refused(refusal),
+        }
+    }
+
+    fn answer(&mut self, shard: ShardId, ask: Ask) -> Result<Answer, Refusal> {
+        let table = self.table.id;
+        let (entry, id) = match ask {
+            Ask::Read(read) => return self.shards[shard.0 as usize].read(table, &read).map(Answer::Rows),
+            Ask::Push(_) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
+            Ask::Push(push) => (Entry::Push { table, push }, RequestId(0)),
+            Ask::Close(writer) => (Entry::Close { writer }, RequestId(0)),
+            Ask::Open(id) => (Entry::Open { table }, id),
+        };
+        match self.commit(shard, entry) {
+            Outcome::Opened { writer } => Ok(Answer::Opened { id, writer }),
+            Outcome::Acknowledged { writer, applied } => Ok(Answer::Acknowledged { writer, applied }),
+            Outcome::Closed { writer, applied } => Ok(Answer::Closed { writer, applied }),
+            Outcome::Refused(refusal) => Err(refusal),
+            Outcome::Done => unreachable!("every entry of a worker has an outcome"),
+        }
+    }
+}
