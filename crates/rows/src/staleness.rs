@@ -90,7 +90,7 @@ impl Staleness {
         // Training is stable while rate x curvature x delay stays small. Curvature per update grows
         // as samples / version, and Adagrad's rate falls as 1 / sqrt(samples).
         let earned = self.safety.map(|safety| (safety * version.0 as f32 / (samples + 1.0).sqrt()) as u32);
-        let budget = earned.map_or(self.read_bound, |earned| keep_top_bits(earned).min(self.read_bound));
+        let budget = earned.map_or(self.read_bound, |earned| earned.min(self.read_bound));
         let unearned = earned.is_some_and(|earned| u64::from(earned) < self.worth_announcing);
         Allowance {
             budget,
@@ -103,10 +103,12 @@ impl Staleness {
     #[inline]
     pub fn passed_mark(&self, id: RowId, from: Version, to: Version, allowance: Allowance) -> bool {
         // The offset keeps rows with equal traffic from expiring in the same step.
-        let before = from.0.wrapping_add(id.salted(MARK_SALT) >> 32);
+        let hash = id.salted(MARK_SALT);
+        let before = from.0.wrapping_add(hash >> 32);
         let moved = to.0.saturating_sub(from.0);
-        let passed = |lag: u32| moved > u64::from(lag) - before % (u64::from(lag) + 1);
-        passed(self.read_bound) || (allowance.watched && passed(allowance.budget))
+        let passed = |spacing: u64| moved >= spacing - before % spacing;
+        let has_own_marks = allowance.watched && allowance.budget < self.read_bound;
+        passed(u64::from(self.read_bound) + 1) || (has_own_marks && passed(spacing(allowance.budget, hash)))
     }
 
     /// The verdict of a conditional read: whether a copy `held` is as good as one read at `version`.
@@ -124,12 +126,14 @@ fn default_safety(optimizer: &Optimizer) -> f32 {
     }
 }
 
-/// Rounds down to four significant bits. Marks shift whenever the budget changes, so it must not
-/// change with every update.
+/// How far apart a row's own marks are: over half its `budget`, and no more than all of it.
+///
+/// The spacing only ever doubles or halves, so a changing budget thins out one series of marks. If it
+/// drew a new series instead, a row could miss mark after mark and its copies outlive many budgets.
 #[inline]
-fn keep_top_bits(budget: u32) -> u32 {
-    let dropped = budget.checked_ilog2().unwrap_or(0).saturating_sub(3);
-    budget >> dropped << dropped
+fn spacing(budget: u32, hash: u64) -> u64 {
+    let unit = if budget < 8 { 1 } else { 4 + (hash & 3) as u32 };
+    u64::from(unit) << (budget / unit).checked_ilog2().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -170,6 +174,21 @@ mod tests {
             let allowance = rules.allowance(version, 1.0);
             let passes = |&id: &u64| rules.passed_mark(RowId(id), version, version.next(), allowance);
             assert!((850..1150).contains(&(0..100_000).filter(passes).count()));
+        }
+    }
+
+    #[test]
+    fn a_copy_of_a_row_whose_budget_grows_never_lags_by_more_than_that_budget() {
+        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), 2);
+        for id in (0..1000).map(RowId) {
+            let mut copy = 0;
+            for version in 1..3000 {
+                let allowance = rules.allowance(Version(version), version as f32);
+                if rules.passed_mark(id, Version(version - 1), Version(version), allowance) {
+                    copy = version;
+                }
+                assert!(version - copy <= allowance.budget.into(), "row {id}: {copy} at {version}");
+            }
         }
     }
 
