@@ -159,6 +159,13 @@ impl Reporter {
     }
 }
 
+impl ReplicaReport {
+    /// Whether it should go to the coordinators at once, if `before` was the last that did.
+    pub fn is_news_since(&self, before: &Self) -> bool {
+        gist(self) != gist(before)
+    }
+}
+
 /// The part of a report that a coordinator may be waiting for: all but the log's steady growth.
 fn gist(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, .. } = *report;

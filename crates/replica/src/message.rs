@@ -19,7 +19,7 @@ pub struct PeerMessage {
     /// Which shard.
     pub shard: ShardId,
     /// Messages of any epoch but the receiver's own are ignored. This is the fence.
-    pub(crate) epoch: Epoch,
+    pub epoch: Epoch,
     pub(crate) message: Message,
 }
 

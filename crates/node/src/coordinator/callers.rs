@@ -1,0 +1,88 @@
+//! A worker's or an operator's connection to the coordinator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use embank_link::Link;
+use embank_placement::{Change, ClusterMap};
+use embank_wire::control::{Answer, Call};
+use embank_wire::{Role, Routes};
+
+use super::Coordinator;
+use super::keeper::Failure;
+use crate::host;
+
+const BETWEEN_SIGNS_OF_LIFE: Duration = Duration::from_millis(500);
+
+pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+    loop {
+        let call: Call = link.receiver.receive().await?;
+        let answer = match call {
+            _ if link.role == Role::Worker && !call.is_open_to_workers() => {
+                Answer::Denied("this call needs the operator's token".into())
+            }
+            Call::Watch => return stream_routes(coordinator, link).await,
+            Call::Status => Answer::Status(Box::new(coordinator.status())),
+            call => change(coordinator, call, &link).await.unwrap_or_else(|failure| match failure {
+                Failure::Refused(why) => Answer::Refused(why),
+                Failure::Unavailable(why) => Answer::Unavailable(why),
+            }),
+        };
+        link.sender.send(&answer).await?;
+    }
+}
+
+async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+    let mut routes = coordinator.routes.subscribe();
+    routes.mark_changed();
+    loop {
+        let news = tokio::select! {
+            news = tokio::time::timeout(BETWEEN_SIGNS_OF_LIFE, routes.changed()) => news,
+            ended = link.receiver.receive::<()>() => return Ok(ended?),
+        };
+        let answer = match news {
+            Ok(_) => Answer::Routes(Routes::clone(&routes.borrow_and_update())),
+            Err(_) if coordinator.is_current() => Answer::Alive,
+            // Silence sends the worker on to a coordinator that may know better.
+            Err(_) => continue,
+        };
+        link.sender.send(&answer).await?;
+    }
+}
+
+async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<Answer, Failure> {
+    if let Call::OpenTable { name, .. } = &call {
+        let map = match opened_as_it_stands(coordinator, &call) {
+            Some(map) => map,
+            None => coordinator.jobs.change(planner(call.clone())).await?,
+        };
+        let table = map.catalog.named(name).expect("the change has just made it");
+        return Ok(Answer::Table(table.clone(), map.routes()));
+    }
+    tracing::info!(peer = %link.peer, ?call, "an operator asks");
+    coordinator.jobs.change(planner(call)).await.map(|_| Answer::Done)
+}
+
+/// While etcd is out of reach, workers can still start on the tables that they left.
+fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<ClusterMap>> {
+    let has_trouble = coordinator.trouble.lock().is_some() || !coordinator.is_current();
+    let mut placement = coordinator.placement.lock();
+    let map = placement.map().clone();
+    let change = planner(call.clone())(&map).filter(|_| has_trouble)?;
+    matches!(placement.change(host::now(), &change), Ok(None)).then_some(map)
+}
+
+/// Finds the change that `call` amounts to on a given map.
+fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
+    move |map| match call.clone() {
+        Call::OpenTable { name, spec, bounds } => Some(Change::OpenTable { name, spec, bounds }),
+        Call::DropTable { table } => {
+            let table = map.catalog.table(table).filter(|table| !table.loading)?;
+            Some(Change::DropTable { name: table.name.clone() })
+        }
+        Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
+        Call::AcceptLoss { shard } => Some(Change::AcceptLoss { shard }),
+        Call::Watch | Call::Status => None,
+    }
+}

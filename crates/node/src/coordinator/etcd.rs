@@ -1,0 +1,181 @@
+//! The register in etcd, through the JSON gateway that etcd 3.4 and later serve on their client port.
+//!
+//! Three calls are all that we need, so this spares the build a gRPC stack and `protoc`. Coordinators
+//! poll instead of watching: a poll that finds nothing new is tiny, and has no stream to go stale.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
+
+use super::register::{Found, Register, Revision};
+
+const CALL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How to reach etcd. It has no `Debug`, because it may hold a password.
+#[derive(Clone, Default)]
+pub struct EtcdSettings {
+    /// The members' client URLs.
+    pub urls: Vec<String>,
+    /// What this cluster's keys begin with.
+    pub prefix: String,
+    /// A user's name and password.
+    pub login: Option<(String, String)>,
+    /// A PEM file of the authorities that sign etcd's certificates.
+    pub authority: Option<PathBuf>,
+    /// PEM files of a client certificate and of its key.
+    pub identity: Option<(PathBuf, PathBuf)>,
+}
+
+/// A failure that may pass, unlike wrong credentials.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use etcd at {0}: {1}")]
+pub(super) struct Unreachable(String, String);
+
+pub(super) struct EtcdRegister {
+    gateway: Gateway,
+    key: String,
+}
+
+impl EtcdRegister {
+    pub(super) fn new(settings: EtcdSettings) -> Result<EtcdRegister> {
+        let key = BASE64_STANDARD.encode(format!("{}/map", settings.prefix.trim_end_matches('/')));
+        Ok(EtcdRegister { gateway: Gateway::new(settings)?, key })
+    }
+}
+
+impl Register for EtcdRegister {
+    fn read(&mut self, known: Revision) -> Result<Found> {
+        let glance = self.gateway.call("kv/range", &json!({"key": self.key, "keys_only": true}))?;
+        if known != 0 && number(&glance["kvs"][0]["mod_revision"]) == known {
+            return Ok(Found::Unchanged);
+        }
+        let stored = &self.gateway.call("kv/range", &json!({"key": self.key}))?["kvs"][0];
+        Ok(match stored["value"].as_str() {
+            Some(value) => Found::Value(number(&stored["mod_revision"]), BASE64_STANDARD.decode(value)?),
+            None => Found::Nothing,
+        })
+    }
+
+    fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>> {
+        let swap = json!({
+            "compare": [{"key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected}],
+            "success": [{"request_put": {"key": self.key, "value": BASE64_STANDARD.encode(value)}}],
+        });
+        let reply = self.gateway.call("kv/txn", &swap)?;
+        Ok((reply["succeeded"] == true).then(|| number(&reply["header"]["revision"])))
+    }
+}
+
+/// The gateway writes 64-bit numbers as strings, and leaves zeros out.
+fn number(value: &Value) -> u64 {
+    value.as_str().and_then(|digits| digits.parse().ok()).or(value.as_u64()).unwrap_or(0)
+}
+
+/// Calls one member until it fails, then the next, and logs in when it has to.
+struct Gateway {
+    agent: ureq::Agent,
+    settings: EtcdSettings,
+    member: usize,
+    token: Option<String>,
+}
+
+impl Gateway {
+    fn new(mut settings: EtcdSettings) -> Result<Gateway> {
+        ensure!(!settings.urls.is_empty(), "--etcd needs at least one URL");
+        let secured = settings.authority.is_some() || settings.identity.is_some();
+        for url in &mut settings.urls {
+            if !url.contains("://") {
+                url.insert_str(0, if secured { "https://" } else { "http://" });
+            }
+            ensure!(!url.contains('@'), "credentials do not belong in an etcd URL; use --etcd-user");
+            ensure!(
+                !secured || url.starts_with("https://"),
+                "certificates were given, but {url} is not https"
+            );
+            ensure!(
+                secured || !url.starts_with("https://"),
+                "{url} is https: name its authority with --etcd-ca"
+            );
+        }
+        let config = ureq::Agent::config_builder()
+            .timeout_global(Some(CALL_PATIENCE))
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .proxy(None)
+            .tls_config(tls(&settings)?);
+        Ok(Gateway { agent: config.build().into(), settings, member: 0, token: None })
+    }
+
+    /// Every call that we make is safe to repeat: a repeated swap fails, and its caller reads again.
+    fn call(&mut self, method: &str, request: &Value) -> Result<Value> {
+        let mut attempts_left = self.settings.urls.len();
+        loop {
+            match self.call_member(method, request) {
+                Ok(reply) => return Ok(reply),
+                Err(error) => {
+                    self.member = (self.member + 1) % self.settings.urls.len();
+                    attempts_left -= 1;
+                    if attempts_left == 0 || !error.is::<Unreachable>() {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+    }
+
+    fn call_member(&mut self, method: &str, request: &Value) -> Result<Value> {
+        if let (None, Some((name, password))) = (&self.token, &self.settings.login) {
+            let reply = self.post("auth/authenticate", &json!({"name": name, "password": password}))?;
+            self.token = reply["token"].as_str().map(str::to_owned);
+        }
+        // Tokens expire, and etcd has several ways of saying so. After any failure, log in afresh.
+        self.post(method, request).inspect_err(|_| self.token = None)
+    }
+
+    fn post(&self, method: &str, request: &Value) -> Result<Value> {
+        let url = self.settings.urls[self.member].trim_end_matches('/');
+        let mut post = self.agent.post(format!("{url}/v3/{method}"));
+        if let Some(token) = &self.token {
+            post = post.header("Authorization", token);
+        }
+        let unreachable = |error: ureq::Error| Unreachable(url.into(), error.to_string());
+        let mut response = post.send(request.to_string()).map_err(unreachable)?;
+        let body = response.body_mut().read_to_string().map_err(unreachable)?;
+        let reply: Value = serde_json::from_str(&body).unwrap_or_default();
+        if response.status().is_success() && reply.is_object() && reply["error"].is_null() {
+            return Ok(reply);
+        }
+        let message = reply["message"].as_str().unwrap_or(body.trim());
+        let about_us = ["authentication failed", "user name is empty", "permission denied"];
+        if about_us.iter().any(|sign| message.contains(sign)) {
+            bail!("etcd refused this coordinator ({message}): check --etcd-user and its password");
+        }
+        bail!(Unreachable(url.into(), format!("{}: {message}", response.status())))
+    }
+}
+
+fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
+    let read =
+        |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    let certificates = |path: &PathBuf| -> Result<Vec<Certificate<'static>>> {
+        let items = ureq::tls::parse_pem(&read(path)?).collect::<Result<Vec<_>, _>>()?;
+        let certificate = |item| if let PemItem::Certificate(found) = item { Some(found) } else { None };
+        let found: Vec<_> = items.into_iter().filter_map(certificate).collect();
+        ensure!(!found.is_empty(), "{} holds no certificate", path.display());
+        Ok(found)
+    };
+    let authorities = settings.authority.as_ref().map(certificates).transpose()?.unwrap_or_default();
+    let mut config = TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(embank_link::crypto_provider())
+        .root_certs(RootCerts::new_with_certs(&authorities));
+    if let Some((chain, key)) = &settings.identity {
+        let key =
+            PrivateKey::from_pem(&read(key)?).with_context(|| format!("no key in {}", key.display()))?;
+        config = config.client_cert(Some(ClientCert::new_with_certs(&certificates(chain)?, key)));
+    }
+    Ok(config.build())
+}

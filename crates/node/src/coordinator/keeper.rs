@@ -1,0 +1,155 @@
+//! The thread that talks to the register: it follows the map, stores decisions, and makes callers' changes.
+//!
+//! Only a map that was read from the register, or whose swap was confirmed, is ever published.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use embank_placement::{Change, ClusterMap, Refusal};
+use embank_wire::ServerId;
+use tokio::sync::oneshot;
+
+use super::Coordinator;
+use super::observe::log_changes;
+use super::stored::MapStore;
+use crate::host;
+
+/// A failover takes two or three decisions, each of which waits for up to this long.
+const BETWEEN_DECISIONS: Duration = Duration::from_millis(10);
+/// Beyond this, callers are told to come back later.
+const MAX_JOBS: usize = 4096;
+
+/// Why a job was not done.
+pub(super) enum Failure {
+    Refused(String),
+    Unavailable(String),
+}
+
+/// Gets the keeper, or the reason why the register cannot be used.
+type Job = Box<dyn FnOnce(Result<&mut Keeper, Failure>) + Send>;
+
+/// The way to ask things of the keeper.
+pub(super) struct Jobs(SyncSender<Job>);
+
+impl Jobs {
+    pub fn new() -> (Jobs, Receiver<Job>) {
+        let (jobs, queue) = sync_channel(MAX_JOBS);
+        (Jobs(jobs), queue)
+    }
+
+    /// Makes the change that `plan` finds for the newest map, if any, and returns a map that has it.
+    pub async fn change(
+        &self,
+        plan: impl Fn(&ClusterMap) -> Option<Change> + Send + 'static,
+    ) -> Result<Arc<ClusterMap>, Failure> {
+        self.submit(move |keeper| keeper.change(&plan)).await
+    }
+
+    /// Takes an id for a new server.
+    pub async fn enrol(&self) -> Result<ServerId, Failure> {
+        self.submit(|keeper| keeper.with_store(MapStore::enrol)).await
+    }
+
+    /// Repeats `attempt` for as long as it loses races with other coordinators.
+    async fn submit<T: Send + 'static>(
+        &self,
+        attempt: impl Fn(&mut Keeper) -> Result<Option<T>, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let busy = || Failure::Unavailable("the coordinator has too many calls waiting".into());
+        let (done, outcome) = oneshot::channel();
+        let until_settled = move |keeper: &mut Keeper| loop {
+            if let Some(value) = attempt(keeper)? {
+                return Ok(value);
+            }
+        };
+        let job: Job = Box::new(move |keeper| drop(done.send(keeper.and_then(until_settled))));
+        self.0.try_send(job).map_err(|_| busy())?;
+        outcome.await.map_err(|_| busy())?
+    }
+}
+
+pub(super) struct Keeper {
+    coordinator: Arc<Coordinator>,
+    store: MapStore,
+}
+
+pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Receiver<Job>) -> Result<()> {
+    std::thread::Builder::new().name("keeper".into()).spawn(|| Keeper { coordinator, store }.run(queue))?;
+    Ok(())
+}
+
+impl Keeper {
+    fn run(mut self, queue: Receiver<Job>) {
+        let between_reads = self.store.map().settings.heartbeat();
+        let mut last_read = Instant::now();
+        loop {
+            let first = queue.recv_timeout(BETWEEN_DECISIONS).into_iter();
+            let jobs: Vec<Job> = first.chain(queue.try_iter()).take(MAX_JOBS).collect();
+            // A caller may have just made a change through another coordinator, so its job needs a read
+            // that began after it came. One serves all the workers of a job that start together.
+            if !jobs.is_empty() || last_read.elapsed() >= between_reads {
+                let _ = self.with_store(MapStore::refresh);
+                last_read = Instant::now();
+            }
+            for job in jobs {
+                job(self.if_usable());
+            }
+            let _ = self.if_usable().and_then(Self::decide);
+        }
+    }
+
+    fn if_usable(&mut self) -> Result<&mut Self, Failure> {
+        let trouble = self.coordinator.trouble.lock().clone();
+        trouble.map_or(Ok(self), |why| Err(Failure::Unavailable(why)))
+    }
+
+    fn decide(&mut self) -> Result<bool, Failure> {
+        let next = self.coordinator.placement.lock().decide(host::now());
+        next.map_or(Ok(false), |next| self.with_store(|store| store.replace(next)))
+    }
+
+    fn change(
+        &mut self,
+        plan: &impl Fn(&ClusterMap) -> Option<Change>,
+    ) -> Result<Option<Arc<ClusterMap>>, Failure> {
+        let next = plan(self.store.map())
+            .map_or(Ok(None), |change| self.coordinator.placement.lock().change(host::now(), &change))
+            .map_err(|Refusal(why)| Failure::Refused(why))?;
+        let is_stored = next.map_or(Ok(true), |next| self.with_store(|store| store.replace(next)))?;
+        Ok(is_stored.then(|| self.store.map().clone()))
+    }
+
+    /// Uses the store, and then publishes either its map or its trouble.
+    fn with_store<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Failure> {
+        let result = call(&mut self.store).map_err(|error| format!("{error:#}"));
+        let trouble = result.as_ref().err().cloned();
+        match (std::mem::replace(&mut *self.coordinator.trouble.lock(), trouble.clone()), trouble) {
+            (None, Some(error)) => tracing::error!(error, "cannot change the map: failover has to wait"),
+            (Some(_), None) => tracing::info!("can change the map again"),
+            _ => {}
+        }
+        if result.is_ok() {
+            self.publish();
+        }
+        result.map_err(Failure::Unavailable)
+    }
+
+    fn publish(&self) {
+        let (map, before) = (self.store.map(), self.coordinator.map());
+        self.coordinator.placement.lock().handle_stored(host::now(), map.clone());
+        if map.revision == before.revision {
+            return;
+        }
+        self.coordinator.map.send_replace(map.clone());
+        let routes = map.routes();
+        self.coordinator.routes.send_if_modified(|old| {
+            let is_news = (old.history, &old.addresses, &old.primaries)
+                != (routes.history, &routes.addresses, &routes.primaries);
+            *old = Arc::new(routes);
+            is_news
+        });
+        log_changes(&before, map);
+    }
+}

@@ -1,0 +1,144 @@
+//! The coordinator: it hears the servers, changes the map, and tells everyone.
+//!
+//! Connections are tasks on one thread, and never wait for the register. The [`keeper`] has a thread
+//! of its own for that, so an outage of etcd stops changes to the map and nothing else.
+
+mod callers;
+mod etcd;
+mod keeper;
+mod observe;
+mod register;
+mod servers;
+mod stored;
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use embank_link::Security;
+use embank_placement::{ClusterMap, CoordinatorId, Durability};
+use embank_wire::{Role, Routes, ServerId, frame};
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+pub use self::etcd::EtcdSettings;
+use self::keeper::Jobs;
+use self::register::{FileRegister, Register};
+use self::stored::MapStore;
+use crate::doors::{Addresses, Doors};
+use crate::{Wish, Wishes, host, http, wished};
+
+/// How to run a coordinator.
+pub struct CoordinatorSettings {
+    /// Where the map is kept.
+    pub home: Home,
+    /// What the cluster should be like.
+    pub founding: Founding,
+    /// Where to listen.
+    pub addresses: Addresses,
+    /// Tokens and certificates.
+    pub security: Security,
+}
+
+/// Where a cluster's map is kept.
+pub enum Home {
+    /// In this folder, for the only coordinator.
+    Folder(PathBuf),
+    /// In etcd, for any number.
+    Etcd(EtcdSettings),
+}
+
+/// The settings for a new cluster. One that exists must agree with those that are given.
+#[derive(Clone, Copy, Debug)]
+pub struct Founding {
+    /// How many servers to wait for before placing the shards. An existing cluster ignores it.
+    pub servers: u32,
+    /// By default, two for each of those servers.
+    pub shards: Option<u32>,
+    /// What an acknowledgement waits for.
+    pub durability: Option<Durability>,
+    /// How long a server may be silent before it is replaced.
+    pub failure_timeout: Option<Duration>,
+}
+
+/// What the tasks and the keeper share.
+struct Coordinator {
+    placement: Mutex<embank_placement::Coordinator>,
+    map: watch::Sender<Arc<ClusterMap>>,
+    /// Changes less often than the map, and goes to many more.
+    routes: watch::Sender<Arc<Routes>>,
+    jobs: Jobs,
+    /// Why the register cannot be used, if it cannot.
+    trouble: Mutex<Option<String>>,
+    seats: Mutex<HashMap<ServerId, servers::Seat>>,
+}
+
+/// Runs a coordinator until it is wished to stop. `ready` is told its address once it answers there.
+pub async fn run(settings: CoordinatorSettings, wishes: Wishes, ready: impl FnOnce(&str)) -> Result<()> {
+    tokio::select! {
+        result = serve(settings, ready) => result,
+        () = wished(&wishes, Wish::HandOver) => Ok(()),
+    }
+}
+
+async fn serve(settings: CoordinatorSettings, ready: impl FnOnce(&str)) -> Result<()> {
+    let register: Box<dyn Register> = match settings.home {
+        Home::Folder(path) => Box::new(FileRegister::open(&path)?),
+        Home::Etcd(etcd) => Box::new(etcd::EtcdRegister::new(etcd)?),
+    };
+    let mut doors = Doors::open(&settings.addresses, &settings.security).await?;
+    let endpoints = http::start(doors.http)?;
+    let (opened, store) = oneshot::channel();
+    std::thread::spawn(move || opened.send(MapStore::open(register, settings.founding)).is_ok());
+    let store = store.await??;
+
+    let map = store.map().clone();
+    // The same after a restart, so that a coordinator that comes straight back still leads.
+    let id = CoordinatorId(frame::checksum(format!("{} {}", host::name(), doors.address).as_bytes()).into());
+    let (jobs, queue) = Jobs::new();
+    let coordinator = Arc::new(Coordinator {
+        placement: Mutex::new(embank_placement::Coordinator::new(id, map.clone(), host::now())),
+        routes: watch::Sender::new(Arc::new(map.routes())),
+        map: watch::Sender::new(map.clone()),
+        jobs,
+        trouble: Mutex::default(),
+        seats: Mutex::default(),
+    });
+    keeper::start(coordinator.clone(), store, queue)?;
+    endpoints.show(coordinator.clone());
+    let (cluster, shards) = (map.cluster.0, map.settings.shards);
+    tracing::info!(address = doors.address, metrics = doors.metrics_url, cluster, shards, "coordinating");
+    ready(&doors.address);
+
+    let mut ticks = tokio::time::interval(map.settings.heartbeat() / 2);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            _ = ticks.tick() => coordinator.placement.lock().tick(host::now()),
+            link = doors.links.accept() => {
+                let coordinator = coordinator.clone();
+                tokio::spawn(async move {
+                    let peer = link.peer;
+                    let ended = match link.role {
+                        Role::Node => servers::attend(&coordinator, link).await,
+                        Role::Worker | Role::Operator => callers::attend(&coordinator, link).await,
+                    };
+                    tracing::debug!(%peer, ?ended, "a connection ended");
+                });
+            }
+        }
+    }
+}
+
+impl Coordinator {
+    fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    /// Whether the map was read from the register a moment ago.
+    fn is_current(&self) -> bool {
+        self.placement.lock().beacon(host::now()).able
+    }
+}

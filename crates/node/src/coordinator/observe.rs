@@ -1,0 +1,154 @@
+//! What a coordinator tells of the cluster: its status, its metrics, and a log of the map's changes.
+
+use std::fmt;
+
+use embank_placement::{ClusterMap, Placement, ServerEntry, ServerState};
+use embank_rows::ShardId;
+use embank_wire::ServerId;
+use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
+use prometheus_client::metrics::MetricType::Gauge;
+
+use super::{Coordinator, stored};
+use crate::metrics::{Observable, Page};
+
+impl Coordinator {
+    pub(super) fn status(&self) -> Status {
+        let (map, shards) = {
+            let placement = self.placement.lock();
+            let map = placement.map().clone();
+            let shards: Vec<_> = map.placements().map(|(shard, _)| shard_status(&placement, shard)).collect();
+            (map, shards)
+        };
+        Status {
+            cluster: map.cluster,
+            revision: map.revision,
+            history: map.catalog.history,
+            durability: stored::durability(&map.settings),
+            redundant: map.is_redundant(),
+            trouble: self.readiness().err(),
+            servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
+            shards,
+            tables: map.catalog.tables.clone(),
+        }
+    }
+
+    fn server_status(&self, map: &ClusterMap, id: ServerId, entry: &ServerEntry) -> ServerStatus {
+        let count = |holds: &dyn Fn(ShardId, &Placement) -> bool| {
+            map.placements().filter(|(shard, placement)| holds(*shard, placement)).count() as u32
+        };
+        let replicas = count(&|shard, _| map.names(shard, id));
+        // An old copy may be the only whole one until its successor has all the rows.
+        let is_needed = replicas > 0 || count(&|_, placement| !placement.settled) > 0;
+        let contact = entry.contact.clone();
+        let usage = self.seats.lock().get(&id).map(|seat| seat.usage);
+        ServerStatus {
+            id,
+            address: contact.address,
+            metrics: contact.metrics,
+            pid: contact.pid,
+            data: contact.data,
+            machine: contact.machine,
+            state: match entry.state {
+                ServerState::Dead => ServerCondition::Dead,
+                ServerState::Leaving => ServerCondition::Leaving,
+                ServerState::Up if !entry.drained => ServerCondition::Up,
+                ServerState::Up if is_needed => ServerCondition::Draining,
+                ServerState::Up => ServerCondition::Drained,
+            },
+            primaries: count(&|shard, _| map.primary(shard) == Some(id)),
+            replicas,
+            usage: usage.filter(|usage| entry.state != ServerState::Dead && usage.memory_budget_bytes > 0),
+        }
+    }
+}
+
+fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> ShardStatus {
+    let map = coordinator.map();
+    let placement = map.placement(id);
+    let serves = placement.forming.is_none()
+        && placement.active.is_some_and(|pair| pair.members().all(|member| map.is_running(member)));
+    let state = match (serves, placement.settled) {
+        (true, true) if placement.learner.is_none() => ShardCondition::Healthy,
+        (true, true) => ShardCondition::Moving,
+        _ if coordinator.is_lost(id) => ShardCondition::Lost,
+        (true, false) => ShardCondition::Rebuilding,
+        (false, _) => ShardCondition::Waiting,
+    };
+    let committed = coordinator.shard_reports(id).iter().map(|(_, report)| report.committed.index).max();
+    ShardStatus {
+        id,
+        primary: map.primary(id),
+        in_sync: map.in_sync(id),
+        state,
+        epoch: placement.epoch(),
+        committed: committed.unwrap_or_default(),
+    }
+}
+
+impl Observable for Coordinator {
+    fn describe(&self, page: &mut Page) -> fmt::Result {
+        use {ServerCondition::*, ShardCondition::*};
+        let status = self.status();
+        let name = |state: &dyn fmt::Debug| format!("{state:?}").to_lowercase();
+        let servers = [Up, Draining, Drained, Leaving, Dead]
+            .map(|state| (name(&state), status.servers.iter().filter(|it| it.state == state).count()));
+        let shards = [Healthy, Moving, Rebuilding, Waiting, Lost]
+            .map(|state| (name(&state), status.shards.iter().filter(|it| it.state == state).count()));
+        page.family(Gauge, ("embank_servers", "Servers in each state."), "state", servers)?;
+        page.family(Gauge, ("embank_shards", "Shards in each state."), "state", shards)?;
+        page.gauge("embank_map_revision", "Rises with every change to the map.", status.revision)?;
+        page.gauge(
+            "embank_map_writable",
+            "1 if this coordinator can change the map.",
+            status.trouble.is_none(),
+        )?;
+        page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
+        page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
+        page.gauge("embank_workers", "Workers that follow this coordinator.", self.routes.receiver_count())
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        if let Some(trouble) = self.trouble.lock().clone() {
+            Err(trouble)
+        } else if !self.is_current() {
+            Err("the store that holds the map does not answer".into())
+        } else if self.placement.lock().is_behind() {
+            Err("a server has seen a newer map: if this lasts, the store has gone back in time".into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Logs what an operator would want to find after an incident.
+pub(super) fn log_changes(before: &ClusterMap, map: &ClusterMap) {
+    let revision = map.revision;
+    if before.leader != map.leader {
+        tracing::info!(revision, leader = map.leader.map(|leader| leader.0), "another coordinator leads");
+    }
+    for (id, entry) in map.servers.iter().filter(|(id, entry)| before.servers.get(id) != Some(entry)) {
+        let (server, address, drained) = (id.0, &entry.contact.address, entry.drained);
+        match entry.state {
+            ServerState::Dead => tracing::warn!(revision, server, address, "a server is dead"),
+            state => tracing::info!(revision, server, address, ?state, drained, "a server changed"),
+        }
+    }
+    for ((shard, new), _) in map.placements().zip(&before.shards).filter(|((_, new), old)| new != old) {
+        let Some(pair) = new.newest() else { continue };
+        tracing::info!(
+            revision,
+            shard = shard.0,
+            epoch = pair.epoch.0,
+            primary = pair.primary.server.0,
+            backup = pair.backup.map(|backup| backup.server.0),
+            learner = new.learner.map(|learner| learner.member.server.0),
+            active = new.forming.is_none(),
+            settled = new.settled,
+            "a shard changed"
+        );
+    }
+    if before.catalog != map.catalog {
+        let (tables, history) = (map.catalog.tables.len(), map.catalog.history.0);
+        tracing::info!(revision, tables, history, "the tables changed");
+    }
+}

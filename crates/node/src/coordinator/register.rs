@@ -1,0 +1,67 @@
+//! Where the cluster map is kept: one value that changes only by compare-and-swap.
+
+use std::path::Path;
+
+use anyhow::Result;
+
+use crate::folder::Folder;
+
+/// Names one stored value. Only equality means anything, and zero means that nothing is stored.
+pub(super) type Revision = u64;
+
+/// What a read found.
+pub(super) enum Found {
+    /// What the reader already has.
+    Unchanged,
+    /// No value at all.
+    Nothing,
+    /// Another value.
+    Value(Revision, Vec<u8>),
+}
+
+/// A linearizable register. Calls block, and give up after a few seconds.
+pub(super) trait Register: Send {
+    /// Reads the value, unless it is still at `known`.
+    fn read(&mut self, known: Revision) -> Result<Found>;
+
+    /// Stores `value` if the register is at `expected`, and returns the new revision if it was.
+    /// After an error the swap may or may not have happened, or may yet.
+    fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>>;
+}
+
+/// The register of a cluster with one coordinator: a file in a folder that it has locked.
+pub(super) struct FileRegister {
+    folder: Folder,
+    revision: Revision,
+}
+
+const FILE: &str = "cluster-map";
+
+impl FileRegister {
+    pub(super) fn open(path: &Path) -> Result<FileRegister> {
+        let folder = Folder::open(path, FILE)?;
+        let revision = folder.read(FILE)?.is_some().into();
+        Ok(FileRegister { folder, revision })
+    }
+}
+
+impl Register for FileRegister {
+    fn read(&mut self, known: Revision) -> Result<Found> {
+        if known == self.revision && known != 0 {
+            return Ok(Found::Unchanged);
+        }
+        let Some(value) = self.folder.read(FILE)? else { return Ok(Found::Nothing) };
+        // A swap that failed, or a process that died, may have left the file visible but not durable.
+        self.folder.replace(FILE, &value)?;
+        Ok(Found::Value(self.revision, value))
+    }
+
+    fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>> {
+        if expected != self.revision {
+            return Ok(None);
+        }
+        self.revision += 1;
+        self.folder.replace(FILE, value)?;
+        Ok(Some(self.revision))
+    }
+}

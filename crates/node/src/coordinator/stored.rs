@@ -1,0 +1,231 @@
+//! The map as the register holds it: its format, its founding, and the guard against going back in time.
+//!
+//! ```text
+//! "embank map 1\n" | CRC-32C of the body: u32 | body (postcard)
+//! ```
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use embank_placement::{ClusterMap, Settings};
+use embank_wire::{ClusterId, ServerId, frame};
+use serde::{Deserialize, Serialize};
+
+use super::Founding;
+use super::etcd::Unreachable;
+use super::register::{Found, Register, Revision};
+
+const MAGIC: &[u8] = b"embank map 1\n";
+/// etcd refuses requests of over 1.5 MiB unless told otherwise.
+const MAX_BYTES: usize = 1 << 20;
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    map: Arc<ClusterMap>,
+    /// The last id given to a new data folder. None is given twice.
+    last_server: ServerId,
+}
+
+/// The register, and the last value seen in it.
+pub(super) struct MapStore {
+    register: Box<dyn Register>,
+    revision: Revision,
+    stored: Stored,
+}
+
+impl MapStore {
+    /// Loads the map or founds the cluster, waiting as long as it takes for etcd to answer.
+    pub fn open(mut register: Box<dyn Register>, founding: Founding) -> Result<MapStore> {
+        loop {
+            match load_or_found(&mut *register, founding) {
+                Ok(Some((revision, stored))) => return Ok(MapStore { register, revision, stored }),
+                Ok(None) => {}
+                Err(error) if error.is::<Unreachable>() => {
+                    tracing::warn!(%error, "waiting for etcd");
+                    std::thread::sleep(BETWEEN_ATTEMPTS);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.stored.map
+    }
+
+    /// Reads the register. A map that cannot have come after ours is an error, and is not taken.
+    pub fn refresh(&mut self) -> Result<()> {
+        let (revision, stored) = match self.register.read(self.revision)? {
+            Found::Unchanged => return Ok(()),
+            Found::Nothing => bail!("the map has vanished from its store"),
+            Found::Value(revision, bytes) => (revision, decode(&bytes)?),
+        };
+        let (ours, found) = (self.map(), &stored.map);
+        ensure!(found.cluster == ours.cluster, "the store now holds the map of another cluster");
+        ensure!(
+            found.revision > ours.revision || found == ours,
+            "the store has gone back in time, from revision {} of the map to {}",
+            ours.revision,
+            found.revision
+        );
+        (self.revision, self.stored) = (revision, stored);
+        Ok(())
+    }
+
+    /// Stores the next map. Returns false, having read the winner's, if another change came first.
+    pub fn replace(&mut self, map: ClusterMap) -> Result<bool> {
+        self.swap(Stored { map: Arc::new(map), last_server: self.stored.last_server })
+    }
+
+    /// Takes an id for a new server, unless another change came first.
+    pub fn enrol(&mut self) -> Result<Option<ServerId>> {
+        let last_server = self.stored.last_server.next();
+        Ok(self.swap(Stored { map: self.map().clone(), last_server })?.then_some(last_server))
+    }
+
+    fn swap(&mut self, stored: Stored) -> Result<bool> {
+        match self.register.swap(self.revision, &encode(&stored)?)? {
+            Some(revision) => (self.revision, self.stored) = (revision, stored),
+            None => return self.refresh().map(|()| false),
+        }
+        Ok(true)
+    }
+}
+
+/// `None` if another coordinator founded the cluster meanwhile.
+fn load_or_found(register: &mut dyn Register, founding: Founding) -> Result<Option<(Revision, Stored)>> {
+    if let Found::Value(revision, bytes) = register.read(0)? {
+        let stored = decode(&bytes)?;
+        let has = stored.map.settings;
+        ensure!(
+            founding.over(has) == has,
+            "this cluster was founded with --shards {} --durability {} --failure-timeout {}, which cannot \
+             be changed: leave them out, or checkpoint it and restore into a new cluster",
+            has.shards,
+            durability(&has),
+            has.failure_timeout.as_secs_f64()
+        );
+        return Ok(Some((revision, stored)));
+    }
+    let settings = founding.over(Settings::new(2 * founding.servers, founding.servers));
+    // Few enough bits to survive every reader of JSON.
+    let map = Arc::new(ClusterMap::new(ClusterId(rand::random_range(1..1 << 53)), settings));
+    let stored = Stored { map, last_server: ServerId(0) };
+    Ok(register.swap(0, &encode(&stored)?)?.map(|revision| (revision, stored)))
+}
+
+/// The cluster's durability, as its flag spells it.
+pub(super) fn durability(settings: &Settings) -> String {
+    format!("{:?}", settings.durability).to_lowercase()
+}
+
+impl Founding {
+    fn over(self, base: Settings) -> Settings {
+        Settings {
+            shards: self.shards.unwrap_or(base.shards),
+            durability: self.durability.unwrap_or(base.durability),
+            failure_timeout: self.failure_timeout.unwrap_or(base.failure_timeout),
+            ..base
+        }
+    }
+}
+
+fn encode(stored: &Stored) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    frame::serialize(stored, &mut body);
+    ensure!(
+        body.len() <= MAX_BYTES,
+        "the map would take {} bytes, over the limit of {MAX_BYTES}",
+        body.len()
+    );
+    Ok([MAGIC, &frame::checksum(&body).to_le_bytes(), &body].concat())
+}
+
+fn decode(bytes: &[u8]) -> Result<Stored> {
+    let (checksum, body) = (bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
+        .context("what is stored is not a map that this release of embank can read")?;
+    ensure!(frame::checksum(body) == u32::from_le_bytes(*checksum), "the stored map fails its checksum");
+    frame::deserialize(body).context("the stored map cannot be read")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    const FOUNDING: Founding = Founding { servers: 2, shards: None, durability: None, failure_timeout: None };
+
+    /// Every value ever stored, and whether to lose the replies to the next swaps.
+    #[derive(Clone, Default)]
+    struct Memory(Arc<Mutex<Vec<Vec<u8>>>>, VecDeque<bool>);
+
+    impl Register for Memory {
+        fn read(&mut self, _known: Revision) -> Result<Found> {
+            let values = self.0.lock();
+            Ok(values.last().map_or(Found::Nothing, |last| Found::Value(values.len() as u64, last.clone())))
+        }
+
+        fn swap(&mut self, expected: Revision, value: &[u8]) -> Result<Option<Revision>> {
+            let mut values = self.0.lock();
+            if expected != values.len() as u64 {
+                return Ok(None);
+            }
+            values.push(value.to_vec());
+            ensure!(!self.1.pop_front().unwrap_or(false), "the reply was lost");
+            Ok(Some(expected + 1))
+        }
+    }
+
+    fn open(register: &Memory) -> MapStore {
+        MapStore::open(Box::new(register.clone()), FOUNDING).unwrap()
+    }
+
+    fn successor(store: &MapStore) -> ClusterMap {
+        ClusterMap { revision: store.map().revision + 1, ..ClusterMap::clone(store.map()) }
+    }
+
+    #[test]
+    fn no_id_is_given_twice_through_races_and_lost_replies() {
+        let register = Memory::default();
+        let mut one = open(&register);
+        let mut other = open(&Memory(register.0.clone(), [true].into()));
+        assert_eq!(one.enrol().unwrap(), Some(ServerId(1)));
+        assert_eq!(other.enrol().unwrap(), None);
+        assert!(other.enrol().is_err());
+        assert_eq!(other.enrol().unwrap(), None);
+        assert_eq!(other.enrol().unwrap(), Some(ServerId(3)));
+    }
+
+    #[test]
+    fn a_store_that_went_back_in_time_is_not_followed_or_written() {
+        let register = Memory::default();
+        let mut store = open(&register);
+        assert!(store.replace(successor(&store)).unwrap());
+        register.0.lock().pop();
+        assert!(store.replace(successor(&store)).unwrap_err().to_string().contains("back in time"));
+        assert_eq!((store.map().revision, register.0.lock().len()), (2, 1));
+    }
+
+    #[test]
+    fn a_cluster_keeps_the_shards_that_it_was_founded_with() {
+        let register = Memory::default();
+        assert_eq!(open(&register).map().settings.shards, 4);
+        let refusal = MapStore::open(Box::new(register), Founding { shards: Some(5), ..FOUNDING }).err();
+        assert!(refusal.unwrap().to_string().contains("--shards 4"));
+    }
+
+    #[test]
+    fn every_flipped_bit_of_a_stored_map_is_noticed() {
+        let bytes = encode(&open(&Memory::default()).stored).unwrap();
+        for bit in 0..bytes.len() * 8 {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode(&damaged).is_err(), "bit {bit}");
+        }
+    }
+}

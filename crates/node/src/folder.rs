@@ -1,0 +1,114 @@
+//! A data folder that one process at a time may use, and the small files in it that are replaced whole.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+
+/// A process that was just killed holds its lock until the kernel has taken its memory back.
+const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LOCK: &str = "lock";
+
+/// A folder that is ours until this is dropped or the process ends.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Creates the folder if need be, and locks it.
+    ///
+    /// `mark` names the file by which this kind of owner knows its folders. One that has other files
+    /// but not that one is refused untouched, since it is somebody else's.
+    pub fn open(path: &Path, mark: &str) -> Result<Folder> {
+        let context = || format!("cannot use {} as a data folder", path.display());
+        std::fs::create_dir_all(path).with_context(context)?;
+        let path = path.canonicalize().with_context(context)?;
+        if !path.join(mark).exists() {
+            for entry in std::fs::read_dir(&path).with_context(context)? {
+                let name = entry?.file_name().to_string_lossy().into_owned();
+                ensure!(
+                    [LOCK, "lost+found", mark, &draft_of(mark)].contains(&&*name) || name.starts_with('.'),
+                    "{} holds {name:?} but no {mark:?}, so it is not this command's data folder; \
+                     choose an empty one",
+                    path.display()
+                );
+            }
+        }
+        let lock = File::options().create(true).truncate(false).write(true).open(path.join(LOCK));
+        let lock = lock.with_context(context)?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        loop {
+            match lock.try_lock() {
+                Ok(()) => return Ok(Folder { path, _lock: lock }),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                Err(TryLockError::WouldBlock) => {
+                    bail!("{} is in use by another process; stop it or choose another folder", path.display())
+                }
+                Err(TryLockError::Error(error)) => return Err(error).with_context(context),
+            }
+        }
+    }
+
+    /// The folder's absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The contents of the file called `name`, if there is one.
+    pub fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match std::fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).with_context(|| format!("cannot read {:?}", self.path.join(name))),
+        }
+    }
+
+    /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
+    pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
+        let draft = self.path.join(draft_of(name));
+        let steps = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(contents)?;
+            file.sync_all()?;
+            std::fs::rename(&draft, self.path.join(name))?;
+            // The folder itself may be as new as the file.
+            self.path.ancestors().take(2).try_for_each(|folder| match File::open(folder) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+                opened => opened?.sync_all(),
+            })
+        };
+        steps().with_context(|| format!("cannot write {:?}", self.path.join(name)))
+    }
+}
+
+fn draft_of(name: &str) -> String {
+    format!("{name}.new")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_has_one_user_at_a_time() {
+        let place = tempfile::tempdir().unwrap();
+        let first = Folder::open(place.path(), "mark").unwrap();
+        assert!(Folder::open(place.path(), "mark").unwrap_err().to_string().contains("in use"));
+        first.replace("mark", b"kept").unwrap();
+        drop(first);
+        assert_eq!(Folder::open(place.path(), "mark").unwrap().read("mark").unwrap().unwrap(), b"kept");
+    }
+
+    #[test]
+    fn a_folder_of_other_files_is_left_untouched() {
+        let place = tempfile::tempdir().unwrap();
+        std::fs::write(place.path().join("thesis.tex"), "").unwrap();
+        assert!(Folder::open(place.path(), "mark").unwrap_err().to_string().contains("thesis.tex"));
+        assert_eq!(std::fs::read_dir(place.path()).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,112 @@
+//! What the operating system says about this machine: its name, clock, memory and disks.
+
+use std::io;
+use std::path::Path;
+
+use embank_wire::Time;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Leases must run out while a machine is suspended too, and Linux's usual clock stands still then.
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+/// The time, for the state machines.
+pub(crate) fn now() -> Time {
+    let time = clock_gettime(CLOCK);
+    Time(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}
+
+/// The host name.
+pub fn name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// The memory that one server on this machine may fill with rows when it is told no other figure.
+///
+/// It is four fifths of what the machine or the enclosing control groups allow. The rest is for
+/// buffers, for the page cache that the logs pass through, and for copies that are under way.
+pub fn default_memory_budget() -> u64 {
+    let machine = kilobytes_in("/proc/meminfo", "MemTotal:").unwrap_or(u64::MAX);
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    machine.min(group_limit(Path::new("/sys/fs/cgroup"), &groups).unwrap_or(u64::MAX)) / 5 * 4
+}
+
+/// The bytes of this process that are in memory, where the system tells.
+pub(crate) fn resident_bytes() -> Option<u64> {
+    kilobytes_in("/proc/self/status", "VmRSS:")
+}
+
+/// The processor time that this process has used, in seconds.
+pub(crate) fn cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+/// The bytes that can still be written to the file system that holds `path`.
+pub(crate) fn free_disk_bytes(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// Lifts the limit on open files as far as is allowed. The usual 1,024 is less than one large job.
+pub(crate) fn allow_many_connections() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn kilobytes_in(file: &str, label: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(file).ok()?;
+    let figure = text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?;
+    Some(figure.parse::<u64>().ok()? << 10)
+}
+
+/// The tightest memory limit on any of `groups` (the text of `/proc/self/cgroup`) or their parents.
+fn group_limit(root: &Path, groups: &str) -> Option<u64> {
+    let files = groups.lines().filter_map(|line| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let (root, file) = match controllers {
+            "" => (root.to_owned(), "memory.max"),
+            "memory" => (root.join("memory"), "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        Some(Path::new(group.trim_start_matches('/')).ancestors().map(move |up| root.join(up).join(file)))
+    });
+    files.flatten().filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn limit_given(files: &[(&str, &str)], groups: &str) -> Option<u64> {
+        let root = tempfile::tempdir().unwrap();
+        for (name, text) in files {
+            let path = root.path().join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+        }
+        group_limit(root.path(), groups)
+    }
+
+    #[test]
+    fn a_parent_group_can_set_the_tightest_limit() {
+        let files = [("pod/memory.max", "1000\n"), ("pod/box/memory.max", "max\n"), ("memory.max", "5000\n")];
+        assert_eq!(limit_given(&files, "0::/pod/box\n"), Some(1000));
+    }
+
+    #[test]
+    fn a_container_on_the_first_version_of_control_groups_sees_its_limit_at_the_root() {
+        let files = [("memory/memory.limit_in_bytes", "2048\n")];
+        assert_eq!(limit_given(&files, "5:cpu:/x\n4:memory:/docker/abc\n"), Some(2048));
+    }
+
+    #[test]
+    fn an_unlimited_group_sets_no_limit() {
+        assert_eq!(limit_given(&[("memory.max", "max\n")], "0::/\n"), None);
+    }
+}

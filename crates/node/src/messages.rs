@@ -1,0 +1,59 @@
+//! What nodes say to each other, on links that have proved [`embank_wire::Role::Node`].
+//!
+//! A server sends a coordinator one [`Join`] and then [`Heartbeat`]s, and gets [`News`]. It sends a
+//! peer one [`Introduction`] and then a replica's messages, and gets nothing: replies have their own link.
+
+use std::sync::Arc;
+
+use embank_placement::{Beacon, ClusterMap, Incarnation, Report};
+use embank_rows::ShardId;
+use embank_wire::status::Usage;
+use embank_wire::{ClusterId, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// Whose a data folder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    pub server: ServerId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Join {
+    /// `None` asks for one, for a new data folder.
+    pub identity: Option<Identity>,
+    pub incarnation: Incarnation,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Joined {
+    pub identity: Identity,
+    /// How many shards the cluster has, which a replica must know before there is a map to obey.
+    pub shards: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub report: Report,
+    pub usage: Usage,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// Answers a [`Join`].
+    Joined(Joined),
+    /// Answers a [`Join`] that will never succeed.
+    Refused(String),
+    /// Answers a [`Heartbeat`].
+    Beacon(Beacon),
+    /// Sent after joining, and at every change.
+    Map(Arc<ClusterMap>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    pub from: ServerId,
+    /// Another process may have taken over the address that was dialled.
+    pub to: Identity,
+    pub shard: ShardId,
+}

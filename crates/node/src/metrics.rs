@@ -1,0 +1,112 @@
+//! Writes a node's figures as Prometheus metrics, at the moment that they are asked for.
+
+use std::fmt::{self, Display};
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::host;
+
+/// What a node shows of itself.
+pub(crate) trait Observable: Send + Sync + 'static {
+    /// Writes the node's metrics.
+    fn describe(&self, page: &mut Page) -> fmt::Result;
+    /// Why the node is not ready, if it is not.
+    fn readiness(&self) -> Result<(), String>;
+}
+
+/// One scrape's output. The names of counters get `_total` added.
+pub(crate) struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Figure) -> fmt::Result {
+        self.single(name, help, &ConstGauge::new(value.float()))
+    }
+
+    pub fn counter(&mut self, name: &str, help: &str, value: impl Figure) -> fmt::Result {
+        self.single(name, help, &ConstCounter::new(value.float()))
+    }
+
+    pub fn single(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    /// One series for each value of `label`.
+    pub fn family(
+        &mut self,
+        kind: MetricType,
+        (name, help): (&str, &str),
+        label: &str,
+        series: impl IntoIterator<Item = (impl Display, impl Figure)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, kind)?;
+        for (key, value) in series {
+            let labels = [(label, key.to_string())];
+            let one = family.encode_family(&labels)?;
+            match kind {
+                MetricType::Counter => ConstCounter::new(value.float()).encode(one)?,
+                _ => ConstGauge::new(value.float()).encode(one)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Anything that Prometheus can take for a number.
+pub(crate) trait Figure {
+    fn float(self) -> f64;
+}
+
+macro_rules! figures {
+    ($($number:ty),*) => {
+        $(impl Figure for $number {
+            fn float(self) -> f64 {
+                self as f64
+            }
+        })*
+    };
+}
+figures!(u32, u64, usize, f64);
+
+impl Figure for bool {
+    fn float(self) -> f64 {
+        self.into()
+    }
+}
+
+/// A histogram for seconds, from 50 microseconds to 6.5 seconds.
+pub(crate) fn durations() -> Histogram {
+    Histogram::new(exponential_buckets(50e-6, 2.0, 18))
+}
+
+/// The metrics of `node` and of its process, as OpenMetrics text.
+pub(crate) fn scrape(node: Option<Arc<dyn Observable>>) -> String {
+    let mut registry = Registry::default();
+    registry.register_collector(Box::new(Scrape(node)));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes every write");
+    text
+}
+
+struct Scrape(Option<Arc<dyn Observable>>);
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        page.counter("process_cpu_seconds", "Processor time used.", host::cpu_seconds())?;
+        page.gauge("process_resident_memory_bytes", "Memory in use.", host::resident_bytes().unwrap_or(0))?;
+        self.0.as_ref().map_or(Ok(()), |node| node.describe(&mut page))
+    }
+}
+
+impl fmt::Debug for Scrape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Scrape")
+    }
+}

@@ -1,0 +1,193 @@
+//! One replica in a server: its lock, its timer, and the carrying out of what it asks.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use embank_placement::{ClusterMap, ReplicaReport};
+use embank_replica::{Config, Output, Replica, Stats};
+use embank_rows::ShardId;
+use embank_shard::Entry;
+use embank_store::Recovered;
+use embank_wire::{Refusal, Time};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot, watch};
+
+use super::Server;
+use super::disk::{DiskQueue, Synced};
+use super::peers::Peers;
+use crate::host;
+
+pub(super) struct Hosted {
+    pub shard: ShardId,
+    server: Arc<Server>,
+    /// `None` once the replica has retired, or the server is stopping.
+    running: Mutex<Option<Running>>,
+    summary: Mutex<Summary>,
+    /// Rung when the replica wants waking sooner than its timer is set for.
+    sooner: Notify,
+}
+
+/// A replica as it was when it last ran, for those who must not wait for its lock.
+#[derive(Clone, Copy)]
+pub(super) struct Summary {
+    pub report: ReplicaReport,
+    pub stats: Stats,
+    pub is_serving: bool,
+    pub memory_bytes: u64,
+}
+
+struct Running {
+    replica: Replica,
+    maps: watch::Receiver<Option<Arc<ClusterMap>>>,
+    disk: DiskQueue,
+    peers: Peers,
+    timer_set_for: Time,
+    /// Operators' entries that are not yet committed, by ticket.
+    submitted: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
+    last_ticket: u64,
+}
+
+impl Hosted {
+    /// Starts the replica that `found` describes.
+    pub fn start(server: Arc<Server>, shard: ShardId, found: Recovered, disk: DiskQueue) -> Arc<Hosted> {
+        let settings = embank_shard::Settings::new(shard, server.shards, rand::random());
+        let replica = Replica::new(settings, server.member, Config::default(), found, host::now());
+        let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
+        let mut maps = server.map.subscribe();
+        maps.mark_changed();
+        let running = Running {
+            replica,
+            maps,
+            disk,
+            peers: Peers::default(),
+            timer_set_for: Time::default(),
+            submitted: HashMap::new(),
+            last_ticket: 0,
+        };
+        let running = Mutex::new(Some(running));
+        let hosted = Arc::new(Hosted { shard, server, running, summary, sooner: Notify::new() });
+        hosted.server.data_threads.spawn(hosted.clone().keep_time());
+        hosted
+    }
+
+    /// Gives the replica some input, lets it do all that it can, and sends what it has to say.
+    /// Returns `None`, without calling `input`, if the replica is gone.
+    pub fn drive<T>(&self, input: impl FnOnce(&mut Replica, Time) -> T) -> Option<T> {
+        self.run(|running, now| input(&mut running.replica, now))
+    }
+
+    /// Logs an operator's entry, and returns once it is committed and applied.
+    pub async fn submit(&self, entry: Entry) -> Result<(), Refusal> {
+        let (done, outcome) = oneshot::channel();
+        self.run(|running, now| {
+            running.last_ticket += 1;
+            running.submitted.insert(running.last_ticket, done);
+            running.replica.submit(now, running.last_ticket, entry);
+        });
+        outcome.await.unwrap_or(Err(Refusal::NotPrimary))
+    }
+
+    pub fn summary(&self) -> Summary {
+        *self.summary.lock()
+    }
+
+    /// Takes no more input, and has the disk sync all that it was given.
+    pub fn stop(&self) -> Option<Synced> {
+        let Running { replica, disk, .. } = self.running.lock().take()?;
+        // The process is about to end, which frees the rows much faster.
+        std::mem::forget(replica);
+        Some(disk.stop())
+    }
+
+    fn run<T>(&self, input: impl FnOnce(&mut Running, Time) -> T) -> Option<T> {
+        let mut slot = self.running.lock();
+        let running = slot.as_mut()?;
+        if running.maps.has_changed().unwrap_or(false) {
+            let map = running.maps.borrow_and_update().clone();
+            if let Some(map) = map {
+                running.replica.handle_map(host::now(), &map);
+                running.peers.follow(&map);
+            }
+        }
+        running.replica.set_room(self.server.capacity.room());
+        let result = input(running, host::now());
+        // The lease is judged by this reading, so it has to be taken after the input arrived.
+        running.replica.advance(host::now());
+
+        let has_retired = self.carry_out(running);
+        let mut summary = Summary::of(&running.replica);
+        if running.replica.next_wake() < running.timer_set_for || has_retired {
+            running.timer_set_for = running.replica.next_wake();
+            self.sooner.notify_one();
+        }
+        if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
+            summary.memory_bytes = 0;
+            disk.retire(replica);
+        }
+        self.publish(summary);
+        Some(result)
+    }
+
+    /// Returns whether the replica has retired. Its outputs are queued under its lock, to keep their order.
+    fn carry_out(&self, running: &mut Running) -> bool {
+        let mut has_retired = false;
+        while let Some(output) = running.replica.poll_output() {
+            match output {
+                Output::Reply(to, reply) => self.server.workers.post(to, reply),
+                Output::Peer(to, message) => running.peers.post(&self.server, to, message),
+                Output::Disk(command) => running.disk.run(command),
+                Output::Submitted(ticket, outcome) => {
+                    running.submitted.remove(&ticket).map(|caller| caller.send(outcome));
+                }
+                Output::Retire => has_retired = true,
+            }
+        }
+        has_retired
+    }
+
+    fn publish(&self, summary: Summary) {
+        let before = std::mem::replace(&mut *self.summary.lock(), summary);
+        self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
+        if summary.report.is_news_since(&before.report) {
+            self.server.news.notify_one();
+        }
+        if summary.stats.digests_mismatched > before.stats.digests_mismatched {
+            tracing::error!(
+                shard = self.shard.0,
+                "the rows differ from the primary's, and will be copied anew"
+            );
+        }
+    }
+
+    /// Runs the replica whenever it wants to be woken, and whenever there is a new map.
+    async fn keep_time(self: Arc<Self>) {
+        let mut maps = self.server.map.subscribe();
+        while self.drive(|_, _| ()).is_some() {
+            let Some(wake) = self.running.lock().as_mut().map(Running::set_timer) else { return };
+            let wait = wake - host::now();
+            if wait.is_zero() {
+                tokio::task::yield_now().await;
+                continue;
+            }
+            tokio::select! {
+                () = tokio::time::sleep(wait) => {}
+                () = self.sooner.notified() => {}
+                _ = maps.changed() => {}
+            }
+        }
+    }
+}
+
+impl Running {
+    fn set_timer(&mut self) -> Time {
+        self.timer_set_for = self.replica.next_wake();
+        self.timer_set_for
+    }
+}
+
+impl Summary {
+    fn of(replica: &Replica) -> Summary {
+        let (is_serving, memory_bytes) = (replica.is_serving(), replica.memory_bytes());
+        Summary { report: replica.report(), stats: replica.stats(), is_serving, memory_bytes }
+    }
+}

@@ -1,0 +1,163 @@
+//! A server's data folder: whose it is, how its last run ended, and where each replica's files lie.
+//!
+//! ```text
+//! server.json    the cluster, the server's id, its machine, and whether it stopped cleanly
+//! shard-7/       one replica's log and segment
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use embank_rows::ShardId;
+use serde::{Deserialize, Serialize};
+
+use crate::messages::Identity;
+use crate::{Folder, host};
+
+const FILE: &str = "server.json";
+const FORMAT: u32 = 1;
+const REPLICA_PREFIX: &str = "shard-";
+const RETIRED_PREFIX: &str = "retired-";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Record {
+    format: u32,
+    identity: Option<Identity>,
+    machine: String,
+    /// Every log was synced, and nothing was acknowledged afterwards.
+    stopped_cleanly: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    record: Record,
+    checksum: u32,
+}
+
+pub(super) struct Home {
+    folder: Folder,
+    record: Record,
+}
+
+impl Home {
+    /// Locks the folder and reads it, but changes nothing.
+    pub fn open(path: &Path, machine: Option<String>) -> Result<Home> {
+        let folder = Folder::open(path, FILE)?;
+        let mut record = match folder.read(FILE)? {
+            None => Record { format: FORMAT, identity: None, machine: host::name(), stopped_cleanly: false },
+            Some(bytes) => parse(&bytes).with_context(|| {
+                let file = folder.path().join(FILE);
+                format!("cannot use {}; if other servers hold its shards, empty the folder", file.display())
+            })?,
+        };
+        record.machine = machine.unwrap_or(record.machine);
+        Ok(Home { folder, record })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        self.record.identity
+    }
+
+    pub fn machine(&self) -> &str {
+        &self.record.machine
+    }
+
+    /// Makes the folder `identity`'s, and returns whether the last run stopped cleanly.
+    pub fn begin_run(&mut self, identity: Identity) -> Result<bool> {
+        let was_clean = std::mem::take(&mut self.record.stopped_cleanly);
+        self.record.identity = Some(identity);
+        self.save(self.record.clone())?;
+        for shard in self.numbered(RETIRED_PREFIX)? {
+            std::fs::remove_dir_all(self.path().join(format!("{RETIRED_PREFIX}{shard}")))?;
+        }
+        Ok(was_clean)
+    }
+
+    /// To be called once every log is synced for the last time.
+    pub fn end_run(&self) -> Result<()> {
+        self.save(Record { stopped_cleanly: true, ..self.record.clone() })
+    }
+
+    /// The shards that have a folder.
+    pub fn shards(&self) -> Result<Vec<ShardId>> {
+        self.numbered(REPLICA_PREFIX)
+    }
+
+    pub fn replica_path(&self, shard: ShardId) -> PathBuf {
+        self.path().join(format!("{REPLICA_PREFIX}{shard}"))
+    }
+
+    /// Deletes a replica's folder. It is renamed first, so that no crash leaves half a replica.
+    pub fn retire(&self, shard: ShardId) -> std::io::Result<()> {
+        let retired = self.path().join(format!("{RETIRED_PREFIX}{shard}"));
+        std::fs::rename(self.replica_path(shard), &retired)?;
+        std::fs::File::open(self.path())?.sync_all()?;
+        std::fs::remove_dir_all(retired)
+    }
+
+    fn numbered(&self, prefix: &str) -> Result<Vec<ShardId>> {
+        let mut shards = Vec::new();
+        for entry in std::fs::read_dir(self.path())? {
+            let name = entry?.file_name();
+            shards
+                .extend(name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse().ok()).map(ShardId));
+        }
+        Ok(shards)
+    }
+
+    fn save(&self, record: Record) -> Result<()> {
+        let checked = Checked { checksum: checksum(&record), record };
+        self.folder.replace(FILE, (serde_json::to_string_pretty(&checked)? + "\n").as_bytes())
+    }
+}
+
+fn parse(bytes: &[u8]) -> Result<Record> {
+    let Checked { record, checksum: stored } = serde_json::from_slice(bytes).context("it is damaged")?;
+    ensure!(stored == checksum(&record), "it fails its checksum");
+    ensure!(record.format == FORMAT, "it has format {}, and this release reads {FORMAT}", record.format);
+    Ok(record)
+}
+
+fn checksum(record: &Record) -> u32 {
+    let mut bytes = Vec::new();
+    embank_wire::frame::serialize(record, &mut bytes);
+    embank_wire::frame::checksum(&bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_wire::{ClusterId, ServerId};
+
+    use super::*;
+
+    const IDENTITY: Identity = Identity { cluster: ClusterId(5), server: ServerId(3) };
+
+    #[test]
+    fn a_clean_stop_vouches_for_the_next_run_only() {
+        let place = tempfile::tempdir().unwrap();
+        let run = |machine: Option<&str>, stops_cleanly: bool| {
+            let mut home = Home::open(place.path(), machine.map(String::from)).unwrap();
+            let was_clean = home.begin_run(IDENTITY).unwrap();
+            assert_eq!(home.machine(), "rack-1");
+            if stops_cleanly {
+                home.end_run().unwrap();
+            }
+            was_clean
+        };
+        assert_eq!([run(Some("rack-1"), true), run(None, false), run(None, false)], [false, true, false]);
+    }
+
+    #[test]
+    fn a_damaged_id_is_not_taken_for_another_servers() {
+        let place = tempfile::tempdir().unwrap();
+        Home::open(place.path(), None).unwrap().begin_run(IDENTITY).unwrap();
+        let text = std::fs::read_to_string(place.path().join(FILE)).unwrap();
+        std::fs::write(place.path().join(FILE), text.replace("\"server\": 3", "\"server\": 2")).unwrap();
+        assert!(format!("{:#}", Home::open(place.path(), None).err().unwrap()).contains("checksum"));
+    }
+}

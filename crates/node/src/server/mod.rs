@@ -1,0 +1,242 @@
+//! The server: replicas of shards, and all that carries their messages.
+//!
+//! ```text
+//! workers, operators, peers  -- data threads --\
+//!                                               [ lock: Replica ] -> mailboxes, disk queue
+//! one disk thread a replica  ------------------/        |
+//!                                                    summary
+//! coordinators, metrics      -- control thread ---------/
+//! ```
+//!
+//! Whoever has an input for a replica takes its lock and runs it, so a read is answered on the thread
+//! that took it off the socket. The control thread takes none of those locks and never waits for a
+//! disk: a server that is merely busy is not taken for dead.
+
+mod disk;
+mod hosted;
+mod identity;
+mod mailbox;
+mod observe;
+mod operators;
+mod peers;
+mod reports;
+mod room;
+mod workers;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use embank_link::{Listener, Security};
+use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
+use embank_rows::ShardId;
+use embank_wire::Role;
+use parking_lot::RwLock;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::{Notify, watch};
+
+use self::hosted::Hosted;
+use self::identity::Home;
+use self::observe::Meters;
+use self::room::Capacity;
+use crate::doors::{Addresses, Doors};
+use crate::messages::{Identity, Join, Joined};
+use crate::{Wish, Wishes, http, wished};
+
+/// How to run a server.
+pub struct ServerSettings {
+    /// Its data folder.
+    pub data: PathBuf,
+    /// Every coordinator's `host:port`.
+    pub coordinators: Vec<String>,
+    /// What fails together with it. By default what it was last time, or else the host's name.
+    pub machine: Option<String>,
+    /// It refuses new rows once its replicas take this much.
+    pub memory_budget_bytes: u64,
+    /// It refuses writes while its disk has less than this free.
+    pub disk_reserve_bytes: u64,
+    /// How many data threads.
+    pub threads: usize,
+    /// How long a handover may take before the server stops regardless.
+    pub handover_timeout: Duration,
+    /// Where to listen.
+    pub addresses: Addresses,
+    /// Tokens and certificates.
+    pub security: Security,
+}
+
+/// What all of a server's threads share.
+struct Server {
+    identity: Identity,
+    member: Member,
+    shards: u32,
+    home: Home,
+    security: Security,
+    data_threads: Handle,
+    /// The newest map that replicas may obey: none until one names this run of the server.
+    map: watch::Sender<Option<Arc<ClusterMap>>>,
+    /// `None` for a replica whose disk is being opened.
+    replicas: RwLock<BTreeMap<ShardId, Option<Arc<Hosted>>>>,
+    /// Rung when a replica has been opened.
+    opened: Notify,
+    /// Rung when a replica has something new to tell the coordinators.
+    news: Notify,
+    workers: workers::Mailboxes,
+    capacity: Capacity,
+    meters: Meters,
+}
+
+/// Runs a server until it is wished to stop. `ready` is told its address once it listens there.
+///
+/// The process should end when this returns. It ends by itself if a disk fails.
+pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&str)) -> Result<()> {
+    // Nothing is gained by tearing the threads down, and dropping terabytes of rows takes long.
+    let runtime: &Runtime = Box::leak(Box::new(
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(settings.threads)
+            .thread_name("data")
+            .enable_all()
+            .build()?,
+    ));
+    let mut home = Home::open(&settings.data, settings.machine)?;
+    let (addresses, security) = (settings.addresses, settings.security.clone());
+    let doors = runtime.spawn(async move { Doors::open(&addresses, &security).await }).await??;
+    let endpoints = http::start(doors.http)?;
+    ready(&doors.address);
+
+    // The folder stays as it is until a coordinator has agreed that it is this cluster's.
+    let incarnation = Incarnation(rand::random());
+    let join = Join { identity: home.identity(), incarnation };
+    let Joined { identity, shards } = tokio::select! {
+        joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
+        () = wished(&wishes, Wish::HandOver) => return Ok(()),
+    };
+    let clean_start = home.begin_run(identity)?;
+    let contact = Contact {
+        address: doors.address,
+        machine: home.machine().to_owned(),
+        metrics: doors.metrics_url,
+        pid: std::process::id(),
+        data: home.path().display().to_string(),
+    };
+    let Contact { address, machine, metrics, .. } = &contact;
+    let (memory_budget, threads) = (settings.memory_budget_bytes, settings.threads);
+    tracing::info!(server = identity.server.0, address, machine, metrics, memory_budget, threads, "serving");
+
+    let server = Arc::new(Server {
+        identity,
+        member: Member { server: identity.server, incarnation },
+        capacity: Capacity::new(home.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
+        shards,
+        home,
+        security: settings.security,
+        data_threads: runtime.handle().clone(),
+        map: watch::Sender::new(None),
+        replicas: RwLock::default(),
+        opened: Notify::new(),
+        news: Notify::new(),
+        workers: workers::Mailboxes::default(),
+        meters: Meters::default(),
+    });
+    endpoints.show(server.clone());
+    room::watch_disk(server.clone())?;
+    runtime.spawn(accept(server.clone(), doors.links));
+
+    let reporter = Reporter::new(server.member, contact, clean_start);
+    let work = async {
+        // A report that left a replica out would pass for one of an empty disk.
+        server.open_all_on_disk().await?;
+        reports::run(&server, &settings.coordinators, reporter, &wishes).await;
+        anyhow::Ok(())
+    };
+    let overdue = async {
+        wished(&wishes, Wish::HandOver).await;
+        tokio::time::sleep(settings.handover_timeout).await;
+    };
+    tokio::select! {
+        handed_over = work => handed_over?,
+        () = overdue => tracing::warn!("stopping before the handover has ended"),
+        () = wished(&wishes, Wish::Stop) => {}
+    }
+    server.stop()
+}
+
+async fn accept(server: Arc<Server>, mut listener: Listener) {
+    loop {
+        let (link, server) = (listener.accept().await, server.clone());
+        tokio::spawn(async move {
+            let (peer, role) = (link.peer, link.role);
+            let ended = match role {
+                Role::Worker => workers::attend(&server, link).await,
+                Role::Operator => operators::attend(&server, link).await,
+                Role::Node => peers::attend(&server, link).await,
+            };
+            match ended {
+                Err(embank_link::Error::Malformed(error)) => tracing::warn!(%peer, ?role, %error, "hung up"),
+                _ => tracing::debug!(%peer, ?role, ?ended, "a connection ended"),
+            }
+        });
+    }
+}
+
+impl Server {
+    fn map(&self) -> Option<Arc<ClusterMap>> {
+        self.map.borrow().clone()
+    }
+
+    fn replica(&self, shard: ShardId) -> Option<Arc<Hosted>> {
+        self.replicas.read().get(&shard)?.clone()
+    }
+
+    fn all_replicas(&self) -> Vec<Arc<Hosted>> {
+        self.replicas.read().values().flatten().cloned().collect()
+    }
+
+    /// The replica of `shard`, once there is one.
+    async fn replica_when_open(&self, shard: ShardId) -> Arc<Hosted> {
+        loop {
+            let opened = self.opened.notified();
+            match self.replica(shard) {
+                Some(hosted) => return hosted,
+                None => opened.await,
+            }
+        }
+    }
+
+    async fn open_all_on_disk(self: &Arc<Self>) -> Result<()> {
+        let shards = self.home.shards()?;
+        shards.iter().for_each(|&shard| self.open(shard));
+        for shard in shards {
+            self.replica_when_open(shard).await;
+        }
+        Ok(())
+    }
+
+    /// Opens a replica for every shard that the map gives this server.
+    fn open_all_in_map(self: &Arc<Self>) {
+        let Some(map) = self.map() else { return };
+        for (shard, _) in map.placements().filter(|(shard, _)| map.names(*shard, self.member.server)) {
+            self.open(shard);
+        }
+    }
+
+    fn open(self: &Arc<Self>, shard: ShardId) {
+        self.replicas.write().entry(shard).or_insert_with(|| {
+            disk::start(self.clone(), shard);
+            None
+        });
+    }
+
+    /// Takes no more input, and syncs every log, so that the next run can vouch for them.
+    fn stop(&self) -> Result<()> {
+        // Keeping this lock keeps any further replica from opening.
+        let replicas = self.replicas.write();
+        let syncs: Vec<_> = replicas.values().flatten().filter_map(|hosted| hosted.stop()).collect();
+        syncs.iter().for_each(disk::Synced::wait);
+        std::mem::forget(replicas);
+        tracing::info!("stopped");
+        self.home.end_run()
+    }
+}

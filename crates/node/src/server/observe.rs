@@ -1,0 +1,144 @@
+//! What a server tells Prometheus and its probes. All is counted by the frame or the sync, never by the row.
+
+use std::fmt;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use embank_placement::{ClusterMap, Member};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::metrics::histogram::Histogram;
+
+use super::Server;
+use super::hosted::Summary;
+use crate::metrics::{Observable, Page, durations};
+
+type PerShard = (MetricType, &'static str, &'static str, fn(&Summary) -> u64);
+
+#[rustfmt::skip]
+const PER_SHARD: &[PerShard] = &[
+    (Gauge, "embank_shard_serving", "1 on the primary, while it serves.", |it| it.is_serving.into()),
+    (Gauge, "embank_shard_epoch", "The newest epoch that the replica knows.", |it| it.report.epoch.0),
+    (Gauge, "embank_shard_committed_index", "How far the log is committed.", |it| it.report.committed.index.0),
+    (Gauge, "embank_shard_unapplied_entries", "Entries logged and not yet applied.", |it| it.stats.unapplied_entries),
+    (Gauge, "embank_shard_held_bytes", "Requests that have to wait.", |it| it.stats.held_bytes),
+    (Gauge, "embank_shard_memory_bytes", "What the rows take.", |it| it.memory_bytes),
+    (Counter, "embank_reads", "Reads answered.", |it| it.stats.reads),
+    (Counter, "embank_rows_read", "Rows in those reads.", |it| it.stats.rows_read),
+    (Counter, "embank_pushes", "Pushes logged as the primary.", |it| it.stats.pushes),
+    (Counter, "embank_rows_pushed", "Rows in those pushes.", |it| it.stats.rows_pushed),
+    (Counter, "embank_duplicate_pushes", "Pushes that had been logged already.", |it| it.stats.duplicates),
+    (Counter, "embank_invalid_requests", "Malformed requests, and gradients not finite.", |it| it.stats.invalid),
+    (Counter, "embank_refused_full", "Writes refused for lack of memory or disk.", |it| it.stats.refused_full),
+    (Counter, "embank_refused_busy", "Requests that could not be held any longer.", |it| it.stats.refused_busy),
+    (Counter, "embank_writers_expired", "Writers closed for their silence.", |it| it.stats.writers_expired),
+    (Counter, "embank_digests_compared", "Results compared with the primary's.", |it| it.stats.digests_compared),
+    (Counter, "embank_digests_mismatched", "Results that differed.", |it| it.stats.digests_mismatched),
+    (Counter, "embank_segments_written", "Segments finished.", |it| it.stats.segments_written),
+    (Counter, "embank_copied_bytes", "Rows sent to new replicas.", |it| it.stats.bytes_copied),
+    (Counter, "embank_logged_bytes", "Added to the log.", |it| it.stats.bytes_logged),
+];
+
+/// The figures that no replica keeps.
+pub(super) struct Meters {
+    pub workers: Traffic,
+    pub peers: Traffic,
+    pub frame_seconds: Histogram,
+    pub sync_seconds: Histogram,
+    has_caught_up: AtomicBool,
+    is_leaving: AtomicBool,
+}
+
+#[derive(Default)]
+pub(super) struct Traffic {
+    frames_received: AtomicU64,
+    bytes_received: AtomicU64,
+    frames_sent: AtomicU64,
+    bytes_sent: AtomicU64,
+}
+
+impl Default for Meters {
+    fn default() -> Self {
+        let (workers, peers, has_caught_up, is_leaving) = Default::default();
+        Self {
+            workers,
+            peers,
+            frame_seconds: durations(),
+            sync_seconds: durations(),
+            has_caught_up,
+            is_leaving,
+        }
+    }
+}
+
+impl Meters {
+    /// A rolling update stops the next server as soon as this one is ready, so this one is not until no
+    /// shard anywhere is short of a copy. After that, another's failure does not make it unready.
+    pub fn note_map(&self, map: &ClusterMap, me: Member) {
+        self.has_caught_up.fetch_or(map.is_running(me) && map.is_redundant(), Relaxed);
+    }
+
+    pub fn note_leaving(&self) {
+        self.is_leaving.store(true, Relaxed);
+    }
+}
+
+impl Traffic {
+    pub fn count_received(&self, bytes: u64) {
+        self.frames_received.fetch_add(1, Relaxed);
+        self.bytes_received.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn count_sent(&self, bytes: usize) {
+        self.frames_sent.fetch_add(1, Relaxed);
+        self.bytes_sent.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+impl Observable for Server {
+    fn describe(&self, page: &mut Page) -> fmt::Result {
+        let (usage, meters) = (self.capacity.usage(), &self.meters);
+        page.gauge("embank_server_id", "The id by which commands know this server.", self.member.server.0)?;
+        page.gauge("embank_memory_bytes", "What all replicas take.", usage.memory_bytes)?;
+        page.gauge("embank_memory_budget_bytes", "What they may take.", usage.memory_budget_bytes)?;
+        page.gauge("embank_disk_free_bytes", "What is left on the disk.", usage.disk_free_bytes)?;
+        page.gauge("embank_full", "1 while writes are refused for lack of room.", usage.full)?;
+        page.gauge("embank_worker_connections", "Workers connected.", self.workers.count())?;
+        page.single("embank_frame_seconds", "Handling one frame of a worker's.", &meters.frame_seconds)?;
+        page.single(
+            "embank_sync_seconds",
+            "Writing and syncing one group of entries.",
+            &meters.sync_seconds,
+        )?;
+
+        let mut traffic = |name, help, count: fn(&Traffic) -> &AtomicU64| {
+            let links = [("worker", &meters.workers), ("peer", &meters.peers)];
+            page.family(
+                Counter,
+                (name, help),
+                "link",
+                links.map(|(link, it)| (link, count(it).load(Relaxed))),
+            )
+        };
+        traffic("embank_received_frames", "Frames received.", |it| &it.frames_received)?;
+        traffic("embank_received_bytes", "Bytes in those frames.", |it| &it.bytes_received)?;
+        traffic("embank_sent_frames", "Frames sent.", |it| &it.frames_sent)?;
+        traffic("embank_sent_bytes", "Bytes in those frames.", |it| &it.bytes_sent)?;
+
+        let summaries: Vec<_> = self.all_replicas().iter().map(|hosted| hosted.summary()).collect();
+        PER_SHARD.iter().try_for_each(|&(kind, name, help, figure)| {
+            page.family(kind, (name, help), "shard", summaries.iter().map(|it| (it.report.shard, figure(it))))
+        })
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        if self.meters.is_leaving.load(Relaxed) {
+            Err("handing over".into())
+        } else if self.map().is_none() {
+            Err("not yet in the cluster's map".into())
+        } else if !self.meters.has_caught_up.load(Relaxed) {
+            Err("waiting until every shard has all its copies".into())
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The links between the replicas of a shard.
+//!
+//! Each replica dials its own link to every peer that it writes to. So shards never queue behind each
+//! other, and their entries are applied on as many threads as there are. Messages are dropped freely:
+//! a replica notices, and starts again from what its peer has.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_link::{Error, Link};
+use embank_placement::{ClusterMap, Incarnation};
+use embank_replica::PeerMessage;
+use embank_rows::ShardId;
+use embank_wire::{Epoch, Malformed, Role, ServerId};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::Server;
+use super::mailbox::Mailbox;
+use crate::messages::{Identity, Introduction};
+
+/// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+const DIAL_PATIENCE: Duration = Duration::from_secs(3);
+const BETWEEN_DIALS: Duration = Duration::from_millis(50);
+/// A link that carries nothing for this long is closed, until it is next needed.
+const MAX_IDLE: Duration = Duration::from_secs(60);
+/// How long messages wait for this server to get the map that their sender already has.
+const MAP_PATIENCE: Duration = Duration::from_millis(100);
+
+/// One replica's outgoing links.
+#[derive(Default)]
+pub(super) struct Peers(HashMap<ServerId, Peer>);
+
+struct Peer {
+    incarnation: Incarnation,
+    messages: Arc<Mailbox<PeerMessage>>,
+    carrier: AbortHandle,
+}
+
+impl Peers {
+    pub fn post(&mut self, server: &Arc<Server>, to: ServerId, message: PeerMessage) {
+        if !self.0.contains_key(&to) {
+            self.0.extend(Peer::start(server, to, message.shard).map(|peer| (to, peer)));
+        }
+        if let Some(peer) = self.0.get(&to).filter(|peer| peer.messages.bytes() < MAX_QUEUED_BYTES) {
+            let bytes = message.bytes();
+            peer.messages.post(message, bytes);
+        }
+    }
+
+    /// Drops the links to processes that have been replaced.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        self.0.retain(|id, peer| {
+            map.servers.get(id).is_some_and(|entry| entry.incarnation == peer.incarnation)
+        });
+    }
+}
+
+impl Peer {
+    fn start(server: &Arc<Server>, to: ServerId, shard: ShardId) -> Option<Peer> {
+        let entry = server.map()?.servers.get(&to)?.clone();
+        let to = Identity { server: to, ..server.identity };
+        let introduction = Introduction { from: server.identity.server, to, shard };
+        let messages = Arc::new(Mailbox::new());
+        let carry = carry(server.clone(), entry.contact.address, introduction, messages.clone());
+        Some(Peer {
+            incarnation: entry.incarnation,
+            messages,
+            carrier: server.data_threads.spawn(carry).abort_handle(),
+        })
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.carrier.abort();
+    }
+}
+
+async fn carry(
+    server: Arc<Server>,
+    address: String,
+    introduction: Introduction,
+    messages: Arc<Mailbox<PeerMessage>>,
+) {
+    let mut has_complained = false;
+    loop {
+        messages.filled().await;
+        let Err(error) = carry_once(&server, &address, &introduction, &messages).await else { continue };
+        if !std::mem::replace(&mut has_complained, true) {
+            tracing::warn!(shard = introduction.shard.0, address, %error, "lost the link to a peer");
+        }
+        while messages.take_frame().is_some() {}
+        sleep(BETWEEN_DIALS).await;
+    }
+}
+
+async fn carry_once(
+    server: &Server,
+    address: &str,
+    introduction: &Introduction,
+    messages: &Mailbox<PeerMessage>,
+) -> Result<(), Error> {
+    let mut link = dial(address, &server.security).await?;
+    link.sender.queue(introduction)?;
+    loop {
+        while let Some(frame) = messages.take_frame() {
+            link.sender.queue(&frame)?;
+            drop(frame);
+            server.meters.peers.count_sent(link.sender.queued_bytes());
+            link.sender.flush().await?;
+        }
+        tokio::select! {
+            biased;
+            filled = timeout(MAX_IDLE, messages.filled()) => if filled.is_err() { return Ok(()) },
+            ended = link.receiver.receive::<()>() => return ended,
+        }
+    }
+}
+
+/// Connects to another node. It gives up early, since a new attempt gets through a healed network sooner.
+pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Result<Link, Error> {
+    timeout(DIAL_PATIENCE, embank_link::connect(address, security, Role::Node))
+        .await
+        .map_err(std::io::Error::from)?
+}
+
+/// Takes the messages of one peer's replica.
+pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error> {
+    let Introduction { from, to, shard } = link.receiver.receive().await?;
+    if to != server.identity {
+        return Err(Error::Denied("the peer meant another server".into()));
+    }
+    let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
+    loop {
+        let messages: Vec<PeerMessage> = link.receiver.receive().await?;
+        let bytes = link.receiver.bytes_received();
+        server.meters.peers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
+        if messages.iter().any(|message| message.shard != shard) {
+            return Err(Malformed::Content("a message about another shard").into());
+        }
+        // Dropping the first messages of a new epoch would cost a heartbeat at every failover.
+        if let Some(epoch) = messages.last().map(|message| message.epoch).filter(|epoch| *epoch > awaited) {
+            let _ = timeout(MAP_PATIENCE, catch_up(server, shard, epoch)).await;
+            awaited = epoch;
+        }
+        if let Some(hosted) = server.replica(shard) {
+            hosted
+                .drive(|replica, now| messages.into_iter().for_each(|it| replica.handle_peer(now, from, it)));
+        }
+    }
+}
+
+async fn catch_up(server: &Server, shard: ShardId, epoch: Epoch) {
+    let is_new_enough = |map: &Option<Arc<ClusterMap>>| {
+        map.as_ref().and_then(|map| map.shards.get(shard.0 as usize)).is_some_and(|it| it.epoch() >= epoch)
+    };
+    let _ = server.map.subscribe().wait_for(is_new_enough).await;
+    server.replica_when_open(shard).await;
+}

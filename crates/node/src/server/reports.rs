@@ -1,0 +1,168 @@
+//! The server's side of its links to the coordinators: reports go to all, and maps come from any.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use embank_link::{Error, Link, Security};
+use embank_placement::{Reporter, Settings};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Server;
+use super::peers::dial;
+use crate::messages::{Heartbeat, Join, Joined, News};
+use crate::{Wish, Wishes, host, wished};
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
+const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(10);
+/// Joining may take a write to etcd, or a wait for an earlier run's connection to time out.
+const JOIN_PATIENCE: Duration = Duration::from_secs(30);
+/// A link is dialled anew after this many failure timeouts of silence.
+const SILENCE_ALLOWED: u32 = 2;
+
+/// Waits for any coordinator to confirm the server's identity or to give it one. A refusal is an error.
+pub(super) async fn first_contact(
+    coordinators: &[String],
+    security: &Security,
+    join: &Join,
+) -> Result<Joined> {
+    let mut complaints = Complaints::after(Duration::from_secs(2));
+    // One at a time, or each would give out an id.
+    for address in coordinators.iter().cycle() {
+        match join_at(address, security, join).await {
+            Ok((_, joined)) => return Ok(joined),
+            Err(Error::Denied(why)) => bail!(why),
+            Err(error) => complaints.make(address, &error.into()),
+        }
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+    bail!("a server needs at least one coordinator")
+}
+
+/// Reports, and passes maps on to the replicas. Returns once a handover was wished for and is done.
+pub(super) async fn run(
+    server: &Arc<Server>,
+    coordinators: &[String],
+    mut reporter: Reporter,
+    wishes: &Wishes,
+) {
+    // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
+    let heartbeats = watch::Sender::new(None);
+    let (tell, mut told) = mpsc::channel(16);
+    let mut links = JoinSet::new();
+    for address in coordinators {
+        links.spawn(keep_link(server.clone(), address.clone(), heartbeats.subscribe(), tell.clone()));
+    }
+
+    let mut is_leaving = false;
+    loop {
+        let replicas = server.all_replicas().iter().map(|hosted| hosted.summary().report).collect();
+        if let Some(report) = reporter.poll_report(host::now(), replicas) {
+            heartbeats.send_replace(Some(Arc::new(Heartbeat { report, usage: server.capacity.usage() })));
+        }
+        if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
+            return;
+        }
+        tokio::select! {
+            () = sleep(reporter.next_wake() - host::now()) => {}
+            () = server.news.notified() => {}
+            Some(news) = told.recv() => take_news(server, &mut reporter, news),
+            () = wished(wishes, Wish::HandOver), if !is_leaving => {
+                tracing::info!("handing over");
+                is_leaving = true;
+                server.meters.note_leaving();
+                reporter.leave();
+            }
+        }
+    }
+}
+
+fn take_news(server: &Arc<Server>, reporter: &mut Reporter, news: News) {
+    match news {
+        News::Beacon(beacon) => reporter.handle_beacon(host::now(), beacon),
+        News::Map(map)
+            if map.cluster == server.identity.cluster && reporter.handle_map(host::now(), &map) =>
+        {
+            server.meters.note_map(&map, server.member);
+            server.map.send_replace(Some(map));
+            server.open_all_in_map();
+        }
+        _ => {}
+    }
+}
+
+type Heartbeats = watch::Receiver<Option<Arc<Heartbeat>>>;
+
+/// Even a refusal does not stop a server that has started: its shards work on without coordinators.
+async fn keep_link(
+    server: Arc<Server>,
+    address: String,
+    mut heartbeats: Heartbeats,
+    tell: mpsc::Sender<News>,
+) {
+    let mut complaints = Complaints::after(Duration::ZERO);
+    loop {
+        let Err(error) = converse(&server, &address, &mut heartbeats, &tell).await;
+        complaints.make(&address, &error);
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+}
+
+async fn converse(
+    server: &Server,
+    address: &str,
+    heartbeats: &mut Heartbeats,
+    tell: &mpsc::Sender<News>,
+) -> Result<std::convert::Infallible> {
+    let join = Join { identity: Some(server.identity), incarnation: server.member.incarnation };
+    let (mut link, _) = join_at(address, &server.security, &join).await?;
+    let mut patience = Settings::new(0, 0).failure_timeout * SILENCE_ALLOWED;
+    let mut heard = Instant::now();
+    heartbeats.mark_changed();
+    loop {
+        tokio::select! {
+            biased;
+            changed = heartbeats.changed() => {
+                changed?;
+                let Some(heartbeat) = heartbeats.borrow_and_update().clone() else { continue };
+                timeout(patience, link.sender.send(&heartbeat)).await??;
+            }
+            news = timeout_at(heard + patience, link.receiver.receive()) => {
+                let news = news.map_err(|_| anyhow!("it has fallen silent"))??;
+                if let News::Map(map) = &news {
+                    patience = map.settings.failure_timeout * SILENCE_ALLOWED;
+                }
+                heard = Instant::now();
+                tell.send(news).await?;
+            }
+        }
+    }
+}
+
+async fn join_at(address: &str, security: &Security, join: &Join) -> Result<(Link, Joined), Error> {
+    let mut link = dial(address, security).await?;
+    link.sender.send(join).await?;
+    match timeout(JOIN_PATIENCE, link.receiver.receive()).await.map_err(std::io::Error::from)?? {
+        News::Joined(joined) => Ok((link, joined)),
+        News::Refused(why) => Err(Error::Denied(why)),
+        _ => Err(embank_wire::Malformed::Content("news before the answer to a join").into()),
+    }
+}
+
+/// Says now and then that a coordinator cannot be reached.
+struct Complaints(Instant);
+
+impl Complaints {
+    fn after(grace: Duration) -> Self {
+        Self(Instant::now() + grace)
+    }
+
+    fn make(&mut self, coordinator: &str, error: &anyhow::Error) {
+        if Instant::now() >= self.0 {
+            tracing::warn!(coordinator, %error, "cannot reach a coordinator");
+            *self = Self::after(BETWEEN_COMPLAINTS);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Whether the server has the memory and the disk for more writes.
+//!
+//! Both are judged early and with a margin, because an entry that is in the log has to be applied.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use embank_replica::Room;
+use embank_wire::status::Usage;
+
+use super::Server;
+use crate::host;
+
+/// The disk's reserve has to last this long at the rate of the logs.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+
+pub(super) struct Capacity {
+    memory_budget_bytes: u64,
+    disk_reserve_bytes: u64,
+    memory_bytes: AtomicU64,
+    disk_free_bytes: AtomicU64,
+}
+
+impl Capacity {
+    pub fn new(folder: &Path, memory_budget_bytes: u64, disk_reserve_bytes: u64) -> Result<Capacity> {
+        let disk_free_bytes = host::free_disk_bytes(folder)?.into();
+        Ok(Capacity { memory_budget_bytes, disk_reserve_bytes, memory_bytes: 0.into(), disk_free_bytes })
+    }
+
+    pub fn room(&self) -> Room {
+        Room {
+            memory: self.memory_bytes.load(Relaxed) < self.memory_budget_bytes,
+            disk: self.disk_free_bytes.load(Relaxed) > self.disk_reserve_bytes,
+        }
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage {
+            memory_bytes: self.memory_bytes.load(Relaxed),
+            memory_budget_bytes: self.memory_budget_bytes,
+            disk_free_bytes: self.disk_free_bytes.load(Relaxed),
+            full: self.room() != Room::AMPLE,
+        }
+    }
+
+    /// Notes that one replica has grown or shrunk.
+    pub fn count_memory(&self, before: u64, after: u64) {
+        if before != after {
+            self.memory_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+
+    /// A segment may use part of the reserve, since finishing one lets a log be trimmed.
+    pub fn segment_reserve_bytes(&self) -> u64 {
+        self.disk_reserve_bytes / 4
+    }
+}
+
+/// Keeps the figure for the disk fresh, on a thread of its own because a sick disk can block the question.
+pub(super) fn watch_disk(server: Arc<Server>) -> Result<()> {
+    let watch = move || {
+        let (capacity, mut had) = (&server.capacity, Room::AMPLE);
+        loop {
+            capacity.disk_free_bytes.store(host::free_disk_bytes(server.home.path()).unwrap_or(0), Relaxed);
+            let (room, Usage { memory_bytes, disk_free_bytes, .. }) = (capacity.room(), capacity.usage());
+            match room {
+                _ if room == had => {}
+                Room::AMPLE => tracing::info!(memory_bytes, disk_free_bytes, "there is room again"),
+                Room { disk: false, .. } => {
+                    tracing::error!(disk_free_bytes, "the disk is full: refusing writes")
+                }
+                _ => tracing::error!(memory_bytes, "the memory budget is spent: refusing writes"),
+            }
+            had = room;
+            std::thread::sleep(BETWEEN_LOOKS);
+        }
+    };
+    std::thread::Builder::new().name("room".into()).spawn(watch)?;
+    Ok(())
+}
