@@ -9,7 +9,16 @@ mod errors;
 mod settings;
 mod table;
 
+use std::ffi::OsString;
+use std::path::PathBuf;
+
 use pyo3::prelude::*;
+
+/// Runs the `embank` command. It starts further processes as `program`, with `leading` arguments.
+#[pyfunction]
+fn run_command(py: Python<'_>, args: Vec<OsString>, program: PathBuf, leading: Vec<OsString>) -> u8 {
+    py.detach(|| embank_cli::run(args, embank_cli::Respawn { program, args: leading }))
+}
 
 #[pymodule]
 mod _native {
@@ -21,6 +30,7 @@ mod _native {
     use crate::{
         batch::Batch,
         client::Client,
+        run_command,
         table::{Table, lookup, prefetch, read},
     };
 }

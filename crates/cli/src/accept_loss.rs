@@ -1,0 +1,37 @@
+//! `embank accept-loss`.
+
+use anyhow::Result;
+use embank_rows::ShardId;
+use embank_wire::control::Call;
+
+use crate::flags::ClusterArgs;
+use crate::say;
+
+/// Restart a lost shard from its best remaining copy, giving up acknowledged updates
+///
+/// A shard is lost when no running server can prove that it holds every acknowledged update. It stays down
+/// until one that can comes back, or until this command. If no copy remains, the shard starts empty.
+///
+/// This begins a new history: every running worker gets an error and has to be started again. If you have
+/// a checkpoint, restore it afterwards, so that all shards are from the same moment.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank status 127.0.0.1:7400              says which shards are lost
+  embank accept-loss 127.0.0.1:7400 5 17")]
+pub(crate) struct Args {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The shards' ids. One that is not lost is refused
+    #[arg(required = true, help_heading = "Arguments")]
+    shards: Vec<u32>,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let operator = args.cluster.operator()?;
+    for shard in args.shards {
+        operator.call(Call::AcceptLoss { shard: ShardId(shard) })?;
+        say(format_args!("shard {shard} starts again, in a new history"));
+    }
+    Ok(())
+}

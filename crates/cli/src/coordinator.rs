@@ -1,0 +1,46 @@
+//! `embank coordinator`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use embank_link::SecurityArgs;
+use embank_node::coordinator::{CoordinatorSettings, Home};
+
+use crate::flags::{EtcdArgs, FoundingArgs, ListenArgs};
+use crate::lifetime::{LifetimeArgs, announce};
+
+/// Run a coordinator, which watches the servers and keeps the cluster's map
+///
+/// Workers and operators connect to it first. It is off the data path: training goes on while it is down,
+/// and only failover waits.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank coordinator --data ./map --listen 127.0.0.1:7400 --servers 3 --shards 12
+  embank coordinator --etcd https://etcd:2379 --etcd-ca etcd.pem --servers 120 --shards 240 \\
+      --listen 0.0.0.0:7400 --token-file token --tls-ca ca.pem --tls-cert node.pem --tls-key node.key")]
+pub(crate) struct Args {
+    /// Keep the map in this folder, for a cluster with one coordinator and no etcd
+    #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
+    data: Option<PathBuf>,
+    #[command(flatten)]
+    founding: FoundingArgs,
+    #[command(flatten)]
+    listen: ListenArgs,
+    #[command(flatten)]
+    etcd: EtcdArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    lifetime: LifetimeArgs,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let home = match args.etcd.etcd.is_empty() {
+        true => Home::Folder(args.data.context("say where to keep the map: --data DIR or --etcd URLS")?),
+        false => Home::Etcd(args.etcd.load()?),
+    };
+    let (founding, addresses) = ((&args.founding).into(), args.listen.into());
+    let settings = CoordinatorSettings { home, founding, addresses, security: args.security.load()? };
+    args.lifetime.run(async |wishes| embank_node::coordinator::run(settings, wishes, announce).await)
+}

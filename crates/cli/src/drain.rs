@@ -1,0 +1,75 @@
+//! `embank drain`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use embank_client::Operator;
+use embank_wire::ServerId;
+use embank_wire::control::Call;
+use embank_wire::status::ServerCondition;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::flags::ClusterArgs;
+use crate::say;
+
+/// Move all shards off a server while training goes on, so that it can be removed
+///
+/// Returns once the server holds nothing that is needed. The move goes on if this command is interrupted.
+/// A drained server that is dead, or is then stopped, is forgotten.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank drain 127.0.0.1:7400 3
+  embank drain 127.0.0.1:7400 3 --undo")]
+pub(crate) struct Args {
+    /// Let the server hold shards again
+    #[arg(long)]
+    undo: bool,
+    /// Return as soon as the move has begun
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The server's id, as `embank status` shows it
+    #[arg(help_heading = "Arguments")]
+    server: u32,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let (operator, server) = (args.cluster.operator()?, ServerId(args.server));
+    operator.call(Call::Drain { server, drained: !args.undo })?;
+    let outcome = match (args.undo, args.no_wait) {
+        (true, _) => "is back in service",
+        (false, true) => "is being drained",
+        (false, false) => wait_until_drained(&operator, server).map(|()| "is drained, and may be stopped")?,
+    };
+    say(format_args!("server {server} {outcome}"));
+    Ok(())
+}
+
+fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
+    let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards, {elapsed}")?;
+    let progress = ProgressBar::new(0).with_style(style);
+    loop {
+        // Long enough for every coordinator to have read the map that has the drain in it.
+        std::thread::sleep(Duration::from_millis(250));
+        let status = operator.status()?;
+        match status
+            .servers
+            .iter()
+            .find(|entry| entry.id == server)
+            .map(|entry| (entry.state, entry.replicas))
+        {
+            None | Some((ServerCondition::Drained, _)) => break,
+            Some((ServerCondition::Up, _)) if progress.length() > Some(0) => bail!("the drain was undone"),
+            Some((ServerCondition::Up, _)) => {}
+            Some((_, left)) => {
+                let all = progress.length().unwrap_or(0).max(left.into());
+                progress.set_length(all);
+                progress.set_position(all - u64::from(left));
+            }
+        }
+    }
+    progress.finish_and_clear();
+    Ok(())
+}

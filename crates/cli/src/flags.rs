@@ -1,0 +1,146 @@
+//! Groups of flags that several commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use embank_client::{Operator, Options};
+use embank_link::SecurityArgs;
+use embank_node::Addresses;
+use embank_node::coordinator::{EtcdSettings, Founding};
+use embank_placement::Durability;
+
+/// The cluster that an operator's command is about.
+#[derive(clap::Args)]
+pub(crate) struct ClusterArgs {
+    /// A coordinator's HOST:PORT, or several with commas
+    pub address: String,
+    /// How long to keep trying while the cluster does not answer
+    #[arg(long, env = "EMBANK_TIMEOUT", default_value = "10", value_name = "SECONDS", value_parser = seconds)]
+    pub timeout: Duration,
+    #[command(flatten)]
+    pub security: SecurityArgs,
+}
+
+impl ClusterArgs {
+    pub(crate) fn operator(&self) -> Result<Operator> {
+        let options =
+            Options { timeout: self.timeout, security: self.security.load()?, ..Options::default() };
+        Ok(Operator::new(&self.address, options)?)
+    }
+}
+
+/// Where a node listens.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Network")]
+pub(crate) struct ListenArgs {
+    /// Where to listen. Port 0 takes any free one
+    #[arg(long, env = "EMBANK_LISTEN", default_value = "127.0.0.1:0", value_name = "HOST:PORT")]
+    listen: String,
+    /// What others should dial [default: the address listened on; for 0.0.0.0, the host's name]
+    #[arg(long, env = "EMBANK_ADVERTISE", value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// Where to serve /metrics, /healthz and /readyz, over plain HTTP [default: a free port beside --listen]
+    #[arg(long, env = "EMBANK_METRICS_LISTEN", value_name = "HOST:PORT")]
+    metrics_listen: Option<String>,
+}
+
+impl From<ListenArgs> for Addresses {
+    fn from(ListenArgs { listen, advertise, metrics_listen }: ListenArgs) -> Addresses {
+        Addresses { listen, advertise, metrics_listen }
+    }
+}
+
+/// What is fixed when a cluster is founded.
+#[derive(clap::Args)]
+#[command(next_help_heading = "A new cluster")]
+pub(crate) struct FoundingArgs {
+    /// How many servers it starts with; more can join later. With 1, it keeps a single copy of each shard
+    #[arg(long, env = "EMBANK_SERVERS", default_value_t = 2, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=2048))]
+    pub servers: u32,
+    /// How many shards, for good. Each uses about one core at most [default: two for each server]
+    #[arg(long, env = "EMBANK_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4096))]
+    pub shards: Option<u32>,
+    /// Acknowledge once both copies are on `disk`, or in `memory`. With `memory`, a shard whose two servers
+    /// both crash stays down until an operator accepts the loss [default: disk]
+    #[arg(long, env = "EMBANK_DURABILITY", value_name = "WHERE", value_parser = ["disk", "memory"])]
+    #[arg(hide_possible_values = true)]
+    pub durability: Option<String>,
+    /// How long a server may be silent before it is replaced [default: 1]
+    #[arg(long, env = "EMBANK_FAILURE_TIMEOUT", value_name = "SECONDS", value_parser = failure_timeout)]
+    pub failure_timeout: Option<Duration>,
+}
+
+impl From<&FoundingArgs> for Founding {
+    fn from(args: &FoundingArgs) -> Founding {
+        let durability = |name| if name == "memory" { Durability::Memory } else { Durability::Disk };
+        Founding {
+            servers: args.servers,
+            shards: args.shards,
+            durability: args.durability.as_deref().map(durability),
+            failure_timeout: args.failure_timeout,
+        }
+    }
+}
+
+/// How to reach etcd. There is no flag for the password, since command lines are public.
+#[derive(clap::Args)]
+#[command(next_help_heading = "etcd")]
+pub(crate) struct EtcdArgs {
+    /// Keep the map in etcd, so that several coordinators can run: its client URLs, with commas
+    #[arg(long, env = "EMBANK_ETCD", value_name = "URLS", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// What this cluster's keys begin with
+    #[arg(long, env = "EMBANK_ETCD_PREFIX", default_value = "/embank", value_name = "PREFIX")]
+    pub etcd_prefix: String,
+    /// The user to log in as, whose password is in EMBANK_ETCD_PASSWORD or --etcd-password-file
+    #[arg(long, env = "EMBANK_ETCD_USER", value_name = "NAME")]
+    pub etcd_user: Option<String>,
+    /// A file with that user's password
+    #[arg(long, env = "EMBANK_ETCD_PASSWORD_FILE", value_name = "FILE", requires = "etcd_user")]
+    pub etcd_password_file: Option<PathBuf>,
+    /// The PEM certificate of the authority that signed etcd's. Turns TLS on
+    #[arg(long, env = "EMBANK_ETCD_CA", value_name = "FILE")]
+    pub etcd_ca: Option<PathBuf>,
+    /// A PEM client certificate to show to etcd
+    #[arg(long, env = "EMBANK_ETCD_CERT", value_name = "FILE", requires_all = ["etcd_key", "etcd_ca"])]
+    pub etcd_cert: Option<PathBuf>,
+    /// The PEM private key of that certificate
+    #[arg(long, env = "EMBANK_ETCD_KEY", value_name = "FILE", requires = "etcd_cert")]
+    pub etcd_key: Option<PathBuf>,
+}
+
+impl EtcdArgs {
+    pub(crate) fn load(self) -> Result<EtcdSettings> {
+        let password = || match &self.etcd_password_file {
+            Some(file) => {
+                std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+            }
+            None => (std::env::var("EMBANK_ETCD_PASSWORD").ok())
+                .context("--etcd-user needs EMBANK_ETCD_PASSWORD or --etcd-password-file"),
+        };
+        let login = |user| anyhow::Ok((user, password()?.trim_end_matches(['\r', '\n']).to_owned()));
+        Ok(EtcdSettings {
+            login: self.etcd_user.clone().map(login).transpose()?,
+            urls: self.etcd,
+            prefix: self.etcd_prefix,
+            authority: self.etcd_ca,
+            identity: self.etcd_cert.zip(self.etcd_key),
+        })
+    }
+}
+
+/// Reads a number of seconds.
+pub(crate) fn seconds(text: &str) -> Result<Duration, String> {
+    let duration =
+        text.trim_end_matches('s').parse().ok().and_then(|it| Duration::try_from_secs_f64(it).ok());
+    duration.ok_or_else(|| "expected a number of seconds, such as 2.5".into())
+}
+
+fn failure_timeout(text: &str) -> Result<Duration, String> {
+    let sensible = Duration::from_millis(100)..=Duration::from_secs(600);
+    Some(seconds(text)?)
+        .filter(|it| sensible.contains(it))
+        .ok_or_else(|| "expected 0.1 to 600 seconds".into())
+}

@@ -1,0 +1,102 @@
+//! The `embank` command. It is a library so that the Python package can ship it without a second binary.
+//!
+//! Each command has a file: its flags, and a `run` that takes them.
+
+mod accept_loss;
+mod bytes;
+mod columns;
+mod coordinator;
+mod drain;
+mod flags;
+mod lifetime;
+mod logs;
+mod server;
+mod status;
+mod tables;
+mod up;
+
+use std::ffi::OsString;
+use std::io::Write;
+use std::path::PathBuf;
+
+use clap::Parser;
+
+/// How to start `embank` again, as commands that run several processes must.
+#[derive(Clone, Debug)]
+pub struct Respawn {
+    /// The executable.
+    pub program: PathBuf,
+    /// The arguments that come before the command's name.
+    pub args: Vec<OsString>,
+}
+
+/// A parameter server for huge embedding tables
+#[derive(Parser)]
+#[command(name = "embank", bin_name = "embank", version, max_term_width = 110, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logs: logs::LogArgs,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  embank up --servers 4 --shards 8 --data ./cluster    a cluster on this machine; prints its ADDRESS
+  embank status ADDRESS                                how it is doing
+  embank help server                                   the flags of one command";
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Up(up::Args),
+    Server(server::Args),
+    Coordinator(coordinator::Args),
+    Status(status::Args),
+    Tables(tables::Args),
+    Drain(drain::Args),
+    AcceptLoss(accept_loss::Args),
+}
+
+/// Runs the command in `args`, which begin with the program's name, and returns its exit code.
+pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
+    let Cli { command, logs } = match Cli::try_parse_from(args) {
+        Ok(cli) => cli,
+        Err(usage) => {
+            let _ = usage.print();
+            return usage.exit_code() as u8;
+        }
+    };
+    logs.start();
+    let outcome = match command {
+        Command::Up(args) => up::run(args, &respawn, logs),
+        Command::Server(args) => server::run(args),
+        Command::Coordinator(args) => coordinator::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Tables(args) => tables::run(args),
+        Command::Drain(args) => drain::run(args),
+        Command::AcceptLoss(args) => accept_loss::run(args),
+    };
+    outcome.inspect_err(|error| logs.report(error)).is_err().into()
+}
+
+/// Prints a line. A reader that has gone, as `head` does, is no failure of ours.
+fn say(line: impl std::fmt::Display) {
+    let mut out = std::io::stdout().lock();
+    let _ = writeln!(out, "{line}").and_then(|()| out.flush());
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn the_flags_are_consistent_and_every_command_has_examples() {
+        Cli::command().debug_assert();
+        for command in Cli::command().get_subcommands() {
+            let has_examples = |text: &clap::builder::StyledStr| text.to_string().contains("  embank ");
+            assert!(command.get_after_help().is_some_and(has_examples), "{}", command.get_name());
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What ends a long-running command: a signal, its parent's end, or a broken invariant.
+
+use std::io::Read;
+
+use anyhow::Result;
+use embank_node::{Wish, Wishes};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+/// When to stop.
+#[derive(clap::Args)]
+pub(crate) struct LifetimeArgs {
+    /// Stop when standard input ends. A parent that holds the other end of a pipe can then leave
+    /// nothing behind, however it dies
+    #[arg(long, help_heading = "Logs and lifetime")]
+    until_stdin_closes: bool,
+}
+
+impl LifetimeArgs {
+    /// Runs `body` on this thread. SIGTERM wishes for a handover; Ctrl-C, or a second SIGTERM, for a stop.
+    pub(crate) fn run(&self, body: impl AsyncFnOnce(Wishes) -> Result<()>) -> Result<()> {
+        stop_on_panic();
+        let (wish, wishes) = watch::channel(Wish::Run);
+        if self.until_stdin_closes {
+            let wish = wish.clone();
+            std::thread::spawn(move || {
+                std::io::stdin().lock().bytes().take_while(Result::is_ok).for_each(drop);
+                wish.send_replace(Wish::Stop);
+            });
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcome = runtime.block_on(async {
+            let mut terminate = signal(SignalKind::terminate())?;
+            let mut interrupt = signal(SignalKind::interrupt())?;
+            tokio::spawn(async move {
+                loop {
+                    let is_gentle = tokio::select! {
+                        _ = terminate.recv() => true,
+                        _ = interrupt.recv() => false,
+                    };
+                    wish.send_modify(|it| {
+                        *it = if is_gentle && *it == Wish::Run { Wish::HandOver } else { Wish::Stop }
+                    });
+                }
+            });
+            body(wishes).await
+        });
+        runtime.shutdown_background();
+        outcome
+    }
+}
+
+/// A node with one thread dead would go on reporting that it is well. One that is gone gets replaced.
+fn stop_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(70);
+    }));
+}
+
+/// Tells whoever started a node where it is.
+pub(crate) fn announce(address: &str) {
+    crate::say(format_args!("ready {address}"));
+}

@@ -1,0 +1,10 @@
+//! The `embank` command as a binary of its own, for machines without Python.
+
+use std::process::ExitCode;
+
+use embank_cli::Respawn;
+
+fn main() -> ExitCode {
+    let program = std::env::current_exe().unwrap_or_else(|_| "embank".into());
+    embank_cli::run(std::env::args_os(), Respawn { program, args: Vec::new() }).into()
+}

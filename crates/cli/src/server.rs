@@ -1,0 +1,101 @@
+//! `embank server`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use embank_link::SecurityArgs;
+use embank_node::host;
+use embank_node::server::ServerSettings;
+
+use crate::bytes;
+use crate::flags::{ListenArgs, seconds};
+use crate::lifetime::{LifetimeArgs, announce};
+
+/// Run a server, which holds shards
+///
+/// A server with a new data folder joins the cluster and is given its share. SIGTERM hands its shards over
+/// before it stops; Ctrl-C stops it at once. To bring one back, start it on the same folder.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank server --data ./cluster/server-2 --coordinator 127.0.0.1:7400
+  embank server --data /var/lib/embank --coordinator a:7400,b:7400 --listen 0.0.0.0:7401 \\
+      --token-file token --tls-ca ca.pem --tls-cert node.pem --tls-key node.key")]
+pub(crate) struct Args {
+    /// The folder for its identity, logs and segments
+    #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// Every coordinator's HOST:PORT, with commas
+    #[arg(long, env = "EMBANK_COORDINATOR", value_name = "ADDRESS", value_delimiter = ',', required = true)]
+    #[arg(value_parser = host_and_port)]
+    coordinator: Vec<String>,
+    /// What fails together with it: a shard's two copies never share one. The folder remembers it
+    /// [default: the host's name]
+    #[arg(long, env = "EMBANK_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
+    /// How long SIGTERM waits for other servers to take over
+    #[arg(long, env = "EMBANK_HANDOVER_TIMEOUT", default_value = "25", value_name = "SECONDS", value_parser = seconds)]
+    handover_timeout: Duration,
+    #[command(flatten)]
+    resources: ResourceArgs,
+    #[command(flatten)]
+    listen: ListenArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    lifetime: LifetimeArgs,
+}
+
+/// What a server may use.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Resources of a server")]
+pub(crate) struct ResourceArgs {
+    /// Refuse new rows beyond this much memory [default: 80% of the machine's or its container's, shared out]
+    #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = bytes::parse)]
+    memory: Option<u64>,
+    /// Refuse writes while the disk has less than this free
+    #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = bytes::parse)]
+    pub disk_reserve: u64,
+    /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
+    #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl ResourceArgs {
+    /// The memory budget of each of `servers` servers on this machine.
+    pub(crate) fn memory(&self, servers: u32) -> u64 {
+        self.memory.unwrap_or_else(|| host::default_memory_budget() / u64::from(servers))
+    }
+
+    /// The threads of each of `servers` servers on this machine.
+    pub(crate) fn threads(&self, servers: u32) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or((cores / servers as usize).clamp(1, 16), usize::from)
+    }
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let settings = ServerSettings {
+        data: args.data,
+        coordinators: args.coordinator,
+        machine: args.machine,
+        memory_budget_bytes: args.resources.memory(1),
+        disk_reserve_bytes: args.resources.disk_reserve,
+        threads: args.resources.threads(1),
+        handover_timeout: args.handover_timeout,
+        addresses: args.listen.into(),
+        security: args.security.load()?,
+    };
+    args.lifetime.run(async |wishes| embank_node::server::run(settings, wishes, announce).await)
+}
+
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    let is_address = |(host, port): (&str, &str)| !host.contains('/') && port.parse::<u16>().is_ok();
+    text.trim()
+        .rsplit_once(':')
+        .is_some_and(is_address)
+        .then(|| text.trim().into())
+        .ok_or("expected HOST:PORT")
+}

@@ -1,0 +1,119 @@
+//! `embank status`.
+
+use std::fmt::Debug;
+
+use anyhow::Result;
+use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
+
+use crate::columns::columns;
+use crate::flags::ClusterArgs;
+use crate::{bytes, say};
+
+/// Beyond this many shards, the healthy ones are left out of the table.
+const MAX_SHARDS_LISTED: usize = 32;
+
+/// Show the servers and shards of a cluster, and what needs doing
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank status 127.0.0.1:7400
+  embank status 127.0.0.1:7400 --json | jq '.shards[] | select(.state != \"healthy\")'")]
+pub(crate) struct Args {
+    /// Print everything, as one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let status = args.cluster.operator()?.status()?;
+    say(if args.json {
+        serde_json::to_string_pretty(&status)?
+    } else {
+        describe(&status, &args.cluster.address)
+    });
+    Ok(())
+}
+
+fn describe(status: &Status, address: &str) -> String {
+    let Status { cluster, history, durability, servers, shards, tables, .. } = status;
+    let healthy = shards.iter().filter(|shard| shard.state <= ShardCondition::Moving).count();
+    let summary = format!(
+        "{healthy} of {} shards healthy; tables: {}; durability: {durability}; history: {history}; cluster: {cluster}",
+        shards.len(),
+        tables.len()
+    );
+    let is_listed =
+        |shard: &&ShardStatus| shards.len() <= MAX_SHARDS_LISTED || shard.state != ShardCondition::Healthy;
+    let listed: Vec<_> = shards.iter().filter(is_listed).map(shard_row).collect();
+    let server_titles =
+        ["SERVER", "STATE", "ADDRESS", "MACHINE", "PRIMARIES", "COPIES", "MEMORY", "DISK FREE"];
+    let shard_titles = ["SHARD", "STATE", "PRIMARY", "IN SYNC", "EPOCH", "COMMITTED"];
+
+    let mut parts = vec![summary, columns(server_titles, servers.iter().map(server_row))];
+    parts.extend((!listed.is_empty()).then(|| columns(shard_titles, listed)));
+    parts.extend(Some(advice(status, address).join("\n")).filter(|advice| !advice.is_empty()));
+    parts.join("\n\n")
+}
+
+fn server_row(server: &ServerStatus) -> [String; 8] {
+    let (memory, disk) = server.usage.map_or(("-".into(), "-".into()), |usage| {
+        let (used, budget) = (bytes::show(usage.memory_bytes), bytes::show(usage.memory_budget_bytes));
+        (format!("{used} of {budget}"), bytes::show(usage.disk_free_bytes))
+    });
+    let (id, primaries, copies) =
+        (server.id.to_string(), server.primaries.to_string(), server.replicas.to_string());
+    [id, name(server.state), server.address.clone(), server.machine.clone(), primaries, copies, memory, disk]
+}
+
+fn shard_row(shard: &ShardStatus) -> [String; 6] {
+    let primary = shard.primary.map_or("-".into(), |server| server.to_string());
+    let in_sync = shard.in_sync.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+    [
+        shard.id.to_string(),
+        name(shard.state),
+        primary,
+        in_sync,
+        shard.epoch.to_string(),
+        shard.committed.to_string(),
+    ]
+}
+
+/// What an operator should know or do.
+fn advice(status: &Status, address: &str) -> Vec<String> {
+    let mut lines =
+        Vec::from_iter(status.trouble.iter().map(|why| format!("Failover cannot happen: {why}.")));
+    for ServerStatus { id, state, machine, data, usage, .. } in &status.servers {
+        if *state == ServerCondition::Dead {
+            lines.push(format!("Server {id} on {machine} is dead."));
+            lines.push(format!("  To bring it back:  embank server --data {data} --coordinator {address}"));
+            lines.push(format!("  To forget it:      embank drain {address} {id}"));
+        } else if usage.is_some_and(|usage| usage.full) {
+            lines.push(format!(
+                "Server {id} is full and refuses writes: add servers, free disk, or drop a table."
+            ));
+        }
+    }
+    for ShardStatus { id, .. } in status.shards.iter().filter(|shard| shard.state == ShardCondition::Lost) {
+        lines.push(format!("No running server can vouch for shard {id}. Bring its servers back if you can."));
+        lines.push(format!("  To go on without what they held:  embank accept-loss {address} {id}"));
+    }
+    let running = || status.servers.iter().filter(|server| server.state == ServerCondition::Up);
+    if status.shards.iter().any(|shard| shard.state == ShardCondition::Waiting) {
+        if running().all(|one| running().all(|other| one.machine == other.machine)) {
+            lines.push(
+                "Shards need servers on two machines: start more, or name them apart with --machine.".into(),
+            );
+        } else if status.shards.iter().all(|shard| shard.epoch.0 == 0) {
+            lines.push(
+                "Shards are placed once as many servers have joined as the coordinator's --servers.".into(),
+            );
+        }
+    }
+    lines
+}
+
+fn name(state: impl Debug) -> String {
+    format!("{state:?}").to_lowercase()
+}

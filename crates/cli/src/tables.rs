@@ -1,0 +1,83 @@
+//! `embank tables`.
+
+use anyhow::Result;
+use embank_wire::Table;
+use serde_json::json;
+
+use crate::columns::columns;
+use crate::flags::ClusterArgs;
+use crate::{bytes, say};
+
+/// List, describe or drop tables
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank tables list 127.0.0.1:7400
+  embank tables describe 127.0.0.1:7400 ads
+  embank tables drop 127.0.0.1:7400 ads")]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Show every table's settings
+    List(ClusterArgs),
+    /// Show one table's settings, and count its rows and updates on the shards
+    Describe(OneTable),
+    /// Delete a table and all its rows, for good. Workers that use it get an error
+    Drop(OneTable),
+}
+
+#[derive(clap::Args)]
+struct OneTable {
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    /// The table's name
+    #[arg(help_heading = "Arguments")]
+    name: String,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let (text, json) = match args.action {
+        Action::List(cluster) => {
+            let tables = cluster.operator()?.status()?.tables;
+            let titles = ["NAME", "DIM", "READ BOUND", "WRITE BOUND", "OPTIMIZER"];
+            (columns(titles, tables.iter().map(row)), json!(tables))
+        }
+        Action::Describe(OneTable { cluster, name }) => {
+            let operator = cluster.operator()?;
+            let (table, census) = (operator.table(&name)?, operator.census(&name)?);
+            let Table { spec, bounds, .. } = &table;
+            let facts = [
+                ("dim", spec.dim.to_string()),
+                ("optimizer", format!("{:?}", spec.optimizer)),
+                ("init", format!("{:?}", spec.init)),
+                ("read bound", bounds.read_bound.to_string()),
+                ("write bound", bounds.write_bound.to_string()),
+                ("adaptive", bounds.adaptive.to_string()),
+                ("rows", census.rows.to_string()),
+                ("updates", census.versions.to_string()),
+                ("values and state", bytes::show(census.rows * spec.row_floats() as u64 * 4)),
+            ];
+            let mut json = json!(table);
+            (json["rows"], json["updates"]) = (census.rows.into(), census.versions.into());
+            (columns(["name", &name], facts.map(|(label, fact)| [label.into(), fact])), json)
+        }
+        Action::Drop(OneTable { cluster, name }) => {
+            (format!("dropped {name}"), json!(cluster.operator()?.drop_table(&name)?))
+        }
+    };
+    say(if args.json { format!("{json:#}") } else { text });
+    Ok(())
+}
+
+fn row(Table { name, spec, bounds, loading, .. }: &Table) -> [String; 5] {
+    let name = if *loading { format!("{name} (loading)") } else { name.clone() };
+    let (read, write) = (bounds.read_bound.to_string(), bounds.write_bound.to_string());
+    [name, spec.dim.to_string(), read, write, format!("{:?}", spec.optimizer)]
+}

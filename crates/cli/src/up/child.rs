@@ -1,0 +1,136 @@
+//! The nodes that `embank up` runs.
+//!
+//! Each reads a pipe whose other end only this process holds, so all stop when it ends, even by SIGKILL.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{ChildStdin, Command};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Respawn;
+
+/// How long the nodes get to sync their logs before they are killed.
+const TIME_TO_STOP: Duration = Duration::from_secs(20);
+
+/// Part of a command line.
+#[derive(Default)]
+pub(super) struct Flags(pub Vec<OsString>);
+
+impl Flags {
+    pub fn with(self, name: &str, value: impl AsRef<OsStr>) -> Flags {
+        self.with_any(name, [value])
+    }
+
+    pub fn with_any(mut self, name: &str, values: impl IntoIterator<Item: AsRef<OsStr>>) -> Flags {
+        self.0
+            .extend(values.into_iter().flat_map(|value| [format!("--{name}").into(), value.as_ref().into()]));
+        self
+    }
+}
+
+pub(super) struct Children {
+    respawn: Respawn,
+    logs: PathBuf,
+    common: Flags,
+    running: Vec<Child>,
+}
+
+struct Child {
+    command: &'static str,
+    name: String,
+    log: PathBuf,
+    process: tokio::process::Child,
+    lifeline: Option<ChildStdin>,
+}
+
+impl Children {
+    pub fn new(respawn: &Respawn, logs: PathBuf, common: Flags) -> Result<Children> {
+        std::fs::create_dir_all(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
+        Ok(Children { respawn: respawn.clone(), logs, common, running: Vec::new() })
+    }
+
+    pub fn spawn(&mut self, command: &'static str, name: &str, flags: Flags) -> Result<()> {
+        let log = self.logs.join(format!("{name}.log"));
+        let mut process = Command::new(&self.respawn.program)
+            .args(&self.respawn.args)
+            .args([command, "--until-stdin-closes"])
+            .args(flags.0.iter().chain(&self.common.0))
+            .env_remove("EMBANK_METRICS_LISTEN")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(File::options().create(true).append(true).open(&log)?)
+            // Ctrl-C then reaches this process alone. And if it dies while a child is paused, the kernel
+            // hangs up on that child's orphaned group.
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {name}"))?;
+        let lifeline = process.stdin.take();
+        self.running.push(Child { command, name: name.into(), log, process, lifeline });
+        Ok(())
+    }
+
+    /// Waits for the nodes spawned since the last call to say where they listen.
+    pub async fn addresses(&mut self) -> Result<Vec<String>> {
+        let mut addresses = Vec::new();
+        for child in &mut self.running {
+            let Some(output) = child.process.stdout.take() else { continue };
+            let line = BufReader::new(output).lines().next_line().await?.unwrap_or_default();
+            let Some(address) = line.strip_prefix("ready ") else {
+                let status = child.process.wait().await?;
+                bail!(child.obituary(status));
+            };
+            addresses.push(address.to_owned());
+        }
+        Ok(addresses)
+    }
+
+    pub fn has(&self, pid: u32) -> bool {
+        self.running.iter().any(|child| child.process.id() == Some(pid))
+    }
+
+    pub fn count(&self, command: &str) -> usize {
+        self.running.iter().filter(|child| child.command == command).count()
+    }
+
+    /// Reaps a node that has ended, and says how it did.
+    pub fn next_death(&mut self) -> Option<String> {
+        let mut children = self.running.iter_mut().enumerate();
+        let (place, status) =
+            children.find_map(|(place, child)| Some((place, child.process.try_wait().ok()??)))?;
+        Some(self.running.remove(place).obituary(status))
+    }
+
+    /// Stops all at once, so that the coordinators do not begin to replace the servers.
+    pub async fn stop(mut self) {
+        for child in &mut self.running {
+            child.lifeline.take();
+            if let Some(pid) = child.process.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+                let _ = kill_process(pid, Signal::CONT);
+            }
+        }
+        let deadline = Instant::now() + TIME_TO_STOP;
+        for child in &mut self.running {
+            if timeout_at(deadline, child.process.wait()).await.is_err() {
+                tracing::warn!("{} does not stop, and is killed", child.name);
+                let _ = child.process.kill().await;
+            }
+        }
+    }
+}
+
+impl Child {
+    fn obituary(&self, status: ExitStatus) -> String {
+        let log = std::fs::read_to_string(&self.log).unwrap_or_default();
+        match log.lines().next_back().filter(|_| status.code() == Some(1)) {
+            Some(error) => format!("{} stopped: {}", self.name, error.trim_start_matches("error: ")),
+            None => format!("{} stopped ({status}); its log is {}", self.name, self.log.display()),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! `embank up`: a whole cluster on this machine, as child processes.
+
+mod child;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use embank_client::{Operator, Options};
+use embank_link::SecurityArgs;
+use embank_node::{Folder, Wish, Wishes, wished};
+use embank_wire::status::{ShardCondition, Status};
+
+use self::child::{Children, Flags};
+use crate::Respawn;
+use crate::flags::{EtcdArgs, FoundingArgs};
+use crate::lifetime::{LifetimeArgs, announce};
+use crate::logs::LogArgs;
+use crate::server::ResourceArgs;
+
+/// Holds the cluster's last address, and marks the folder as one of this command's.
+const ADDRESS_FILE: &str = "address";
+const BETWEEN_CHECKS: Duration = Duration::from_millis(20);
+const BETWEEN_NOTICES: Duration = Duration::from_secs(5);
+
+/// Run a whole cluster on this machine, until Ctrl-C
+///
+/// Prints "ready ADDRESS" once every shard serves. Run it again on the same folder to carry on, at the same
+/// address. Each server counts as a machine of its own, and one that dies is not restarted. Logs are in
+/// DIR/logs.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank up --servers 4 --shards 8 --data ./cluster
+  embank up --servers 4 --data ./cluster --etcd http://127.0.0.1:2379 --coordinators 2")]
+pub(crate) struct Args {
+    /// The folder for all the cluster's data
+    #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// Where the coordinator listens. The other nodes take free ports on the same host [default: 127.0.0.1:0]
+    #[arg(long, env = "EMBANK_LISTEN", value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// The name by which other machines reach this one
+    #[arg(long, env = "EMBANK_ADVERTISE", value_name = "HOST")]
+    advertise: Option<String>,
+    /// How many coordinators to run. More than one needs --etcd
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=9))]
+    coordinators: u32,
+    #[command(flatten)]
+    founding: FoundingArgs,
+    #[command(flatten)]
+    resources: ResourceArgs,
+    #[command(flatten)]
+    etcd: EtcdArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    #[command(flatten)]
+    lifetime: LifetimeArgs,
+}
+
+pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
+    ensure!(args.coordinators == 1 || !args.etcd.etcd.is_empty(), "several coordinators need --etcd");
+    let folder = Folder::open(&args.data, ADDRESS_FILE)?;
+    let last_address = folder.read(ADDRESS_FILE)?.unwrap_or_default();
+    folder.replace(ADDRESS_FILE, &last_address)?;
+    args.lifetime.run(async |wishes: Wishes| {
+        let mut children = Children::new(respawn, folder.path().join("logs"), args.common_flags(logs))?;
+        let outcome = tokio::select! {
+            failure = args.supervise(&folder, &last_address, &mut children) => failure,
+            () = wished(&wishes, Wish::HandOver) => Ok(()),
+        };
+        children.stop().await;
+        outcome
+    })
+}
+
+impl Args {
+    /// Returns only if the cluster cannot be started.
+    async fn supervise(&self, folder: &Folder, last_address: &[u8], children: &mut Children) -> Result<()> {
+        let last_address = String::from_utf8_lossy(last_address);
+        let mut last_ports = last_address.trim().split(',').map(|one| one.rsplit(':').next()?.parse().ok());
+        for number in 0..self.coordinators {
+            let name =
+                if self.coordinators == 1 { "coordinator".into() } else { format!("coordinator-{number}") };
+            let flags = self.coordinator_flags(number, last_ports.next().flatten());
+            children.spawn("coordinator", &name, flags.with("data", folder.path().join(&name)))?;
+        }
+        let address = children.addresses().await?.join(",");
+        folder.replace(ADDRESS_FILE, format!("{address}\n").as_bytes())?;
+
+        // Any server of an earlier run may hold shards, whatever the flags say now.
+        let has_run = |number: &u32| folder.path().join(format!("server-{number}")).exists();
+        let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(self.founding.servers);
+        for name in (0..servers).map(|number| format!("server-{number}")) {
+            let flags = Flags::default()
+                .with("data", folder.path().join(&name))
+                .with("coordinator", &address)
+                .with("listen", format!("{}:0", self.host()))
+                .with("machine", &name)
+                .with("memory", self.resources.memory(servers).to_string())
+                .with("threads", self.resources.threads(servers).to_string())
+                .with("disk-reserve", self.resources.disk_reserve.to_string());
+            children.spawn("server", &name, flags)?;
+        }
+        children.addresses().await?;
+        self.wait_until_serving(&address, children).await?;
+        announce(&address);
+
+        loop {
+            tokio::time::sleep(BETWEEN_CHECKS * 5).await;
+            while let Some(death) = children.next_death() {
+                tracing::warn!("{death}");
+            }
+        }
+    }
+
+    async fn wait_until_serving(&self, address: &str, children: &mut Children) -> Result<()> {
+        let options =
+            Options { timeout: BETWEEN_NOTICES, security: self.security.load()?, ..Options::default() };
+        let mut last_notice = Instant::now();
+        loop {
+            if let Some(death) = children.next_death() {
+                bail!(death);
+            }
+            let (coordinators, options) = (address.to_owned(), options.clone());
+            let status =
+                match tokio::task::spawn_blocking(move || Operator::new(&coordinators, options)?.status())
+                    .await?
+                {
+                    Err(embank_client::Error::Unavailable(_)) => continue,
+                    answer => answer?,
+                };
+            if is_serving(&status, children) {
+                return Ok(());
+            }
+            if last_notice.elapsed() >= BETWEEN_NOTICES {
+                tracing::info!("not every shard serves yet; `embank status {address}` says why");
+                last_notice = Instant::now();
+            }
+            tokio::time::sleep(BETWEEN_CHECKS).await;
+        }
+    }
+
+    fn host(&self) -> &str {
+        self.listen.as_deref().map_or("127.0.0.1", |listen| listen.rsplit_once(':').map_or(listen, |it| it.0))
+    }
+
+    fn coordinator_flags(&self, number: u32, last_port: Option<u16>) -> Flags {
+        let host = self.host();
+        let is_free = |port: &u16| std::net::TcpListener::bind(format!("{host}:{port}")).is_ok();
+        let chosen = self.listen.clone().filter(|listen| number == 0 && !listen.ends_with(":0"));
+        let listen = chosen.unwrap_or_else(|| format!("{host}:{}", last_port.filter(is_free).unwrap_or(0)));
+        let (founding, etcd) = (&self.founding, &self.etcd);
+        Flags::default()
+            .with("listen", listen)
+            .with("servers", founding.servers.to_string())
+            .with_any("shards", founding.shards.map(|shards| shards.to_string()))
+            .with_any("durability", &founding.durability)
+            .with_any("failure-timeout", founding.failure_timeout.map(|it| it.as_secs_f64().to_string()))
+            .with_any("etcd", &etcd.etcd)
+            .with("etcd-prefix", &etcd.etcd_prefix)
+            .with_any("etcd-user", &etcd.etcd_user)
+            .with_any("etcd-password-file", &etcd.etcd_password_file)
+            .with_any("etcd-ca", &etcd.etcd_ca)
+            .with_any("etcd-cert", &etcd.etcd_cert)
+            .with_any("etcd-key", &etcd.etcd_key)
+    }
+
+    /// Tokens that are in the environment reach the children that way.
+    fn common_flags(&self, logs: LogArgs) -> Flags {
+        let security = &self.security;
+        let switches = logs.flags().into_iter().chain(security.insecure.then(|| "--insecure".into()));
+        Flags(switches.map(OsString::from).collect())
+            .with_any("advertise", &self.advertise)
+            .with_any("token-file", &security.token_file)
+            .with_any("worker-token-file", &security.worker_token_file)
+            .with_any("tls-ca", &security.tls_ca)
+            .with_any("tls-cert", &security.tls_cert)
+            .with_any("tls-key", &security.tls_key)
+    }
+}
+
+/// The map of an earlier run shows healthy shards too, until this run's servers have replaced that run's.
+fn is_serving(status: &Status, children: &Children) -> bool {
+    let ours = || status.servers.iter().filter(|server| server.usage.is_some() && children.has(server.pid));
+    let is_ours = |id| ours().any(|server| server.id == id);
+    ours().count() == children.count("server")
+        && status
+            .shards
+            .iter()
+            .all(|shard| shard.state <= ShardCondition::Moving && shard.in_sync.iter().all(|&id| is_ours(id)))
+}
