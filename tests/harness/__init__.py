@@ -1,0 +1,8 @@
+"""Real clusters for tests: processes that can be killed, paused and wiped, and a load that counts."""
+
+from harness.cluster import Cluster
+from harness.etcd import Etcd
+from harness.oracle import Load
+from harness.process import Node, embank_command, free_port, run_embank, wait_until
+
+__all__ = ["Cluster", "Etcd", "Load", "Node", "embank_command", "free_port", "run_embank", "wait_until"]

@@ -1,0 +1,125 @@
+"""One `embank` process, and the faults that can befall it."""
+
+import os
+import random
+import select
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+T = TypeVar("T")
+
+# Only a hang takes this long. Speed is for benchmarks to judge, so a busy machine fails no test.
+PATIENCE_S = 120.0
+
+
+def embank_command() -> list[str]:
+    """The `embank` command: the Python package's, unless `EMBANK_BINARY` names another."""
+    binary = os.environ.get("EMBANK_BINARY")
+    return [binary] if binary else [sys.executable, "-m", "embank"]
+
+
+def run_embank(*args: object, env: Mapping[str, str] | None = None) -> "subprocess.CompletedProcess[str]":
+    """Run a command to its end, whatever its exit code."""
+    command = [*embank_command(), *map(str, args)]
+    environment = {**os.environ, **(env or {})}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def wait_until(condition: Callable[[], T | None], what: str, patience_s: float = PATIENCE_S) -> T:
+    """Return the first true value of `condition`."""
+    deadline = time.monotonic() + patience_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {patience_s:.0f} s in vain until {what}"
+        time.sleep(0.05)
+    return value
+
+
+def free_port() -> int:
+    """A port below those that the kernel hands out, so that it stays free while its node restarts."""
+    while True:
+        port = random.SystemRandom().randrange(12_000, 32_000)
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        return port
+
+
+class Node:
+    """A server, a coordinator or `embank up`, with its log beside its data folder.
+
+    It holds the read end of a pipe from this process, so it cannot outlive a test run that is killed.
+    """
+
+    def __init__(self, data: Path, args: Sequence[object], env: Mapping[str, str] | None = None) -> None:
+        self.data = data
+        self.log = data.with_suffix(".log")
+        self.args = list(map(str, args))
+        self.env = dict(env or {})
+        self.launcher: list[str] = []
+        self.address = ""
+        self.process: subprocess.Popen[bytes]
+
+    def start(self) -> "Node":
+        """Start the process, again if it has ended, and wait until it listens."""
+        return self.spawn().wait_until_ready()
+
+    def spawn(self) -> "Node":
+        command = [*self.launcher, *embank_command(), *self.args, "--until-stdin-closes"]
+        pipe, environment = subprocess.PIPE, {**os.environ, **self.env}
+        with self.log.open("ab") as log:
+            self.process = subprocess.Popen(
+                command, env=environment, stdin=pipe, stdout=pipe, stderr=log, start_new_session=True
+            )
+        return self
+
+    def wait_until_ready(self) -> "Node":
+        assert self.process.stdout
+        spoke, _, _ = select.select([self.process.stdout], [], [], PATIENCE_S)
+        line = self.process.stdout.readline().decode() if spoke else ""
+        assert line.startswith("ready "), f"{self.data.name} did not start:\n{self.log.read_text()[-2000:]}"
+        self.address = line.split()[1]
+        return self
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    @property
+    def running(self) -> bool:
+        return self.process.poll() is None
+
+    def kill(self) -> None:
+        """SIGKILL."""
+        self.stop(signal.SIGKILL)
+
+    def stop(self, how: signal.Signals = signal.SIGTERM) -> int:
+        """Send a signal, and return the exit code."""
+        self.process.send_signal(how)
+        return self.wait()
+
+    def wait(self) -> int:
+        code = self.process.wait(PATIENCE_S)
+        for pipe in self.process.stdin, self.process.stdout:
+            assert pipe
+            pipe.close()
+        return code
+
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def destroy(self) -> None:
+        """Lose the machine, disk included. Starting it again gives it an empty disk."""
+        self.kill()
+        shutil.rmtree(self.data)
