@@ -3,7 +3,7 @@
 //! Each command has a file: its flags, and a `run` that takes them.
 
 mod accept_loss;
-mod bytes;
+mod bench;
 mod columns;
 mod coordinator;
 mod drain;
@@ -20,6 +20,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use clap::Parser;
+use embank_node::bytes;
 
 /// How to start `embank` again, as commands that run several processes must.
 #[derive(Clone, Debug)]
@@ -55,11 +56,13 @@ enum Command {
     Tables(tables::Args),
     Drain(drain::Args),
     AcceptLoss(accept_loss::Args),
+    Bench(Box<embank_bench::Options>),
 }
 
 /// Runs the command in `args`, which begin with the program's name, and returns its exit code.
 pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
-    let Cli { command, logs } = match Cli::try_parse_from(args) {
+    let line: Vec<_> = args.into_iter().collect();
+    let Cli { command, logs } = match Cli::try_parse_from(&line) {
         Ok(cli) => cli,
         Err(usage) => {
             let _ = usage.print();
@@ -75,6 +78,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Tables(args) => tables::run(args),
         Command::Drain(args) => drain::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
+        Command::Bench(options) => bench::run(&options, respawn, &line[1..]),
     };
     outcome.inspect_err(|error| logs.report(error)).is_err().into()
 }

@@ -40,7 +40,7 @@ pub(crate) fn resident_bytes() -> Option<u64> {
 }
 
 /// The processor time that this process has used, in seconds.
-pub(crate) fn cpu_seconds() -> f64 {
+pub fn cpu_seconds() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
 }
@@ -52,14 +52,15 @@ pub(crate) fn free_disk_bytes(path: &Path) -> io::Result<u64> {
 }
 
 /// Lifts the limit on open files as far as is allowed. The usual 1,024 is less than one large job.
-pub(crate) fn allow_many_connections() {
+pub fn allow_many_connections() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
 
-fn kilobytes_in(file: &str, label: &str) -> Option<u64> {
+/// The figure after `label` in one of the kernel's files, in bytes.
+pub fn kilobytes_in(file: &str, label: &str) -> Option<u64> {
     let text = std::fs::read_to_string(file).ok()?;
     let figure = text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?;
     Some(figure.parse::<u64>().ok()? << 10)

@@ -1,7 +1,7 @@
 //! Sizes in bytes, as people write and read them.
 
 /// Reads `4096`, `512MiB`, `8G` or `1.5 GB`. A bare letter is binary, as in Docker and the JVM.
-pub(crate) fn parse(text: &str) -> Result<u64, String> {
+pub fn parse(text: &str) -> Result<u64, String> {
     let wrong = || format!("{text:?} is not a size; write it like 512MiB or 8GiB");
     let (figure, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     let figure: f64 = figure.trim().parse().ok().filter(|figure| *figure >= 0.0).ok_or_else(wrong)?;
@@ -17,7 +17,7 @@ pub(crate) fn parse(text: &str) -> Result<u64, String> {
 }
 
 /// Writes a size with a binary unit.
-pub(crate) fn show(bytes: u64) -> String {
+pub fn show(bytes: u64) -> String {
     match bytes.checked_ilog(1024).unwrap_or(0).min(4) {
         0 => format!("{bytes} B"),
         power => {

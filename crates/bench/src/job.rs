@@ -1,0 +1,163 @@
+//! What the collector tells every worker, and what each one works out from it.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use embank_rows::TableSpec;
+use serde::{Deserialize, Serialize};
+
+use crate::options::{Cache, Faults, Options, Table, Training, Warmup};
+use crate::workload::{Reader, Workload};
+
+const DEFAULT_STEPS: u64 = 300;
+const SLOW_SPEED: f64 = 0.1;
+
+/// One run, as its workers need to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// Where the servers are.
+    pub address: String,
+    pub(crate) table_name: String,
+    pub(crate) workload: Workload,
+    pub(crate) training: Training,
+    pub(crate) table: Table,
+    pub(crate) cache: Cache,
+    pub(crate) faults: Faults,
+}
+
+/// What befalls a worker. Only steady workers' waits are reported.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Fate {
+    Steady,
+    Slow,
+    Paused,
+    Killed,
+}
+
+/// One worker's part in a job.
+pub(crate) struct Part {
+    pub fate: Fate,
+    /// `None` if the clock ends the run.
+    steps: Option<u64>,
+    seconds: Option<Duration>,
+    warmup: Warmup,
+    /// The samples that the whole job sees during one of this worker's steps.
+    job_samples_a_step: f64,
+}
+
+impl Job {
+    /// Refuses flags that make no run. The address is filled in once there are servers.
+    pub(crate) fn new(options: &Options) -> Result<Self> {
+        let started = std::time::UNIX_EPOCH.elapsed()?.as_millis();
+        let job = Self {
+            address: String::new(),
+            table_name: format!("bench-{started}-{}", std::process::id()),
+            workload: options.workload.clone(),
+            training: options.training.clone(),
+            table: options.table.clone(),
+            cache: options.cache.clone(),
+            faults: options.faults.clone(),
+        };
+        job.spec().check()?;
+        job.table.bounds().check()?;
+        ensure!(job.fate(0) == Fate::Steady, "some workers must be neither slow, paused nor killed");
+        ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
+        let stream = job.workload.open(Reader::Worker(0))?;
+        if let (Warmup::Steps(warmup), Some(steps)) = (job.training.warmup, job.steps(stream.length())) {
+            ensure!(warmup < steps, "--warmup {warmup} leaves none of the {steps} steps to measure");
+        }
+        if job.workload.trace.is_some() && options.machines.listen.is_none() {
+            (1..job.training.workers)
+                .try_for_each(|index| job.workload.open(Reader::Worker(index)).map(drop))?;
+        }
+        if stream.is_labelled() {
+            job.workload.open(Reader::HeldOut)?;
+        }
+        Ok(job)
+    }
+
+    /// The table that the job trains.
+    pub fn spec(&self) -> TableSpec {
+        self.table.spec(self.workload.seed)
+    }
+
+    /// A worker's steps if all go at one speed, given the length of its trace. `None` if time decides.
+    pub(crate) fn steps(&self, trace_samples: Option<u64>) -> Option<u64> {
+        let Training { workers, batch, steps, samples, seconds, .. } = self.training;
+        let own_samples = samples.map(|samples| samples.div_ceil(workers.into())).or(trace_samples);
+        let steps = steps.or(own_samples.map(|samples| samples.div_ceil(batch.into())));
+        seconds.is_none().then(|| steps.unwrap_or(DEFAULT_STEPS))
+    }
+
+    /// Slow workers take fewer steps and the others more, so that all end together on as many samples.
+    pub(crate) fn part(&self, index: u32, trace_samples: Option<u64>) -> Part {
+        let fate = self.fate(index);
+        let workers = f64::from(self.training.workers);
+        let speeds = workers - self.workers_in(self.faults.slow_workers) as f64 * (1.0 - SLOW_SPEED);
+        let pace = if fate == Fate::Slow { SLOW_SPEED } else { 1.0 } * workers / speeds;
+        let scaled = |steps: u64| (steps as f64 * pace).round() as u64;
+        Part {
+            fate,
+            steps: self.steps(trace_samples).map(|steps| scaled(steps).max(1)),
+            seconds: self.training.seconds,
+            warmup: match self.training.warmup {
+                Warmup::Steps(steps) => Warmup::Steps(scaled(steps)),
+                share => share,
+            },
+            job_samples_a_step: workers * f64::from(self.training.batch) / pace,
+        }
+    }
+
+    /// The workload's clock at the end of a run that trained on so many samples. It does not depend
+    /// on faults, so that runs with and without them are scored on the same held-out samples.
+    pub(crate) fn final_clock(&self, samples: u64) -> u64 {
+        let round = u64::from(self.training.workers) * u64::from(self.training.batch);
+        self.steps(None).map_or(samples, |steps| steps * round)
+    }
+
+    /// The last workers are killed, those before them paused, and those before them slow.
+    pub(crate) fn fate(&self, index: u32) -> Fate {
+        let Faults { kill_workers, pause_workers, slow_workers, .. } = self.faults;
+        let mut first = self.training.workers;
+        let shares =
+            [(Fate::Killed, kill_workers), (Fate::Paused, pause_workers), (Fate::Slow, slow_workers)];
+        for (fate, share) in shares {
+            first = first.saturating_sub(self.workers_in(share));
+            if index >= first {
+                return fate;
+            }
+        }
+        Fate::Steady
+    }
+
+    fn workers_in(&self, share: f64) -> u32 {
+        (share * f64::from(self.training.workers)).round() as u32
+    }
+}
+
+impl Part {
+    /// How much of its part a worker has done: 1 or more at the end.
+    pub(crate) fn progress(&self, steps: u64, elapsed: Duration) -> f64 {
+        match self.steps {
+            Some(all) => steps as f64 / all as f64,
+            None => elapsed.div_duration_f64(self.seconds.unwrap_or_default()),
+        }
+    }
+
+    pub(crate) fn is_warm(&self, steps: u64, progress: f64) -> bool {
+        match self.warmup {
+            Warmup::Steps(warmup) => steps >= warmup,
+            Warmup::Share(share) => progress >= share,
+        }
+    }
+
+    /// Whether a batch drawn for this step, counted from 0, could ever be used.
+    pub(crate) fn has_step(&self, step: u64) -> bool {
+        self.steps.is_none_or(|all| step < all)
+    }
+
+    /// The workload's clock at this worker's step.
+    pub(crate) fn clock(&self, step: u64) -> u64 {
+        (step as f64 * self.job_samples_a_step) as u64
+    }
+}

@@ -1,0 +1,32 @@
+//! `embank bench`: real servers, real worker processes, and figures that can be trusted.
+//!
+//! The process that a user starts is the *collector*. It starts servers or is given some, hands a
+//! [`Job`] to every worker that joins, records what they report, and checks the table's versions at the
+//! end. Workers are the same command with `--join`, on this machine or on others.
+
+mod cluster;
+mod collector;
+mod job;
+mod memory;
+mod meter;
+mod model;
+mod network;
+mod options;
+mod protocol;
+mod record;
+mod report;
+mod run;
+mod score;
+mod store;
+mod synchronous;
+mod tally;
+mod units;
+mod verify;
+mod worker;
+pub mod workload;
+
+pub use job::Job;
+pub use options::Options;
+pub use protocol::Counters;
+pub use run::{Launcher, run};
+pub use worker::{Store, work};

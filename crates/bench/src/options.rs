@@ -1,0 +1,280 @@
+//! The flags of `embank bench`, in the groups in which `--help` shows them.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, ValueEnum, value_parser};
+use embank_client::Settings;
+use embank_link::SecurityArgs;
+use embank_rows::{Bounds, Format, Init, Optimizer, TableSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::units;
+use crate::workload::Workload;
+
+const EXAMPLES: &str = "\
+Examples:
+  embank bench --workload criteo --servers 4 --workers 16 --wire int8 --link-mbit 200
+  embank bench --workload criteo --workers 64 --batch 128 --dim 16 --samples 64M --warmup 75%
+  embank bench --trace clicks/ --workers 8 --no-cache --json
+
+On many machines, against a running cluster:
+  embank bench --workload standin --cluster coordinator:7070 --workers 880 --listen 0.0.0.0:7100 --fill
+  embank bench --join collector:7100 --workers 20     # on each of 44 machines";
+
+/// Everything that `embank bench` can be told.
+#[derive(Args, Clone, Debug)]
+#[command(about = "Measure speed, traffic and model quality with real servers and workers", after_help = EXAMPLES)]
+pub struct Options {
+    /// Print one JSON object in place of the summary
+    #[arg(long)]
+    pub(crate) json: bool,
+    #[command(flatten)]
+    pub(crate) workload: Workload,
+    #[command(flatten)]
+    pub(crate) training: Training,
+    #[command(flatten)]
+    pub(crate) servers: Servers,
+    #[command(flatten)]
+    pub(crate) table: Table,
+    #[command(flatten)]
+    pub(crate) cache: Cache,
+    #[command(flatten)]
+    pub(crate) faults: Faults,
+    #[command(flatten)]
+    pub(crate) machines: Machines,
+    #[command(flatten)]
+    pub(crate) security: SecurityArgs,
+}
+
+#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+#[command(next_help_heading = "Training")]
+pub(crate) struct Training {
+    /// Worker processes
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
+    pub workers: u32,
+    /// Samples in one worker's step
+    #[arg(long, value_name = "N", default_value_t = 512, value_parser = value_parser!(u32).range(1..=1 << 20))]
+    pub batch: u32,
+    /// Steps by each worker [default: 300, or one pass over a trace]
+    #[arg(long, value_name = "N", group = "length", value_parser = units::count)]
+    pub steps: Option<u64>,
+    /// Samples by all workers together, in place of --steps
+    #[arg(long, value_name = "N", group = "length", value_parser = units::count)]
+    pub samples: Option<u64>,
+    /// Run for this long, in place of --steps
+    #[arg(long, group = "length", value_parser = units::seconds)]
+    pub seconds: Option<Duration>,
+    /// Leave the first N steps, or the first N% of the run, out of the figures
+    #[arg(long, value_name = "N[%]", default_value = "0", value_parser = Warmup::parse)]
+    pub warmup: Warmup,
+    /// Sleep this long between lookup and update, as a model on an accelerator would
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = units::milliseconds)]
+    pub step_ms: Duration,
+    /// Meet the other workers in every step, as under DDP's all-reduce
+    #[arg(long)]
+    pub barrier: bool,
+    /// Samples to score a labelled workload on [default: 1M, or all of a trace's]
+    #[arg(long, value_name = "N", value_parser = units::count)]
+    pub heldout: Option<u64>,
+    /// Report the rows that each shard moved in each step
+    #[arg(long)]
+    pub per_step: bool,
+}
+
+/// How much of a run goes unmeasured.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Warmup {
+    Steps(u64),
+    Share(f64),
+}
+
+impl Warmup {
+    fn parse(text: &str) -> Result<Self, String> {
+        let percent = text.strip_suffix('%').and_then(|digits| digits.parse().ok());
+        match (percent, text.parse()) {
+            (Some(percent @ 0.0..100.0), _) => Ok(Self::Share(percent / 100.0)),
+            (_, Ok(steps)) => Ok(Self::Steps(steps)),
+            _ => Err("expected a number of steps, or a share of the run such as 75%".to_owned()),
+        }
+    }
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Servers")]
+pub(crate) struct Servers {
+    /// Server processes. Two or more are replicated
+    #[arg(long = "servers", value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
+    pub count: u32,
+    /// Shards [default: one for each server]
+    #[arg(long, value_name = "N")]
+    pub shards: Option<u32>,
+    /// Threads in each server [default: the cores, shared out]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<u32>,
+    /// What two servers must hold an update in before it is acknowledged
+    #[arg(long, default_value = "disk", value_parser = ["disk", "memory"])]
+    pub durability: String,
+    /// Keep the servers' files in a new folder under DIR, until the run ends [default: $TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Cap every server's link, in both directions
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub link_mbit: Option<u32>,
+    /// Run something else on the same batches, for comparison
+    #[arg(long, conflicts_with_all = ["cluster", "listen", "kill_server", "fill"])]
+    pub peer: Option<Peer>,
+    /// Start even if the run is not expected to fit in memory
+    #[arg(long)]
+    pub no_memory_check: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub(crate) enum Peer {
+    /// A parameter server on PyTorch's RPC, with no replica and no log
+    TorchRpc,
+    /// One process that takes one optimizer step on all the workers' batches together
+    Synchronous,
+}
+
+#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+#[command(next_help_heading = "Table")]
+pub(crate) struct Table {
+    /// Floats in a row
+    #[arg(long, value_name = "N", default_value_t = 64)]
+    pub dim: usize,
+    /// Write every row of the workload once before the run
+    #[arg(long, conflicts_with = "trace")]
+    pub fill: bool,
+    /// How the shards apply gradients
+    #[arg(long, default_value = "rowwise-adagrad")]
+    pub optimizer: Rule,
+    /// The learning rate, on a loss that is summed over the batch
+    #[arg(long, default_value_t = 0.05)]
+    pub lr: f32,
+    /// Adagrad's first sum of squares
+    #[arg(long, value_name = "X", default_value_t = 0.1)]
+    pub initial_accumulator: f32,
+    /// R: how many updates a served row may lack
+    #[arg(long, value_name = "R", default_value_t = Bounds::default().read_bound)]
+    pub read_bound: u32,
+    /// S: how many of a worker's updates to a row may be unacknowledged
+    #[arg(long, value_name = "S", default_value_t = Bounds::default().write_bound)]
+    pub write_bound: u32,
+    /// Scales the staleness that rows earn [default: from the optimizer and its rate]
+    #[arg(long, value_name = "X")]
+    pub safety: Option<f32>,
+    /// Give every row R and S from the start
+    #[arg(long)]
+    pub no_adaptive: bool,
+    /// Take one optimizer step for each push, even if it overlaps others
+    #[arg(long)]
+    pub no_windows: bool,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum, Serialize, Deserialize)]
+pub(crate) enum Rule {
+    Sgd,
+    Adagrad,
+    RowwiseAdagrad,
+    Adam,
+}
+
+impl Table {
+    pub(crate) fn spec(&self, seed: u64) -> TableSpec {
+        /// A standard deviation of 0.01.
+        const SPREAD: f32 = 0.0173;
+        let (lr, eps, initial_accumulator) = (self.lr, 1e-8, self.initial_accumulator);
+        let optimizer = match self.optimizer {
+            Rule::Sgd => Optimizer::Sgd { lr },
+            Rule::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator },
+            Rule::RowwiseAdagrad => Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator },
+            Rule::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps },
+        };
+        TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }
+    }
+
+    pub(crate) fn bounds(&self) -> Bounds {
+        let mut bounds = Bounds::default();
+        (bounds.read_bound, bounds.write_bound) = (self.read_bound, self.write_bound);
+        (bounds.adaptive, bounds.safety) = (!self.no_adaptive, self.safety);
+        if self.no_windows {
+            bounds.window_rows = 0;
+        }
+        bounds
+    }
+}
+
+#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+#[command(next_help_heading = "Each worker's client")]
+pub(crate) struct Cache {
+    /// Cache nothing, with the same deduplication, prefetch and wire format
+    #[arg(long, conflicts_with = "cache_bytes")]
+    pub no_cache: bool,
+    /// The cache's size
+    #[arg(long, value_name = "SIZE", default_value_t = Settings::default().cache_bytes, value_parser = embank_node::bytes::parse)]
+    pub cache_bytes: u64,
+    /// How rows and gradients are sent: f32 or int8
+    #[arg(long, value_name = "FORMAT", default_value_t = Settings::default().wire)]
+    pub wire: Format,
+    /// How many batches ahead to fetch
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub prefetch: usize,
+    /// D: how old a worker's news of a shard may be [default: the client's]
+    #[arg(long, value_name = "SECONDS", value_parser = units::seconds)]
+    pub freshness: Option<Duration>,
+    /// How long a gradient may be held [default: the client's]
+    #[arg(long, value_name = "SECONDS", value_parser = units::seconds)]
+    pub max_age: Option<Duration>,
+    /// Check every cached row by asking, and ignore announcements
+    #[arg(long)]
+    pub no_feed: bool,
+}
+
+impl Cache {
+    pub(crate) fn settings(&self) -> Settings {
+        let mut settings = Settings::default();
+        settings.cache_bytes = if self.no_cache { 0 } else { self.cache_bytes };
+        settings.freshness = self.freshness.unwrap_or(settings.freshness);
+        settings.max_age = self.max_age.unwrap_or(settings.max_age);
+        (settings.wire, settings.feed) = (self.wire, !self.no_feed);
+        settings
+    }
+}
+
+#[derive(Args, Clone, Debug, Serialize, Deserialize)]
+#[command(next_help_heading = "Faults")]
+pub(crate) struct Faults {
+    /// This share of the workers runs at a tenth of the others' speed
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share, conflicts_with_all = ["barrier", "seconds"])]
+    pub slow_workers: f64,
+    /// Stop this share of the workers with SIGSTOP, for --pause-seconds
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share)]
+    pub pause_workers: f64,
+    /// How long they stay stopped
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = units::seconds)]
+    pub pause_seconds: Duration,
+    /// End this share of the workers with SIGKILL, while they hold gradients
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share)]
+    pub kill_workers: f64,
+    /// End one server with SIGKILL
+    #[arg(long)]
+    pub kill_server: bool,
+    /// How far into the run the pauses and kills come
+    #[arg(long, value_name = "SHARE", default_value = "0.5", value_parser = units::share)]
+    pub faults_at: f64,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Many machines")]
+pub(crate) struct Machines {
+    /// Use a new table in this running cluster, and start no servers
+    #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["count", "shards", "threads", "durability", "data", "link_mbit", "kill_server"])]
+    pub cluster: Option<String>,
+    /// Start no workers, but wait here for --workers of them to join
+    #[arg(long, value_name = "HOST:PORT", requires = "cluster")]
+    pub listen: Option<String>,
+    /// Start --workers workers for the run that listens there, which decides all their settings
+    #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["kind", "trace", "cluster"])]
+    pub join: Option<String>,
+}

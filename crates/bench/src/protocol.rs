@@ -1,0 +1,86 @@
+//! What workers and their collector say to each other. A connection serves one run.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use embank_link::Security;
+use serde::{Deserialize, Serialize};
+
+use crate::job::Job;
+use crate::tally::Slice;
+
+/// A store's counts by name, all of which only rise.
+pub type Counters = BTreeMap<String, u64>;
+
+/// What guards the link to the collector at `address`. One that listens only to its own machine has
+/// no certificate, and tells nothing secret.
+pub(crate) fn security_for(address: &str, cluster: &Security) -> Security {
+    let is_local = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+    if is_local { Security::default() } else { cluster.clone() }
+}
+
+/// From the collector.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Assign {
+        job: Box<Job>,
+        index: u32,
+    },
+    /// Answers [`Note::Ready`] and [`Note::Waiting`].
+    Go,
+}
+
+/// From a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// So many more rows of the table have been written.
+    Filled(u64),
+    Ready,
+    Progress(Progress),
+    /// At a barrier, or slow and ahead of its time. The share of its part done, this step included.
+    Waiting(f64),
+    /// The last note of a worker that finished or is about to be killed.
+    Done(Outcome),
+    Failed(String),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// Those since the last note.
+    pub steps: Vec<Step>,
+    pub share_done: f64,
+    pub is_warm: bool,
+    pub cpu: Cpu,
+}
+
+/// Processor time since the start of the run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cpu {
+    pub process_s: f64,
+    /// The part of it spent on making samples and gradients.
+    pub model_s: f64,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub samples: u32,
+    /// The time in prefetch, lookup, update and the barrier: all that the step was held up for.
+    pub wait_us: u32,
+    /// The part of it in lookup.
+    pub lookup_us: u32,
+    pub is_measured: bool,
+    /// With `--per-step`, the rows pulled from and pushed to each shard.
+    pub rows_by_shard: Vec<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    /// Since the warm-up.
+    pub counters: Counters,
+    /// In the whole run and the fill.
+    pub updates: u64,
+    /// False for a worker that is killed, whose last updates may or may not have been applied.
+    pub flushed: bool,
+    pub slice: Slice,
+    pub peak_memory_bytes: u64,
+}

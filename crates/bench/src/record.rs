@@ -1,0 +1,151 @@
+//! The raw figures of a run, as the workers' notes come in.
+//!
+//! There are two measuring windows, which differ only as much as the workers' paces do. Rows and waits
+//! are counted by each worker from the end of its own warm-up. Time, bytes and CPU belong to no one
+//! worker, so they and their samples are counted from the moment when half of the workers are warm.
+//! Both windows close after the last flush.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use hdrhistogram::Histogram;
+
+use crate::cluster::Cluster;
+use crate::protocol::{Counters, Cpu, Outcome, Step};
+use crate::tally::Expected;
+
+pub(crate) struct Record {
+    started: Instant,
+    pub opening: Reading,
+    pub closing: Reading,
+    /// In the whole run.
+    pub samples: u64,
+    cpu: Vec<Cpu>,
+    steps_done: Vec<usize>,
+    pub waits_us: Histogram<u64>,
+    pub lookups_us: Histogram<u64>,
+    pub timeline: Vec<Second>,
+    /// With `--per-step`: for each step, the rows that all workers moved to and from each shard.
+    pub rows_by_step: Vec<Vec<u64>>,
+    pub counters: Counters,
+    pub server_killed_at_s: Option<f64>,
+    pub worker_peak_memory_bytes: u64,
+    pub updates_acknowledged: u64,
+    /// Those of killed workers.
+    pub updates_in_doubt: u64,
+    pub expected: Expected,
+}
+
+/// The running totals at one moment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reading {
+    pub seconds: f64,
+    pub samples: u64,
+    pub workers: Cpu,
+    pub server_cpu_s: Option<f64>,
+    pub bytes: Option<u64>,
+}
+
+/// The steps that were reported during one second of the run, warm-up included.
+pub(crate) struct Second {
+    pub samples: u64,
+    pub waits_us: Histogram<u64>,
+}
+
+impl Reading {
+    /// The part that does not come from the workers.
+    pub(crate) fn of(cluster: Option<&Cluster>) -> Result<Self> {
+        let bytes = cluster.map(|cluster| cluster.network.bytes_sent()).transpose()?;
+        Ok(Self { server_cpu_s: cluster.map(Cluster::cpu_s), bytes, ..Self::default() })
+    }
+}
+
+impl Record {
+    pub(crate) fn new(workers: usize, opening: Reading) -> Self {
+        Self {
+            started: Instant::now(),
+            opening,
+            closing: opening,
+            samples: 0,
+            cpu: vec![Cpu::default(); workers],
+            steps_done: vec![0; workers],
+            waits_us: histogram(3),
+            lookups_us: histogram(3),
+            timeline: Vec::new(),
+            rows_by_step: Vec::new(),
+            counters: Counters::new(),
+            server_killed_at_s: None,
+            worker_peak_memory_bytes: 0,
+            updates_acknowledged: 0,
+            updates_in_doubt: 0,
+            expected: Expected::default(),
+        }
+    }
+
+    pub(crate) fn add_steps(&mut self, worker: usize, is_steady: bool, steps: &[Step], cpu: Cpu) {
+        self.cpu[worker] = cpu;
+        let now = self.started.elapsed().as_secs() as usize;
+        self.timeline.resize_with(now + 1, || Second { samples: 0, waits_us: histogram(2) });
+        for step in steps {
+            self.samples += u64::from(step.samples);
+            self.timeline[now].samples += u64::from(step.samples);
+            if is_steady {
+                self.timeline[now].waits_us += u64::from(step.wait_us);
+            }
+            if is_steady && step.is_measured {
+                self.waits_us += u64::from(step.wait_us);
+                self.lookups_us += u64::from(step.lookup_us);
+            }
+            if !step.rows_by_shard.is_empty() {
+                self.add_rows(self.steps_done[worker], &step.rows_by_shard);
+            }
+            self.steps_done[worker] += 1;
+        }
+    }
+
+    pub(crate) fn add_outcome(&mut self, outcome: &Outcome) {
+        for (name, count) in &outcome.counters {
+            *self.counters.entry(name.clone()).or_default() += count;
+        }
+        *(if outcome.flushed { &mut self.updates_acknowledged } else { &mut self.updates_in_doubt }) +=
+            outcome.updates;
+        self.expected.add(&outcome.slice, outcome.flushed);
+        self.worker_peak_memory_bytes = self.worker_peak_memory_bytes.max(outcome.peak_memory_bytes);
+    }
+
+    pub(crate) fn open_window(&mut self, reading: Reading) {
+        self.opening = self.completed(reading);
+    }
+
+    pub(crate) fn close_window(&mut self, reading: Reading) {
+        self.closing = self.completed(reading);
+    }
+
+    pub(crate) fn note_server_killed(&mut self) {
+        self.server_killed_at_s = Some(self.started.elapsed().as_secs_f64());
+    }
+
+    /// Samples in the last whole second.
+    pub(crate) fn latest_rate(&self) -> u64 {
+        self.timeline.iter().nth_back(1).map_or(0, |second| second.samples)
+    }
+
+    fn add_rows(&mut self, step: usize, rows_by_shard: &[u64]) {
+        if self.rows_by_step.len() <= step {
+            self.rows_by_step.resize(step + 1, vec![0; rows_by_shard.len()]);
+        }
+        self.rows_by_step[step].iter_mut().zip(rows_by_shard).for_each(|(total, rows)| *total += rows);
+    }
+
+    fn completed(&self, reading: Reading) -> Reading {
+        let workers = Cpu {
+            process_s: self.cpu.iter().map(|cpu| cpu.process_s).sum(),
+            model_s: self.cpu.iter().map(|cpu| cpu.model_s).sum(),
+        };
+        Reading { seconds: self.started.elapsed().as_secs_f64(), samples: self.samples, workers, ..reading }
+    }
+}
+
+fn histogram(digits: u8) -> Histogram<u64> {
+    Histogram::new(digits).expect("up to five digits are allowed")
+}

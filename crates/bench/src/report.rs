@@ -1,0 +1,179 @@
+//! A run's figures, as JSON and as a summary for people.
+
+use std::fmt;
+
+use hdrhistogram::Histogram;
+use indicatif::{HumanBytes, HumanCount};
+use serde::Serialize;
+
+use crate::protocol::Counters;
+use crate::record::{Reading, Record};
+use crate::score::Score;
+use crate::verify::Check;
+
+/// What `--json` prints. Everything but `timeline`, `rows_by_step` and the checks leaves out the warm-up.
+#[derive(Default, Serialize)]
+pub(crate) struct Report {
+    pub setting: Setting,
+    pub samples_per_s: f64,
+    pub samples: u64,
+    pub seconds: f64,
+    pub warmup_s: f64,
+    pub wait_ms: Spread,
+    pub lookup_ms: Spread,
+    pub lookups: u64,
+    pub distinct_rows: u64,
+    pub rows_pulled: u64,
+    pub rows_pushed: u64,
+    /// Those of `rows_pushed` that the last flush sent.
+    pub rows_flushed: u64,
+    pub bytes_per_sample: Option<f64>,
+    pub bytes_counted_at: Option<&'static str>,
+    pub server_cpu_s: Option<f64>,
+    pub worker_cpu_s: f64,
+    /// The part of `worker_cpu_s` that made samples and gradients.
+    pub model_cpu_s: f64,
+    pub server_peak_memory_bytes: Option<u64>,
+    pub worker_peak_memory_bytes: u64,
+    pub verified: bool,
+    pub check: Check,
+    #[serde(flatten)]
+    pub score: Option<Score>,
+    pub server_killed_at_s: Option<f64>,
+    /// Every counter of the workers' clients, summed.
+    pub counters: Counters,
+    pub timeline: Vec<Second>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub rows_by_step: Vec<Vec<u64>>,
+}
+
+/// What was run.
+#[derive(Default, Serialize)]
+pub(crate) struct Setting {
+    pub system: String,
+    pub workload: String,
+    pub seed: u64,
+    pub servers: u32,
+    pub workers: u32,
+    pub batch: u32,
+    pub dim: usize,
+    pub filled: bool,
+    pub cache_bytes: u64,
+    pub wire: String,
+    pub link_mbit: Option<u32>,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct Spread {
+    mean: f64,
+    p50: f64,
+    p99: f64,
+    max: f64,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Second {
+    samples: u64,
+    wait_ms: Spread,
+}
+
+impl Spread {
+    fn of(microseconds: &Histogram<u64>) -> Self {
+        let [p50, p99, max] =
+            [0.5, 0.99, 1.0].map(|share| microseconds.value_at_quantile(share) as f64 / 1e3);
+        Self { mean: microseconds.mean() / 1e3, p50, p99, max }
+    }
+}
+
+impl Report {
+    pub(crate) fn of(record: Record, check: Check) -> Self {
+        let (opening, closing) = (record.opening, record.closing);
+        let rise = |figure: fn(&Reading) -> Option<f64>| Some(figure(&closing)? - figure(&opening)?);
+        let (samples, seconds) = (closing.samples - opening.samples, closing.seconds - opening.seconds);
+        let count = |name: &str| record.counters.get(name).copied().unwrap_or_default();
+        let second = |second: &crate::record::Second| Second {
+            samples: second.samples,
+            wait_ms: Spread::of(&second.waits_us),
+        };
+        Self {
+            samples_per_s: samples as f64 / seconds,
+            samples,
+            seconds,
+            warmup_s: opening.seconds,
+            wait_ms: Spread::of(&record.waits_us),
+            lookup_ms: Spread::of(&record.lookups_us),
+            lookups: count("lookups"),
+            distinct_rows: count("distinct_rows"),
+            rows_pulled: count("rows_pulled"),
+            rows_pushed: count("rows_pushed"),
+            rows_flushed: count("rows_flushed"),
+            bytes_per_sample: rise(|at| at.bytes.map(|bytes| bytes as f64))
+                .map(|bytes| bytes / samples as f64),
+            server_cpu_s: rise(|at| at.server_cpu_s),
+            worker_cpu_s: closing.workers.process_s - opening.workers.process_s,
+            model_cpu_s: closing.workers.model_s - opening.workers.model_s,
+            worker_peak_memory_bytes: record.worker_peak_memory_bytes,
+            verified: check.passed(),
+            check,
+            server_killed_at_s: record.server_killed_at_s,
+            timeline: record.timeline.iter().map(second).collect(),
+            rows_by_step: record.rows_by_step,
+            counters: record.counters,
+            ..Self::default()
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.setting)?;
+        let mut line = |name: &str, text: fmt::Arguments| writeln!(f, "  {name:<10} {text}");
+        let (rate, samples) = (HumanCount(self.samples_per_s as u64), HumanCount(self.samples));
+        line("speed", format_args!("{rate} samples/s ({samples} in {:.1} s)", self.seconds))?;
+        let Spread { p50, p99, max, .. } = self.wait_ms;
+        line("wait", format_args!("p50 {p50:.2} ms, p99 {p99:.2} ms, longest {max:.2} ms a step"))?;
+        let [distinct, pulled, pushed] = [self.distinct_rows, self.rows_pulled, self.rows_pushed]
+            .map(|rows| rows as f64 / self.lookups as f64);
+        line(
+            "rows",
+            format_args!("{distinct:.3} distinct, {pulled:.3} pulled, {pushed:.3} pushed for each id"),
+        )?;
+        if let (Some(bytes), Some(place)) = (self.bytes_per_sample, self.bytes_counted_at) {
+            line("network", format_args!("{} bytes a sample, counted at {place}", HumanCount(bytes as u64)))?;
+        }
+        let microseconds = |cpu_s: f64| cpu_s * 1e6 / self.samples as f64;
+        let (workers, model) = (microseconds(self.worker_cpu_s), microseconds(self.model_cpu_s));
+        let memory = HumanBytes(self.worker_peak_memory_bytes);
+        line(
+            "workers",
+            format_args!("{workers:.2} CPU-us a sample ({model:.2} in the model), up to {memory} each"),
+        )?;
+        if let (Some(cpu_s), Some(memory)) = (self.server_cpu_s, self.server_peak_memory_bytes) {
+            let (servers, memory) = (microseconds(cpu_s), HumanBytes(memory));
+            line("servers", format_args!("{servers:.2} CPU-us a sample, up to {memory} each"))?;
+        }
+        if let Some(Score { log_loss, auc, calibration }) = self.score {
+            line(
+                "held out",
+                format_args!("log loss {log_loss:.5}, AUC {auc:.5}, calibration {calibration:.4}"),
+            )?;
+        }
+        line(if self.verified { "verified" } else { "WRONG" }, format_args!("{}", self.check))
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { system, workload, servers, workers, batch, dim, wire, .. } = self;
+        write!(
+            f,
+            "{system} on {workload}: {servers} servers, {workers} workers, batch {batch}, {dim} floats, "
+        )?;
+        write!(f, "{} table, {wire}, ", if self.filled { "filled" } else { "new" })?;
+        match self.cache_bytes {
+            0 => write!(f, "no cache")?,
+            bytes => write!(f, "{} of cache", HumanBytes(bytes))?,
+        }
+        self.link_mbit.map_or(Ok(()), |mbit| write!(f, ", {mbit} Mbit/s links"))
+    }
+}

@@ -1,0 +1,107 @@
+//! The job's table on an embank cluster, as workers train it and as the collector examines it.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use embank_client::{Client, Operator, Options, Table};
+use embank_link::Security;
+use embank_rows::{Batch, Version};
+use serde_json::Value;
+
+use crate::job::Job;
+use crate::protocol::Counters;
+use crate::worker::Store;
+
+/// The client's figures that are not counts of events, and so cannot be subtracted or added up.
+const GAUGES: [&str; 3] = ["cached_rows", "dirty_rows", "bytes"];
+
+/// A client with the job's table open.
+pub(crate) struct Connection {
+    table: Table,
+    client: Client,
+    operator: Operator,
+    name: String,
+    dim: usize,
+    values: Vec<f32>,
+}
+
+impl Connection {
+    pub(crate) fn open(job: &Job, security: &Security) -> Result<Self> {
+        let options = Options { security: security.clone(), ..Options::default() };
+        let client = Client::connect(&job.address, options.clone())?;
+        let table = client.table(&job.table_name, job.spec(), job.table.bounds(), job.cache.settings())?;
+        let operator = Operator::new(&job.address, options)?;
+        Ok(Self {
+            table,
+            client,
+            operator,
+            name: job.table_name.clone(),
+            dim: job.table.dim,
+            values: Vec::new(),
+        })
+    }
+
+    /// The shards' own values and versions.
+    pub(crate) fn read(&self, batch: &Arc<Batch>) -> Result<(Vec<f32>, Vec<Version>)> {
+        let rows = batch.distinct().len();
+        let (mut values, mut versions) = (vec![0.0; rows * self.dim], vec![Version(0); rows]);
+        self.table.read(batch, &mut values, &mut versions)?;
+        Ok((values, versions))
+    }
+
+    /// The table's rows, and the sum of their versions.
+    pub(crate) fn census(&self) -> Result<(u64, u64)> {
+        let census = self.operator.census(&self.name)?;
+        Ok((census.rows, census.versions))
+    }
+
+    pub(crate) fn servers(&self) -> Result<u32> {
+        Ok(self.operator.status()?.servers.len() as u32)
+    }
+
+    pub(crate) fn drop_table(self) -> Result<()> {
+        self.client.close()?;
+        self.operator.drop_table(&self.name)?;
+        Ok(())
+    }
+}
+
+impl Store for Connection {
+    fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()> {
+        Ok(self.table.prefetch(batch)?)
+    }
+
+    fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]> {
+        self.values.resize(batch.distinct().len() * self.dim, 0.0);
+        self.table.lookup(batch, &mut self.values, None)?;
+        Ok(&self.values)
+    }
+
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32]) -> Result<()> {
+        Ok(self.table.update(batch, gradients, None)?)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        Ok(self.table.flush()?)
+    }
+
+    fn counters(&self) -> Result<Counters> {
+        let mut counters = Counters::new();
+        add_integers("", &serde_json::to_value(self.table.stats())?, &mut counters);
+        add_integers("", &serde_json::to_value(self.client.traffic())?, &mut counters);
+        counters.retain(|name, _| !GAUGES.contains(&name.as_str()) && !name.ends_with(".max"));
+        Ok(counters)
+    }
+
+    fn rows_by_shard(&self) -> Vec<u64> {
+        self.table.stats().rows_moved
+    }
+}
+
+/// Whatever the client counts reaches the report, with nested names joined by dots.
+fn add_integers(name: &str, value: &Value, counters: &mut Counters) {
+    for (key, inner) in value.as_object().into_iter().flatten() {
+        add_integers(format!("{name}.{key}").trim_start_matches('.'), inner, counters);
+    }
+    counters.extend(value.as_u64().map(|count| (name.to_owned(), count)));
+}

@@ -1,0 +1,117 @@
+//! The reference for model quality: no servers and no staleness. Each round joins the batches that
+//! the workers would have drawn, and takes one optimizer step for each row on the joint gradient.
+
+use std::sync::mpsc;
+
+use anyhow::{Result, ensure};
+use embank_node::host;
+use embank_rows::{Batch, RowId, TableSpec};
+use hashbrown::HashMap;
+
+use crate::collector::bar;
+use crate::job::{Fate, Job};
+use crate::meter;
+use crate::model::{Input, Model};
+use crate::protocol::{Cpu, Step};
+use crate::record::{Reading, Record};
+use crate::report::Report;
+use crate::verify::{self, Check};
+use crate::workload::{Reader, Samples};
+
+pub(crate) fn run(job: &Job) -> Result<Report> {
+    let Job { training, workload, .. } = job;
+    ensure!(workload.open(Reader::Worker(0))?.is_labelled(), "--peer synchronous needs a labelled workload");
+    ensure!(training.seconds.is_none(), "--peer synchronous needs --steps or --samples, not --seconds");
+    ensure!(job.fate(training.workers - 1) == Fate::Steady, "--peer synchronous has no workers to fail");
+
+    let mut table = Table { spec: job.spec(), places: HashMap::new(), rows: Vec::new(), updates: 0 };
+    let mut record = Record::new(1, Reading::default());
+    let mut model = Model::new(job.table.dim, 0);
+    std::thread::scope(|scope| {
+        let (sender, rounds) = mpsc::sync_channel(1);
+        let drawing = scope.spawn(|| draw_rounds(job, sender));
+        for (samples, batch) in rounds {
+            let Samples { labels, width, .. } = &samples;
+            let input = Input { values: &table.read(&batch), lines: batch.inverse(), width: *width };
+            table.step(&batch, model.gradients(input, labels));
+
+            let distinct = batch.distinct().len() as u64;
+            record.updates_acknowledged += distinct;
+            *record.counters.entry("distinct_rows".to_owned()).or_default() += distinct;
+            *record.counters.entry("lookups".to_owned()).or_default() += samples.ids.len() as u64;
+            let cpu = Cpu { process_s: host::cpu_seconds(), model_s: host::cpu_seconds() };
+            record.add_steps(0, true, &[Step { samples: samples.count() as u32, ..Step::default() }], cpu);
+        }
+        drawing.join().expect("drawing samples does not panic")
+    })?;
+    record.close_window(Reading::default());
+    record.worker_peak_memory_bytes = meter::peak_memory("self");
+
+    let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)))?;
+    let check = Check::of_totals(&record, table.updates);
+    Ok(Report { score, ..Report::of(record, check) })
+}
+
+fn draw_rounds(job: &Job, rounds: mpsc::SyncSender<(Samples, Batch)>) -> Result<()> {
+    let open = |index| {
+        job.workload.open(Reader::Worker(index)).map(|stream| (job.part(index, stream.length()), stream))
+    };
+    let mut workers = (0..job.training.workers).map(open).collect::<Result<Vec<_>>>()?;
+    let bar = bar("training", job.steps(workers[0].1.length()).unwrap_or_default());
+    for step in 0.. {
+        let mut joint = Samples::default();
+        for (part, stream) in workers.iter_mut().filter(|(part, _)| part.has_step(step)) {
+            let samples = stream.take(job.training.batch as usize, part.clock(step))?;
+            ensure!(
+                joint.ids.is_empty() || joint.width == samples.width,
+                "the workers' samples differ in width"
+            );
+            joint.ids.extend(samples.ids);
+            joint.labels.extend(samples.labels);
+            joint.width = samples.width;
+        }
+        let batch = joint.batch();
+        if joint.ids.is_empty() || rounds.send((joint, batch)).is_err() {
+            break;
+        }
+        bar.inc(1);
+    }
+    Ok(())
+}
+
+struct Table {
+    spec: TableSpec,
+    /// Where each row starts in `rows`.
+    places: HashMap<RowId, usize>,
+    rows: Vec<f32>,
+    updates: u64,
+}
+
+impl Table {
+    fn read(&self, batch: &Batch) -> Vec<f32> {
+        let dim = self.spec.dim;
+        let places: Vec<_> = batch.distinct().iter().map(|id| self.places.get(id)).collect();
+        let mut values = vec![0.0; places.len() * dim];
+        for ((line, place), &id) in values.chunks_exact_mut(dim).zip(places).zip(batch.distinct()) {
+            match place {
+                Some(&place) => line.copy_from_slice(&self.rows[place..][..dim]),
+                None => self.spec.init.fill(id, line),
+            }
+        }
+        values
+    }
+
+    fn step(&mut self, batch: &Batch, gradients: &[f32]) {
+        let (floats, optimizer) = (self.spec.row_floats(), self.spec.optimizer);
+        for (&id, gradient) in batch.distinct().iter().zip(gradients.chunks_exact(self.spec.dim)) {
+            let place = *self.places.entry(id).or_insert_with(|| {
+                let place = self.rows.len();
+                self.rows.resize(place + floats, 0.0);
+                self.spec.create(id, &mut self.rows[place..]);
+                place
+            });
+            optimizer.step(&mut self.rows[place..][..floats], gradient, optimizer.lr());
+            self.updates += 1;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Counts updates row by row, for a slice of the rows that is small enough to read back.
+//!
+//! The shards' sum of versions would not notice one update lost and another repeated, and it is the
+//! shards' own word. So each worker also counts its updates of the ids whose hash starts with `level` zero
+//! bits, and raises the level when it runs out of room. Slices nest: the narrowest is exact for all.
+
+use embank_rows::RowId;
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+
+/// All the workers' tallies together hold at most this many ids.
+const JOB_IDS: usize = 2_000_000;
+/// So that one worker's tally stays in its processor's cache and in one frame.
+const WORKER_IDS: usize = 30_000;
+
+/// One worker's count.
+pub(crate) struct Tally {
+    room: usize,
+    level: u32,
+    updates: HashMap<RowId, u32>,
+}
+
+/// A [`Tally`] as it is sent to the collector.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Slice {
+    level: u32,
+    updates: Vec<(RowId, u32)>,
+}
+
+/// The versions that the rows of a slice should have, given every worker's count.
+#[derive(Default)]
+pub(crate) struct Expected {
+    level: u32,
+    versions: HashMap<RowId, (u64, u64)>,
+}
+
+impl Tally {
+    pub(crate) fn new(workers: u32) -> Self {
+        Self { room: WORKER_IDS.min(JOB_IDS / workers as usize), level: 0, updates: HashMap::new() }
+    }
+
+    pub(crate) fn count(&mut self, ids: &[RowId]) {
+        for &id in ids.iter().filter(|&&id| is_in_slice(id, self.level)) {
+            *self.updates.entry(id).or_default() += 1;
+        }
+        while self.updates.len() > self.room {
+            self.level += 1;
+            self.updates.retain(|&id, _| is_in_slice(id, self.level));
+        }
+    }
+
+    pub(crate) fn slice(&self) -> Slice {
+        Slice { level: self.level, updates: self.updates.iter().map(|(&id, &count)| (id, count)).collect() }
+    }
+}
+
+impl Expected {
+    /// `acknowledged` is false for a worker that was killed: any number of
+    /// its updates may have been applied, but none twice.
+    pub(crate) fn add(&mut self, slice: &Slice, acknowledged: bool) {
+        self.level = self.level.max(slice.level);
+        for &(id, count) in slice.updates.iter().filter(|&&(id, _)| is_in_slice(id, self.level)) {
+            let (least, most) = self.versions.entry(id).or_default();
+            *least += if acknowledged { u64::from(count) } else { 0 };
+            *most += u64::from(count);
+        }
+    }
+
+    /// The rows that every worker counted.
+    pub(crate) fn ids(&self) -> Vec<RowId> {
+        self.versions.keys().copied().filter(|&id| is_in_slice(id, self.level)).collect()
+    }
+
+    pub(crate) fn allows(&self, id: RowId, version: u64) -> bool {
+        self.versions.get(&id).is_some_and(|(least, most)| (least..=most).contains(&&version))
+    }
+}
+
+/// One multiplication, since this runs for every row of every step.
+fn is_in_slice(id: RowId, level: u32) -> bool {
+    id.0.wrapping_mul(0xd6e8_feb8_6659_fd93).leading_zeros() >= level
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tally(ids: std::ops::Range<u64>) -> Slice {
+        let mut tally = Tally::new(1000);
+        ids.for_each(|id| tally.count(&[RowId(id)]));
+        tally.slice()
+    }
+
+    #[test]
+    fn tallies_of_different_levels_are_exact_on_the_narrowest_slice() {
+        let mut expected = Expected::default();
+        expected.add(&tally(0..1000), true);
+        expected.add(&tally(0..20_000), true);
+        assert!((1000..=2000).contains(&expected.ids().len()));
+        for id in expected.ids() {
+            let version = if id.0 < 1000 { 2 } else { 1 };
+            assert_eq!(
+                [version - 1, version, version + 1].map(|v| expected.allows(id, v)),
+                [false, true, false]
+            );
+        }
+    }
+
+    #[test]
+    fn a_killed_worker_s_update_may_be_missing_but_not_repeated() {
+        let mut expected = Expected::default();
+        expected.add(&tally(5..6), true);
+        expected.add(&tally(5..6), false);
+        assert_eq!(
+            [0, 1, 2, 3].map(|version| expected.allows(RowId(5), version)),
+            [false, true, true, false]
+        );
+    }
+}

@@ -1,0 +1,128 @@
+//! After a run: do the versions add up, and how good is the model?
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::Result;
+use embank_rows::Batch;
+use indicatif::HumanCount;
+use serde::Serialize;
+
+use crate::collector::bar;
+use crate::job::Job;
+use crate::model::{Input, Model};
+use crate::record::Record;
+use crate::score::Score;
+use crate::store::Connection;
+use crate::workload::Reader;
+
+const DEFAULT_HELDOUT: u64 = 1_000_000;
+/// Large, so that the hot rows are read only a few times.
+const IDS_IN_A_READ: usize = 1 << 20;
+
+/// What the workers counted, beside what the servers hold.
+#[derive(Default, Serialize)]
+pub(crate) struct Check {
+    pub updates_acknowledged: u64,
+    /// Killed workers' updates, any number of which may have been applied.
+    pub updates_in_doubt: u64,
+    pub sum_of_versions: u64,
+    pub rows_in_table: Option<u64>,
+    /// The rows whose versions were also read back and compared one by one.
+    pub rows_read_back: u64,
+    pub rows_wrong: u64,
+}
+
+impl Check {
+    /// Compares the totals alone.
+    pub(crate) fn of_totals(record: &Record, sum_of_versions: u64) -> Self {
+        let Record { updates_acknowledged, updates_in_doubt, .. } = *record;
+        Self { updates_acknowledged, updates_in_doubt, sum_of_versions, ..Self::default() }
+    }
+
+    /// Compares the totals, and the tallied rows one by one.
+    pub(crate) fn of_table(record: &Record, table: &mut Connection) -> Result<Self> {
+        let (rows, sum_of_versions) = table.census()?;
+        let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, sum_of_versions) };
+        for ids in record.expected.ids().chunks(IDS_IN_A_READ / 16) {
+            let versions = table.read(&Arc::new(Batch::new(ids)))?.1;
+            let wrong =
+                ids.iter().zip(versions).filter(|&(&id, version)| !record.expected.allows(id, version.0));
+            check.rows_wrong += wrong.count() as u64;
+            check.rows_read_back += ids.len() as u64;
+        }
+        Ok(check)
+    }
+
+    pub(crate) fn passed(&self) -> bool {
+        let extra = self.sum_of_versions.checked_sub(self.updates_acknowledged);
+        self.rows_wrong == 0 && extra.is_some_and(|extra| extra <= self.updates_in_doubt)
+    }
+}
+
+impl fmt::Display for Check {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (versions, updates) = (HumanCount(self.sum_of_versions), HumanCount(self.updates_acknowledged));
+        write!(f, "versions add up to {versions} for {updates} updates")?;
+        if self.updates_in_doubt > 0 {
+            write!(f, " and up to {} by killed workers", HumanCount(self.updates_in_doubt))?;
+        }
+        if self.rows_read_back > 0 {
+            write!(
+                f,
+                "; {} of {} rows read back are wrong",
+                self.rows_wrong,
+                HumanCount(self.rows_read_back)
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// Scores the rows that `read` gives on held-out samples, drawn as at the end of the run. `None` if
+/// the workload has no labels.
+pub(crate) fn score(
+    job: &Job,
+    clock: u64,
+    mut read: impl FnMut(&Arc<Batch>) -> Result<Vec<f32>>,
+) -> Result<Option<Score>> {
+    if !job.workload.open(Reader::Worker(0))?.is_labelled() {
+        return Ok(None);
+    }
+    let mut stream = job.workload.open(Reader::HeldOut)?;
+    let wanted = job.training.heldout.or(stream.length()).unwrap_or(DEFAULT_HELDOUT);
+    let wanted = wanted.min(stream.length().unwrap_or(u64::MAX)) as usize;
+    let chunk = IDS_IN_A_READ.div_ceil(stream.take(0, clock)?.width);
+    let (mut model, bar) = (Model::new(job.table.dim, 0), bar("scoring", wanted as u64));
+    let mut predictions = Vec::with_capacity(wanted);
+    while predictions.len() < wanted {
+        let samples = stream.take(chunk.min(wanted - predictions.len()), clock)?;
+        let batch = Arc::new(samples.batch());
+        let logits =
+            model.logits(Input { values: &read(&batch)?, lines: batch.inverse(), width: samples.width });
+        predictions.extend(logits.into_iter().zip(samples.labels));
+        bar.set_position(predictions.len() as u64);
+    }
+    Ok(Some(Score::of(predictions)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_check_fails_on_a_lost_update_a_repeated_one_or_a_wrong_row() {
+        let passes = |sum_of_versions, updates_in_doubt, rows_wrong| {
+            Check {
+                updates_acknowledged: 10,
+                sum_of_versions,
+                updates_in_doubt,
+                rows_wrong,
+                ..Check::default()
+            }
+            .passed()
+        };
+        assert!(passes(10, 0, 0) && passes(12, 2, 0));
+        assert!(!passes(9, 2, 0) && !passes(11, 0, 0) && !passes(13, 2, 0) && !passes(10, 0, 1));
+    }
+}

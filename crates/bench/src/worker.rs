@@ -1,0 +1,301 @@
+//! One worker process: prefetch, look up, compute, update, and tell the collector how long it took.
+
+use std::collections::VecDeque;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use embank_link::{Link, Security};
+use embank_node::host;
+use embank_rows::{Batch, RowId};
+use embank_wire::Role;
+use rustix::process::{Signal, getpid, kill_process};
+use tokio::runtime::Runtime;
+
+use crate::job::{Fate, Job, Part};
+use crate::meter;
+use crate::model::{Input, Model};
+use crate::protocol::{self, Counters, Cpu, Note, Order, Outcome, Progress, Step};
+use crate::tally::Tally;
+use crate::workload::{Reader, Samples, Stream};
+
+const NOTE_PERIOD: Duration = Duration::from_millis(100);
+/// Workers on other machines may start before their collector.
+const JOIN_PATIENCE: Duration = Duration::from_secs(60);
+const FILL_BATCH_ROWS: usize = 16_384;
+
+/// A parameter server as a worker uses it. Values and gradients have one line for each distinct row.
+pub trait Store {
+    /// Starts fetching a later step's rows.
+    fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()>;
+    /// The rows of a step. Steps come in the order in which they were prefetched.
+    fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]>;
+    /// Takes the gradients of the step that was last looked up.
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32]) -> Result<()>;
+    /// Returns once every update is acknowledged.
+    fn flush(&mut self) -> Result<()>;
+    /// At least `rows_pulled` and `rows_pushed`.
+    fn counters(&self) -> Result<Counters>;
+    /// Rows pulled and pushed so far, for each shard.
+    fn rows_by_shard(&self) -> Vec<u64> {
+        Vec::new()
+    }
+}
+
+/// Plays one worker's part in the run of the collector at `address`, against the store that `open`
+/// makes for the job and the worker's index.
+pub fn work<S: Store>(
+    address: &str,
+    security: &Security,
+    open: impl Fn(&Job, u32) -> Result<S>,
+) -> Result<()> {
+    let mut line = Line::connect(address, &protocol::security_for(address, security))?;
+    let Order::Assign { job, index } = line.receive()? else { bail!("the collector assigned no job") };
+    let result = Worker::new(&job, index, &mut line).and_then(|mut worker| {
+        if job.table.fill {
+            let mut uncached = Job::clone(&job);
+            uncached.cache.no_cache = true;
+            worker.fill(&mut open(&uncached, index)?, index)?;
+        }
+        worker.train(&mut open(&job, index)?)
+    });
+    // The collector says it once. It is only this worker's to say if the collector cannot hear it.
+    result.or_else(|error| line.send(&Note::Failed(format!("{error:#}"))).map_err(|_| error))
+}
+
+struct Worker<'a> {
+    job: &'a Job,
+    part: Part,
+    line: &'a mut Line,
+    stream: Box<dyn Stream>,
+    model: Model,
+    /// The step under way, and those that have been prefetched.
+    queue: VecDeque<(Samples, Arc<Batch>)>,
+    drawn: u64,
+    tally: Tally,
+    updates: u64,
+    /// What the worker counts itself, so that it means the same for every store.
+    counters: Counters,
+    model_cpu_s: f64,
+}
+
+impl<'a> Worker<'a> {
+    fn new(job: &'a Job, index: u32, line: &'a mut Line) -> Result<Self> {
+        let stream = job.workload.open(Reader::Worker(index))?;
+        Ok(Self {
+            job,
+            part: job.part(index, stream.length()),
+            line,
+            stream,
+            model: Model::new(job.table.dim, index.into()),
+            queue: VecDeque::new(),
+            drawn: 0,
+            tally: Tally::new(job.training.workers),
+            updates: 0,
+            counters: Counters::new(),
+            model_cpu_s: 0.0,
+        })
+    }
+
+    /// Writes this worker's share of the workload's rows.
+    fn fill(&mut self, store: &mut impl Store, index: u32) -> Result<()> {
+        let mut ids = self.job.workload.share_of_ids(index, self.job.training.workers)?.peekable();
+        while ids.peek().is_some() {
+            let batch = Arc::new(Batch::new(&ids.by_ref().take(FILL_BATCH_ROWS).collect::<Vec<RowId>>()));
+            store.update(&batch, self.model.noise(batch.distinct().len()))?;
+            store.flush()?;
+            self.count_updates(&batch);
+            self.line.send(&Note::Filled(batch.distinct().len() as u64))?;
+        }
+        Ok(())
+    }
+
+    fn train(&mut self, store: &mut impl Store) -> Result<()> {
+        self.line.ask(&Note::Ready)?;
+        let (started, first_cpu_s) = (Instant::now(), host::cpu_seconds());
+        self.start_queue(store)?;
+        let (mut done, mut share_done, mut steps, mut noted) = (0, 0.0, Vec::new(), started);
+        let mut at_warmup = self.part.is_warm(0, 0.0).then(Counters::new);
+        let mut is_due = matches!(self.part.fate, Fate::Paused | Fate::Killed);
+        while share_done < 1.0 {
+            let is_measured = at_warmup.is_some();
+            let share_after = self.part.progress(done + 1, started.elapsed());
+            steps.push(Step { is_measured, ..self.step(store, share_after)? });
+            (done, share_done) = (done + 1, share_after);
+
+            let is_warm = self.part.is_warm(done, share_done);
+            if is_warm && !is_measured {
+                at_warmup = Some(self.counters(store)?);
+            }
+            let strikes = is_due && share_done >= self.job.faults.faults_at;
+            if noted.elapsed() >= NOTE_PERIOD || is_warm != is_measured || strikes || share_done >= 1.0 {
+                let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
+                let steps = std::mem::take(&mut steps);
+                self.line.send(&Note::Progress(Progress { steps, share_done, is_warm, cpu }))?;
+                noted = Instant::now();
+            }
+            if strikes && self.part.fate == Fate::Killed {
+                self.report(store, at_warmup.as_ref(), false)?;
+                kill_process(getpid(), Signal::KILL)?;
+            } else if strikes {
+                stop_for(self.job.faults.pause_seconds)?;
+                is_due = false;
+            }
+        }
+
+        let pushed = |counters: Counters| counters.get("rows_pushed").copied().unwrap_or_default();
+        let before = pushed(store.counters()?);
+        store.flush()?;
+        self.counters.insert("rows_flushed".to_owned(), pushed(store.counters()?) - before);
+        let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
+        self.line.send(&Note::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
+        self.report(store, at_warmup.as_ref(), true)
+    }
+
+    /// Draws the first steps and prefetches them, all but the newest: the first step does that.
+    fn start_queue(&mut self, store: &mut impl Store) -> Result<()> {
+        for _ in 0..self.job.cache.prefetch {
+            if let Some(batch) = self.draw()? {
+                store.prefetch(&batch)?;
+            }
+        }
+        self.draw().map(drop)
+    }
+
+    /// The order is that of a training loop over a prefetching loader: each prefetch follows the last
+    /// step's update, and so can share its frames.
+    fn step(&mut self, store: &mut impl Store, share_after: f64) -> Result<Step> {
+        let Job { training, cache, .. } = self.job;
+        let moved_before = if training.per_step { store.rows_by_shard() } else { Vec::new() };
+        let mut wait = Duration::ZERO;
+        if let Some((_, ahead)) = self.queue.get(cache.prefetch).filter(|_| cache.prefetch > 0) {
+            timed(&mut wait, || store.prefetch(ahead))?;
+        }
+        let (samples, batch) = self.queue.pop_front().context("a step has no batch")?;
+        self.note_lookup(&samples, &batch);
+        let mut lookup = Duration::ZERO;
+        let values = timed(&mut lookup, || store.lookup(&batch))?;
+        self.draw()?;
+
+        let cpu_before = meter::thread_cpu_s();
+        let gradients = if self.stream.is_labelled() {
+            let input = Input { values, lines: batch.inverse(), width: samples.width };
+            self.model.gradients(input, &samples.labels)
+        } else {
+            self.model.noise(batch.distinct().len())
+        };
+        self.model_cpu_s += meter::thread_cpu_s() - cpu_before;
+        std::thread::sleep(training.step_ms);
+        if training.barrier || self.part.fate == Fate::Slow {
+            timed(&mut wait, || self.line.ask(&Note::Waiting(share_after)))?;
+        }
+        timed(&mut wait, || store.update(&batch, gradients))?;
+        self.count_updates(&batch);
+
+        let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
+        let mut rows_by_shard = if training.per_step { store.rows_by_shard() } else { Vec::new() };
+        rows_by_shard.iter_mut().zip(moved_before).for_each(|(rows, before)| *rows -= before);
+        Ok(Step {
+            samples: samples.count() as u32,
+            wait_us: microseconds(wait + lookup),
+            lookup_us: microseconds(lookup),
+            is_measured: false,
+            rows_by_shard,
+        })
+    }
+
+    /// Adds a batch to the queue, unless the run ends before it.
+    fn draw(&mut self) -> Result<Option<Arc<Batch>>> {
+        if !self.part.has_step(self.drawn) {
+            return Ok(None);
+        }
+        let cpu_before = meter::thread_cpu_s();
+        let samples = self.stream.take(self.job.training.batch as usize, self.part.clock(self.drawn))?;
+        self.model_cpu_s += meter::thread_cpu_s() - cpu_before;
+        let batch = Arc::new(samples.batch());
+        self.queue.push_back((samples, batch.clone()));
+        self.drawn += 1;
+        Ok(Some(batch))
+    }
+
+    fn note_lookup(&mut self, samples: &Samples, batch: &Batch) {
+        for (name, count) in
+            [("steps", 1), ("lookups", samples.ids.len()), ("distinct_rows", batch.distinct().len())]
+        {
+            *self.counters.entry(name.to_owned()).or_default() += count as u64;
+        }
+    }
+
+    fn count_updates(&mut self, batch: &Batch) {
+        self.tally.count(batch.distinct());
+        self.updates += batch.distinct().len() as u64;
+    }
+
+    fn counters(&self, store: &impl Store) -> Result<Counters> {
+        Ok(store.counters()?.into_iter().chain(self.counters.clone()).collect())
+    }
+
+    fn report(&mut self, store: &impl Store, at_warmup: Option<&Counters>, flushed: bool) -> Result<()> {
+        let mut counters = self.counters(store)?;
+        for (name, count) in &mut counters {
+            *count = at_warmup.map_or(0, |before| count.saturating_sub(*before.get(name).unwrap_or(&0)));
+        }
+        let (updates, slice, peak_memory_bytes) =
+            (self.updates, self.tally.slice(), meter::peak_memory("self"));
+        self.line.send(&Note::Done(Outcome { counters, updates, flushed, slice, peak_memory_bytes }))
+    }
+}
+
+fn timed<T>(total: &mut Duration, call: impl FnOnce() -> T) -> T {
+    let started = Instant::now();
+    let result = call();
+    *total += started.elapsed();
+    result
+}
+
+/// Stops every thread of this process, as a debugger or a swapping machine would.
+fn stop_for(pause: Duration) -> Result<()> {
+    let script = format!("kill -STOP $PPID; sleep {}; kill -CONT $PPID", pause.as_secs_f64());
+    Command::new("sh").args(["-c", &script]).status()?;
+    Ok(())
+}
+
+/// A blocking link to the collector.
+struct Line {
+    link: Link,
+    runtime: Runtime,
+}
+
+impl Line {
+    fn connect(address: &str, security: &Security) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let started = Instant::now();
+        loop {
+            match runtime.block_on(embank_link::connect(address, security, Role::Worker)) {
+                Ok(link) => return Ok(Self { link, runtime }),
+                Err(error)
+                    if matches!(error, embank_link::Error::Denied(_))
+                        || started.elapsed() > JOIN_PATIENCE =>
+                {
+                    return Err(error).with_context(|| format!("cannot join the run at {address}"));
+                }
+                Err(_) => std::thread::sleep(Duration::from_millis(250)),
+            }
+        }
+    }
+
+    fn send(&mut self, note: &Note) -> Result<()> {
+        self.runtime.block_on(self.link.sender.send(note)).context("the collector has gone")
+    }
+
+    fn receive(&mut self) -> Result<Order> {
+        self.runtime.block_on(self.link.receiver.receive()).context("the collector has gone")
+    }
+
+    /// Sends a note, and waits until the collector says to go on.
+    fn ask(&mut self, note: &Note) -> Result<()> {
+        self.send(note)?;
+        self.receive().map(drop)
+    }
+}
