@@ -4,6 +4,7 @@
 //! errors, and lets go of the GIL for anything that computes or waits.
 
 mod batch;
+mod bench;
 mod client;
 mod errors;
 mod settings;
@@ -29,6 +30,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         batch::Batch,
+        bench::{Stream, work_in_bench},
         client::Client,
         run_command,
         table::{Table, lookup, prefetch, read},

@@ -1,0 +1,150 @@
+"""`embank bench` on real processes: that its figures are true, and that its check can fail."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+from embank.workloads import Stream
+
+BENCH = [sys.executable, "-m", "embank", "bench"]
+SMALL = "--servers 2 --workers 3 --batch 64 --dim 8"
+
+
+def run(flags, **environment):
+    command = [*BENCH, *flags.split()]
+    return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment, check=False)
+
+
+def report(flags):
+    result = run(f"{flags} --json")
+    assert result.returncode == 0, result.stderr
+    figures = json.loads(result.stdout)
+    assert figures["verified"]
+    return figures
+
+
+def write_trace(folder, workers, samples):
+    for worker in [*range(workers), None]:
+        stem = "heldout" if worker is None else f"worker-{worker:05}"
+        ids, labels = Stream("criteo", worker=worker).take(samples)
+        np.save(folder / f"{stem}.ids.npy", ids)
+        np.save(folder / f"{stem}.labels.npy", labels)
+
+
+def test_an_uncached_run_counts_exactly_what_the_workload_holds():
+    figures = report(f"--workload standin {SMALL} --steps 20 --warmup 5 --no-cache --prefetch 0")
+    streams = [Stream("standin", worker=worker) for worker in range(3)]
+    distinct = np.array([[len(np.unique(stream.take(64)[0])) for _ in range(20)] for stream in streams])
+    assert figures["lookups"] == 3 * 15 * 64 * 26
+    assert figures["distinct_rows"] == figures["rows_pulled"] == distinct[:, 5:].sum()
+    assert figures["check"]["sum_of_versions"] == distinct.sum()
+    assert figures["check"]["rows_read_back"] == figures["check"]["rows_in_table"]
+
+
+def test_bytes_include_replication():
+    figures = report("--workload standin --rows 20k --fill --workers 2 --steps 30 --no-cache")
+    assert figures["check"]["rows_in_table"] == 20_000
+    payload = 256 * (figures["rows_pulled"] + 2 * figures["rows_pushed"])
+    assert figures["bytes_per_sample"] * figures["samples"] > 0.98 * payload
+
+
+def test_one_worker_learns_what_the_synchronous_reference_learns():
+    flags = "--workload criteo --workers 1 --batch 256 --dim 8 --steps 200 --heldout 20k"
+    real, reference = report(f"{flags} --no-cache --prefetch 0"), report(f"{flags} --peer synchronous")
+    assert real["heldout_log_loss"] == pytest.approx(reference["heldout_log_loss"], rel=1e-5)
+    assert real["heldout_auc"] > 0.6
+
+
+def test_a_trace_is_replayed_once_and_scored(tmp_path):
+    write_trace(tmp_path, workers=3, samples=1000)
+    figures = report(f"--trace {tmp_path} {SMALL}")
+    assert figures["samples"] == 3000
+    assert 0.4 < figures["heldout_log_loss"] < 0.7
+
+
+def test_a_bad_trace_file_is_named(tmp_path):
+    write_trace(tmp_path, workers=3, samples=100)
+    np.save(tmp_path / "worker-00002.labels.npy", np.full(100, 7, np.float32))
+    result = run(f"--trace {tmp_path} {SMALL}")
+    assert result.returncode != 0
+    assert "worker-00002.labels.npy" in result.stderr
+
+
+def test_versions_add_up_through_slow_paused_and_killed_workers_and_a_killed_server():
+    faults = "--slow-workers 0.2 --pause-workers 0.2 --pause-seconds 1 --kill-workers 0.2 --kill-server"
+    flags = "--workload visits --servers 3 --workers 5 --batch 64 --dim 8 --heldout 1k"
+    figures = report(f"{flags} --steps 200 --step-ms 5 {faults}")
+    assert figures["server_killed_at_s"] > 0
+    assert figures["check"]["updates_in_doubt"] > 0
+
+
+def test_a_barrier_makes_everyone_wait_for_a_paused_worker():
+    figures = report(f"--workload standin {SMALL} --steps 20 --barrier --pause-workers 0.3 --pause-seconds 1")
+    assert figures["wait_ms"]["max"] > 500
+
+
+def test_the_check_catches_a_shard_that_drops_updates():
+    planted = {"PYTHONPATH": str(Path(__file__).parents[1] / "target/planted")}
+    result = run(f"--workload standin {SMALL} --steps 100", EMBANK_PLANTED="half-applied-push", **planted)
+    assert result.returncode != 0
+    assert "the version check failed" in result.stderr
+
+
+def test_the_torch_rpc_peer_gets_the_same_batches():
+    flags = "--workload standin --servers 2 --workers 2 --batch 64 --dim 8 --steps 20"
+    assert report(f"{flags} --peer torch-rpc")["distinct_rows"] == report(flags)["distinct_rows"]
+
+
+def test_a_run_that_cannot_fit_in_memory_is_refused_beforehand():
+    result = run("--workload marigold --fill")
+    assert result.returncode != 0
+    assert "of memory" in result.stderr
+
+
+def test_workers_join_from_elsewhere_and_the_table_is_dropped(tmp_path):
+    up = [sys.executable, "-m", "embank", "up", "--servers=2", f"--data={tmp_path}", "--until-stdin-closes"]
+    with subprocess.Popen(up, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as cluster:
+        address = cluster.stdout.readline().split()[1]
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            collector = f"127.0.0.1:{probe.getsockname()[1]}"
+        hosts = [subprocess.Popen([*BENCH, "--join", collector, "--workers", n]) for n in "12"]
+        figures = report(f"--workload storm --cluster {address} --listen {collector} --workers 3 --steps 5")
+        assert [host.wait() for host in hosts] == [0, 0]
+        assert figures["samples"] == sum(second["samples"] for second in figures["timeline"]) == 3 * 5 * 512
+        assert "bench" not in subprocess.check_output([*BENCH[:-1], "tables", "list", address], text=True)
+
+
+def test_a_killed_bench_leaves_no_process_and_no_file(tmp_path):
+    def others_in_session():
+        stats = (
+            read_or_nothing(path).rpartition(")")[2].split() for path in Path("/proc").glob("[0-9]*/stat")
+        )
+        return sum(stat[3] == str(bench.pid) and stat[0] != "Z" for stat in stats if stat)
+
+    flags = f"--workload standin {SMALL} --seconds 600 --step-ms 50 --data {tmp_path} --no-memory-check"
+    bench = subprocess.Popen([*BENCH, *flags.split()], start_new_session=True)
+    wait_until(lambda: others_in_session() >= 8)
+    bench.kill()
+    bench.wait()
+    wait_until(lambda: others_in_session() == 0)
+    assert not list(tmp_path.iterdir())
+
+
+def read_or_nothing(path):
+    try:
+        return path.read_text()
+    except OSError:
+        return ""
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 120
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
