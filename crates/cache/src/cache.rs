@@ -150,6 +150,10 @@ impl Cache {
 
     /// Whatever was sent to this shard may be lost. Nothing is sent until [`Self::handle_connected`].
     pub fn handle_reset(&mut self, shard: ShardId) {
+        if embank_planted::is_on("failover-forgets-copies") {
+            (0..self.entries.slots())
+                .for_each(|slot| self.entries[slot as _].copy = crate::entry::Standing::Missing);
+        }
         let shard = &mut self.shards[shard.0 as usize];
         shard.is_disconnected = true;
         shard.reader.handle_reset();

@@ -68,7 +68,8 @@ impl Sweep {
 
     /// Moves the hand, and returns the parts of the slots that it passed.
     fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
-        let end = now.0 / self.tick_nanos + 1;
+        let stride = if embank_planted::is_on("flushes-in-lockstep") { Self::TICKS_A_TURN } else { 1 };
+        let end = now.0 / self.tick_nanos / stride * stride + 1;
         let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
         (start..end).map(|tick| (tick % Self::TICKS_A_TURN) as usize)
     }
