@@ -1,0 +1,174 @@
+"""Many features and tables in one exchange, in the manner of TorchRec."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from embank import Table
+from embank.torch._pull import Ids, TableModule, host_ids
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+
+class KeyedTensor:
+    """Pooled features side by side. It has the reading methods of TorchRec's class of this name."""
+
+    def __init__(self, features: Mapping[str, Tensor]) -> None:
+        self._keys = list(features)
+        self._widths = [tensor.shape[1] for tensor in features.values()]
+        self._values = torch.cat(list(features.values()), dim=1)
+
+    def keys(self) -> list[str]:
+        return self._keys
+
+    def values(self) -> Tensor:
+        """``(samples, the sum of the features' widths)``, in the order of :meth:`keys`."""
+        return self._values
+
+    def length_per_key(self) -> list[int]:
+        return self._widths
+
+    def to_dict(self) -> dict[str, Tensor]:
+        return dict(zip(self._keys, torch.split(self._values, self._widths, dim=1), strict=True))
+
+    def __getitem__(self, key: str) -> Tensor:
+        return self.to_dict()[key]
+
+
+class EmbeddingBagCollection(TableModule):
+    """Pools many features from many tables, with one exchange with each server.
+
+    Args:
+        features: Each feature's table. Features may share one, and then share its rows.
+        mode: ``"sum"`` (the default, as in TorchRec) or ``"mean"``, for all or by feature.
+        is_weighted: Whether to use the input's per-id weights, which needs ``"sum"``.
+        device, dtype: Of the output. The input may stay on the CPU, which is faster.
+
+    The input is a TorchRec ``KeyedJaggedTensor``, or a dictionary that gives each feature as
+    ``ids`` of shape ``(samples,)`` or ``(samples, ids per sample)``, as ``(ids, offsets)``, or
+    as ``(ids, offsets, weights)``. Features that the collection does not know are ignored.
+
+    Example::
+
+        >>> bags = EmbeddingBagCollection({"user": users, "item": items, "seen": items})
+        >>> pooled = bags({
+        ...     "user": torch.tensor([10, 11]),
+        ...     "item": torch.tensor([5, 6]),
+        ...     "seen": (torch.tensor([6, 7, 8]), torch.tensor([0, 3])),
+        ... })
+        >>> pooled["seen"].shape, pooled.values().shape  # widths 8 and 16
+        (torch.Size([2, 16]), torch.Size([2, 40]))
+    """
+
+    def __init__(
+        self,
+        features: Mapping[str, Table],
+        *,
+        mode: str | Mapping[str, str] = "sum",
+        is_weighted: bool = False,
+        device: torch.device | str | None = None,
+        dtype: torch.dtype | None = None,
+    ) -> None:
+        if not features:
+            raise ValueError("a collection needs at least one feature")
+        tables = list(dict.fromkeys(features.values()))
+        super().__init__(tables, padding_idx=None, device=device, dtype=dtype)
+        if any(table.client is not tables[0].client for table in tables):
+            raise ValueError("a collection's tables must come from one client")
+        self.modes = {name: mode if isinstance(mode, str) else mode[name] for name in features}
+        allowed = ("sum",) if is_weighted else ("sum", "mean")
+        for name, chosen in self.modes.items():
+            if chosen not in allowed:
+                raise ValueError(f"the mode of {name!r} must be one of {allowed}, not {chosen!r}")
+        self.is_weighted = is_weighted
+        self._names_by_table = [[name for name, its in features.items() if its is table] for table in tables]
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def forward(self, features: Any) -> KeyedTensor:
+        bags = self._parse(features)
+        pooled: dict[str, Tensor] = {}
+        pulled = self._pull(self._join_ids(bags))
+        for names, (rows, lines) in zip(self._names_by_table, pulled, strict=True):
+            pooled.update(self._pool({name: bags[name] for name in names}, rows, lines))
+        return KeyedTensor({name: pooled[name] for name in self.modes})
+
+    def extra_repr(self) -> str:
+        pairs = zip(self.tables, self._names_by_table, strict=True)
+        return "\n".join(f"{table.name!r}, {table.dim}: {names}" for table, names in pairs)
+
+    def _ids_by_table(self, input: Any) -> list[Ids]:
+        return self._join_ids(self._parse(input))
+
+    def _join_ids(self, bags: dict[str, _Bags]) -> list[Ids]:
+        return [np.concatenate([bags[name].ids for name in names]) for names in self._names_by_table]
+
+    def _parse(self, features: Any) -> dict[str, _Bags]:
+        if isinstance(features, Mapping):
+            bags = {name: _from_tensors(features[name]) for name in self.modes if name in features}
+        elif hasattr(features, "weights_or_none"):
+            bags = _from_jagged(features)
+        else:
+            given = type(features).__name__
+            raise TypeError(f"features must be a KeyedJaggedTensor or a dictionary, not {given}")
+        for name in self.modes:
+            if name not in bags:
+                raise ValueError(f"the input lacks the feature {name!r}")
+            ids, lengths, weights = bags[name]
+            if (lengths < 0).any() or lengths.sum() != len(ids):
+                raise ValueError(f"the offsets of {name!r} must rise from 0 to within its ids")
+            if self.is_weighted and (weights is None or len(weights) != len(ids)):
+                raise ValueError(f"the feature {name!r} needs a weight for each id")
+        samples = {name: len(bags[name].lengths) for name in self.modes}
+        if len(set(samples.values())) > 1:
+            raise ValueError(f"the features differ in their number of samples: {samples}")
+        return bags
+
+    def _pool(self, bags: dict[str, _Bags], rows: Tensor, lines: Tensor) -> dict[str, Tensor]:
+        """Pools all of one table's features with one kernel."""
+        lengths = np.concatenate([feature.lengths for feature in bags.values()])
+        offsets = self._to_device(torch.from_numpy(np.cumsum(lengths) - lengths))
+        weights = None
+        if self.is_weighted:
+            parts = [feature.weights for feature in bags.values() if feature.weights is not None]
+            weights = self._to_device(torch.cat(parts)).to(rows.dtype)
+        sums = functional.embedding_bag(lines, rows, offsets, mode="sum", per_sample_weights=weights)
+        samples = len(lengths) // len(bags)
+        means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
+        if means.any():
+            divisors = torch.from_numpy(np.where(means, np.maximum(lengths, 1), 1))
+            sums = sums / self._to_device(divisors).unsqueeze(1)
+        return dict(zip(bags, sums.view(len(bags), samples, rows.shape[1]).unbind(), strict=True))
+
+
+class _Bags(NamedTuple):
+    """One feature: its ids, how many of them each sample has, and maybe a weight for each id."""
+
+    ids: Ids
+    lengths: Ids
+    weights: Tensor | None
+
+
+def _from_tensors(feature: Tensor | tuple[Tensor, ...]) -> _Bags:
+    if isinstance(feature, Tensor):
+        per_sample = feature.shape[1:].numel()
+        return _Bags(host_ids(feature), np.full(len(feature), per_sample), None)
+    ids, offsets, *weights = feature
+    lengths = np.diff(host_ids(offsets), append=len(ids))
+    return _Bags(host_ids(ids), lengths, weights[0] if weights else None)
+
+
+def _from_jagged(jagged: Any) -> dict[str, _Bags]:
+    """Splits a ``KeyedJaggedTensor``, which is ordered by feature and then by sample."""
+    if hasattr(jagged, "variable_stride_per_key") and jagged.variable_stride_per_key():
+        raise ValueError("features with differing batch sizes (variable stride) are not supported")
+    names, ids, weights = jagged.keys(), host_ids(jagged.values()), jagged.weights_or_none()
+    bags, start = {}, 0
+    for name, lengths in zip(names, np.split(host_ids(jagged.lengths()), len(names)), strict=True):
+        end = start + int(lengths.sum())
+        bags[name] = _Bags(ids[start:end], lengths, None if weights is None else weights[start:end])
+        start = end
+    return bags

@@ -1,0 +1,151 @@
+"""Drop-in replacements for ``nn.Embedding`` and ``nn.EmbeddingBag``."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from embank import Table
+from embank.torch._pull import Ids, TableModule, host_ids
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+# PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
+_UNSUPPORTED: dict[str, tuple[object, str]] = {
+    "max_norm": (None, "normalise the module's output instead"),
+    "norm_type": (2.0, "normalise the module's output instead"),
+    "scale_grad_by_freq": (False, "Adagrad has much the same effect"),
+}
+
+
+class _OneTable(TableModule):
+    def __init__(
+        self,
+        table: Table,
+        padding_idx: int | None,
+        device: torch.device | str | None,
+        dtype: torch.dtype | None,
+        options: dict[str, Any],
+    ) -> None:
+        super().__init__([table], padding_idx=padding_idx, device=device, dtype=dtype)
+        options.pop("sparse", None)  # Only the rows in use ever get a gradient.
+        for name, value in options.items():
+            if name not in _UNSUPPORTED:
+                raise TypeError(f"{type(self).__name__} has no option {name!r}")
+            harmless, advice = _UNSUPPORTED[name]
+            if value != harmless:
+                raise ValueError(f"{name} is not supported: {advice}")
+
+    @property
+    def table(self) -> Table:
+        return self.tables[0]
+
+    @property
+    def embedding_dim(self) -> int:
+        return self.table.dim
+
+    def extra_repr(self) -> str:
+        padding = "" if self.padding_idx is None else f", padding_idx={self.padding_idx}"
+        return f"{self.table.name!r}, {self.table.dim}{padding}"
+
+    def _ids_by_table(self, input: Tensor) -> list[Ids]:
+        return [host_ids(input)]
+
+
+class Embedding(_OneTable):
+    """``nn.Embedding`` over a table: any 64-bit integer is an id, and there is no row count.
+
+    Args:
+        table: From :meth:`embank.Client.table`, which sets the width, initialiser and optimizer.
+        padding_idx: An id that gives zeros and gets no gradient. A negative one is itself an id;
+            it does not count from the end.
+        device, dtype: Of the output. Ids may stay on the CPU, which is faster.
+
+    Shape:
+        Input ``(*)``, output ``(*, table.dim)``.
+
+    Example::
+
+        >>> embedding = embank.torch.Embedding(table)  # table.dim == 16
+        >>> embedding(torch.tensor([[1, 2], [2, -2**63]])).shape
+        torch.Size([2, 2, 16])
+    """
+
+    def __init__(
+        self,
+        table: Table,
+        *,
+        padding_idx: int | None = None,
+        device: torch.device | str | None = None,
+        dtype: torch.dtype | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(table, padding_idx, device, dtype, options)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def forward(self, input: Tensor) -> Tensor:
+        [(rows, lines)] = self._pull(self._ids_by_table(input))
+        return functional.embedding(lines.view(input.shape), rows)
+
+
+class EmbeddingBag(_OneTable):
+    """``nn.EmbeddingBag`` over a table: looks up bags of ids and pools each into one vector.
+
+    Args:
+        table: From :meth:`embank.Client.table`, which sets the width, initialiser and optimizer.
+        mode: ``"sum"``, ``"mean"`` (the default, as in PyTorch) or ``"max"``.
+        include_last_offset: Whether ``offsets`` ends with the length of ``input``.
+        padding_idx: An id that is left out of its bag, and of the mean. A negative one is itself
+            an id; it does not count from the end.
+        device, dtype: Of the output. Ids and offsets may stay on the CPU, which is faster.
+
+    Shape:
+        Input ``(bags, ids per bag)``, or ``(ids,)`` with ``offsets`` ``(bags,)``.
+        ``per_sample_weights`` has the input's shape and needs ``mode="sum"``.
+        Output ``(bags, table.dim)``; an empty bag gives zeros.
+
+    Example::
+
+        >>> bag = embank.torch.EmbeddingBag(table, mode="sum")  # table.dim == 16
+        >>> bag(torch.tensor([7, 8, 7]), offsets=torch.tensor([0, 2])).shape
+        torch.Size([2, 16])
+    """
+
+    def __init__(
+        self,
+        table: Table,
+        *,
+        mode: str = "mean",
+        include_last_offset: bool = False,
+        padding_idx: int | None = None,
+        device: torch.device | str | None = None,
+        dtype: torch.dtype | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(table, padding_idx, device, dtype, options)
+        if mode not in ("sum", "mean", "max"):
+            raise ValueError(f"mode must be 'sum', 'mean' or 'max', not {mode!r}")
+        self.mode = mode
+        self.include_last_offset = include_last_offset
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def forward(
+        self,
+        input: Tensor,
+        offsets: Tensor | None = None,
+        per_sample_weights: Tensor | None = None,
+    ) -> Tensor:
+        [(rows, lines)] = self._pull(self._ids_by_table(input))
+        return functional.embedding_bag(
+            lines.view(input.shape),
+            rows,
+            None if offsets is None else self._to_device(offsets.long()),
+            mode=self.mode,
+            per_sample_weights=(None if per_sample_weights is None else self._to_device(per_sample_weights)),
+            include_last_offset=self.include_last_offset,
+            padding_idx=None if self.padding_idx is None else len(rows) - 1,
+        )
+
+    def extra_repr(self) -> str:
+        return f"{super().extra_repr()}, mode={self.mode!r}"

@@ -1,0 +1,97 @@
+"""A collection computes what one `nn.EmbeddingBag` for each feature does."""
+
+from dataclasses import dataclass
+
+import embank
+import pytest
+import torch
+from embank.torch import EmbeddingBagCollection, Optimizer
+from torch import Tensor
+from torch.nn.functional import embedding_bag
+from twins import assert_close, loss_of, random_ids, weight_of
+
+
+@dataclass
+class Jagged:
+    """The part of TorchRec's KeyedJaggedTensor that a collection uses."""
+
+    features: dict[str, tuple[Tensor, Tensor, Tensor]]
+
+    def keys(self):
+        return list(self.features)
+
+    def values(self):
+        return torch.cat([ids for ids, _, _ in self.features.values()])
+
+    def lengths(self):
+        ends = [(offsets, torch.tensor([len(ids)])) for ids, offsets, _ in self.features.values()]
+        return torch.cat([offsets.diff(append=end) for offsets, end in ends]).int()
+
+    def weights_or_none(self):
+        return torch.cat([weights for _, _, weights in self.features.values()])
+
+
+def random_feature(samples=5):
+    lengths = torch.randint(4, (samples,))
+    return random_ids(int(lengths.sum())), lengths.cumsum(0) - lengths, torch.rand(int(lengths.sum()))
+
+
+@pytest.mark.parametrize("form", [dict, Jagged])
+@pytest.mark.parametrize("weighted", [False, True])
+def test_outputs_and_weights_match_pytorch(make_table, device, form, weighted):
+    rule = embank.Adagrad(lr=0.05)
+    users, items = make_table(dim=4, optimizer=rule), make_table(dim=8, optimizer=rule)
+    tables = {"item": items, "user": users, "seen": items}
+    modes = {"item": "sum", "user": "sum", "seen": "sum" if weighted else "mean"}
+    ours = EmbeddingBagCollection(tables, mode=modes, is_weighted=weighted, device=device)
+    weights = {table: weight_of(table).requires_grad_() for table in (users, items)}
+    optimizers = [Optimizer(ours), torch.optim.Adagrad(weights.values(), lr=0.05)]
+
+    for _ in range(30):
+        features = {name: random_feature() for name in ("seen", "unknown", "user", "item")}
+        expected = {}
+        for name, table in tables.items():
+            ids, offsets, scales = features[name]
+            options = {"mode": modes[name], "per_sample_weights": scales if weighted else None}
+            expected[name] = embedding_bag(ids, weights[table], offsets, **options)
+        pooled = ours(form(features))
+        assert (pooled.keys(), pooled.length_per_key()) == (["item", "user", "seen"], [8, 4, 8])
+        for name in tables:
+            assert_close(pooled[name], expected[name])
+        loss_of(pooled.values()).backward()
+        loss_of(torch.cat(list(expected.values()), dim=1)).backward()
+        for optimizer in optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+    for table, weight in weights.items():
+        assert_close(weight_of(table), weight)
+
+
+def test_all_tables_are_looked_up_in_one_call(make_table, shared_client, monkeypatch):
+    first, second = make_table(), make_table()
+    bags = EmbeddingBagCollection({"a": first, "b": second, "c": first})
+    features = {"a": torch.tensor([1, 2]), "b": torch.tensor([[3, 4], [5, 5]]), "c": torch.tensor([2, 6])}
+    calls, lookup_many = [], shared_client.lookup_many
+
+    def spy(wanted, out):
+        calls.append([(table, sorted(batch.distinct)) for table, batch in wanted])
+        return lookup_many(wanted, out=out)
+
+    monkeypatch.setattr(shared_client, "lookup_many", spy)
+    bags.prefetch(features)
+    assert_close(bags(features)["b"][1], 2 * weight_of(second)[5])
+    assert calls == [[(first, [1, 2, 6]), (second, [3, 4, 5])]]
+
+
+@pytest.mark.parametrize(
+    ("features", "message"),
+    [
+        ({"a": torch.tensor([1])}, "lacks the feature 'b'"),
+        ({"a": torch.tensor([1]), "b": torch.tensor([1, 2])}, "number of samples"),
+        ({"a": torch.tensor([1]), "b": (torch.tensor([1]), torch.tensor([2]))}, "offsets of 'b'"),
+    ],
+)
+def test_bad_input_names_the_feature(make_table, features, message):
+    table = make_table()
+    with pytest.raises(ValueError, match=message):
+        EmbeddingBagCollection({"a": table, "b": table})(features)

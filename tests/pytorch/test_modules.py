@@ -1,0 +1,178 @@
+"""embank's modules compute what PyTorch's do."""
+
+import copy
+import pickle
+
+import embank
+import embank.torch
+import pytest
+import torch
+from embank.torch import Embedding, EmbeddingBag, Optimizer
+from twins import ROWS, assert_close, loss_of, plain_bag, plain_embedding, random_ids, versions_of, weight_of
+
+RULES = {
+    "sgd": (embank.Sgd(lr=2.0), lambda weights: torch.optim.SGD(weights, lr=2.0)),
+    "adagrad": (embank.Adagrad(lr=0.05), lambda weights: torch.optim.Adagrad(weights, lr=0.05)),
+}
+
+
+def square():
+    return (random_ids(6, 4),)
+
+
+def jagged():
+    return random_ids(20), torch.tensor([0, 0, 3, 4, 11, 20])  # The first and last bags are empty.
+
+
+def weighted():
+    return *jagged(), torch.rand(20)
+
+
+def int32():
+    return tuple(tensor.int() for tensor in jagged())
+
+
+CASES = {
+    "embedding": (Embedding, {}, square),
+    "embedding padded": (Embedding, {"padding_idx": 3}, square),
+    "bag default": (EmbeddingBag, {}, square),
+    "bag sum": (EmbeddingBag, {"mode": "sum"}, jagged),
+    "bag mean": (EmbeddingBag, {"mode": "mean"}, int32),
+    "bag max": (EmbeddingBag, {"mode": "max"}, jagged),
+    "bag weighted": (EmbeddingBag, {"mode": "sum"}, weighted),
+    "bag last offset": (EmbeddingBag, {"mode": "mean", "include_last_offset": True}, jagged),
+    "bag padded": (EmbeddingBag, {"mode": "mean", "padding_idx": 3}, jagged),
+}
+
+
+@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("case", CASES)
+def test_outputs_and_weights_match_pytorch_over_100_steps(make_table, device, rule, case):
+    module_type, options, draw = CASES[case]
+    table = make_table(optimizer=RULES[rule][0])
+    first = weight_of(table)
+    ours = module_type(table, **options).to(device)
+    theirs = (plain_embedding if module_type is Embedding else plain_bag)(table, **options)
+    trained = [row for row in range(ROWS) if row != options.get("padding_idx")]
+    if "padding_idx" in options:
+        theirs.weight.data[options["padding_idx"]] = 0  # As nn.Embedding's own initialiser leaves it.
+    pairs = [(ours, Optimizer(ours)), (theirs, RULES[rule][1](theirs.parameters()))]
+
+    for _ in range(100):
+        inputs, outputs = draw(), []
+        for module, optimizer in pairs:
+            optimizer.zero_grad()
+            outputs.append(module(*inputs))
+            loss_of(outputs[-1]).backward()
+            optimizer.step()
+        assert outputs[0].device.type == device.type
+        assert_close(*outputs)
+
+    assert_close(weight_of(table)[trained], theirs.weight[trained])
+    assert (weight_of(table) - first).abs().mean() > 0.02
+    assert [row for row, version in enumerate(versions_of(table)) if version] == trained
+
+
+def test_per_sample_weights_get_their_gradient(make_table, device):
+    table = make_table()
+    ids, offsets, weights = weighted()
+    gradients = [
+        torch.autograd.grad(loss_of(bag(ids, offsets, weights.requires_grad_())), weights)[0]
+        for bag in (EmbeddingBag(table, mode="sum", device=device), plain_bag(table, mode="sum"))
+    ]
+    assert_close(*gradients)
+
+
+def test_any_64_bit_integer_is_an_id_on_any_device(make_table, device):
+    table = make_table()
+    ids = torch.tensor([[0, -1], [-(2**63), 2**63 - 1]])
+    expected = torch.from_numpy(table.read(ids.numpy())[0])
+    embedding = Embedding(table, device=device)
+    assert_close(embedding(ids.to(device)), expected)
+    assert_close(embedding(ids.view(torch.uint64)), expected)
+    assert_close(embedding(ids.t()), expected.transpose(0, 1))
+
+
+@pytest.mark.parametrize("ids", [[], [-1, -1]])
+def test_a_batch_with_no_real_id_gives_zeros_and_trains_nothing(make_table, device, ids):
+    table = make_table()
+    bag = EmbeddingBag(table, padding_idx=-1, device=device)
+    output = bag(torch.tensor(ids, dtype=torch.int64), torch.tensor([0]))
+    assert_close(output, torch.zeros(1, 8))
+    output.sum().backward()
+    Optimizer(bag).step()
+    table.flush()
+    assert table.stats().updates_acknowledged == 0
+
+
+@pytest.mark.parametrize("way", ["eval", "no_grad", "inference_mode"])
+def test_evaluation_sees_training_and_leaves_the_cache_alone(make_table, device, way):
+    table = make_table(cache_bytes=1 << 20, adaptive=False)
+    ours, theirs = Embedding(table, device=device), plain_embedding(table)
+    ids = torch.arange(10)
+    for module, optimizer in (ours, Optimizer(ours)), (theirs, torch.optim.SGD(theirs.parameters(), 0.1)):
+        for _ in range(5):
+            optimizer.zero_grad()
+            loss_of(module(ids)).backward()
+            optimizer.step()
+    before = table.stats()
+
+    ours.train(way != "eval")
+    with torch.enable_grad() if way == "eval" else getattr(torch, way)():
+        assert_close(ours(torch.arange(ROWS)), theirs.weight)
+    assert table.stats().lookups == before.lookups
+    assert table.stats().cached_rows == before.cached_rows > 0
+    assert versions_of(table) == [5] * 10 + [0] * (ROWS - 10)
+
+
+def test_a_frozen_module_trains_nothing(make_table):
+    table = make_table()
+    embedding = Embedding(table).requires_grad_(False)
+    scale = torch.ones(1, requires_grad=True)
+    loss_of(embedding(random_ids(9)) * scale).backward()
+    Optimizer(embedding).step()
+    assert not any(versions_of(table))
+
+
+def test_the_output_follows_the_modules_dtype(make_table, device):
+    table = make_table()
+    embedding = Embedding(table).to(device, torch.bfloat16)
+    output = embedding(torch.tensor([1]))
+    assert output.dtype == torch.bfloat16
+    before = weight_of(table)[1]
+    output.sum().backward()
+    Optimizer(embedding).step()
+    assert_close(weight_of(table)[1], before - 0.1)
+
+
+def test_a_module_copies_and_pickles_without_its_rows(make_table):
+    embedding = Embedding(make_table(dim=64))
+    ids = torch.arange(10_000)
+    expected = embedding(ids)
+    embedding.prefetch(ids)
+    pickled = pickle.dumps(embedding)
+    assert len(pickled) < 5000
+    assert_close(copy.deepcopy(embedding)(ids), expected)
+    unpickled = pickle.loads(pickled)
+    with unpickled.table.client:
+        assert_close(unpickled(ids), expected)
+
+
+def test_mistakes_get_errors_that_say_what_to_do(make_table):
+    table = make_table()
+    with pytest.raises(TypeError, match=r"client\.table"):
+        Embedding(1000)
+    with pytest.raises(ValueError, match="max_norm is not supported"):
+        Embedding(table, max_norm=1.0)
+    with pytest.raises(TypeError, match="no option 'moed'"):
+        EmbeddingBag(table, moed="sum")
+    with pytest.raises(ValueError, match="mode must be"):
+        EmbeddingBag(table, mode="median")
+    with pytest.raises(AttributeError, match=r"table\.read"):
+        _ = Embedding(table, sparse=True, max_norm=None).weight
+    with pytest.raises(TypeError, match=r"not torch\.float32"):
+        Embedding(table)(torch.zeros(3))
+    with pytest.raises(TypeError, match="the model itself"):
+        Optimizer(Embedding(table).parameters())
+    with pytest.raises(ValueError, match=r"no embank\.torch module"):
+        Optimizer(torch.nn.Linear(1, 1))

@@ -1,0 +1,40 @@
+"""Plain PyTorch twins of embank's modules, over the ids from 0 to ROWS."""
+
+import embank
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+ROWS = 50
+
+
+def weight_of(table: embank.Table) -> Tensor:
+    table.flush()
+    return torch.from_numpy(table.read(np.arange(ROWS))[0])
+
+
+def versions_of(table: embank.Table) -> list[int]:
+    table.flush()
+    return table.read(np.arange(ROWS))[1].tolist()
+
+
+def plain_embedding(table: embank.Table, **options) -> nn.Embedding:
+    return nn.Embedding.from_pretrained(weight_of(table), freeze=False, **options)
+
+
+def plain_bag(table: embank.Table, **options) -> nn.EmbeddingBag:
+    return nn.EmbeddingBag.from_pretrained(weight_of(table), freeze=False, **options)
+
+
+def random_ids(*shape: int) -> Tensor:
+    return torch.randint(ROWS, shape)
+
+
+def loss_of(output: Tensor) -> Tensor:
+    """A mean, as in real training, whose gradient depends on both the values and their places."""
+    target = torch.arange(output.numel(), device=output.device).view(output.shape).sin()
+    return (output.float() - target).square().mean()
+
+
+def assert_close(actual: Tensor, expected: Tensor) -> None:
+    torch.testing.assert_close(actual.cpu(), expected.cpu(), rtol=1e-5, atol=1e-5)
