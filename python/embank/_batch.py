@@ -83,6 +83,9 @@ def as_gradients(gradients: ArrayLike, shape: tuple[int, ...]) -> Values:
         raise TypeError(f"gradients must be floats, not {array.dtype}; use .astype('float32')")
     if array.shape != shape and not array.size == 0 == np.prod(shape):
         raise ValueError(f"gradients must have shape {shape}, one line for each id, not {array.shape}")
+    if array.dtype != np.float32:
+        with np.errstate(over="ignore"):  # What overflows is refused later, as infinite.
+            array = array.astype(np.float32)
     return np.require(array, np.float32, ["C", "A"]).reshape(-1)
 
 

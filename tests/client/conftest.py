@@ -1,0 +1,30 @@
+import uuid
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+
+import embank
+
+
+@pytest.fixture(scope="session")
+def client() -> Iterator[embank.Client]:
+    """A local cluster that the tests share. Each makes its own tables."""
+    with embank.local() as client:
+        yield client
+
+
+@pytest.fixture
+def name() -> str:
+    """A name that no table has."""
+    return f"t{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def new_table(client: embank.Client, name: str) -> Callable[..., embank.Table]:
+    """Opens the test's table: by default two floats wide, under SGD at rate 1 from zeros."""
+
+    def new_table(client: embank.Client = client, **settings: Any) -> embank.Table:
+        return client.table(name, **{"dim": 2, "optimizer": embank.Sgd(lr=1.0), **settings})
+
+    return new_table

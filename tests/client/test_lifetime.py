@@ -1,0 +1,184 @@
+"""How a client ends, is copied and is interrupted, and what it says when the cluster is gone."""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import textwrap
+import time
+
+import numpy as np
+import pytest
+from harness import Cluster, free_port, wait_until
+from harness.process import PATIENCE_S
+
+import embank
+
+EVERY_SHARD = np.arange(100)
+ONES = np.ones((100, 2), np.float32)
+
+
+def start_python(code, **options):
+    command = [sys.executable, "-c", "import embank, os, sys\n" + textwrap.dedent(code)]
+    pipe = subprocess.PIPE
+    return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, **options)
+
+
+def run_python(code, **options):
+    process = start_python(code, **options)
+    output, errors = process.communicate(timeout=PATIENCE_S)
+    assert (process.returncode, errors) == (0, "")
+    return output
+
+
+def hold_updates(table):
+    """Make five updates to row 1, of which the cache holds some back."""
+    for _ in range(5):
+        table.lookup([1])
+        table.update([1], [[1, 1]])
+    assert table.stats().dirty_rows == 1
+
+
+def test_leaving_the_with_block_flushes_even_on_an_exception(client, new_table):
+    with pytest.raises(ZeroDivisionError), embank.connect(client.address) as worker:
+        table = new_table(worker, adaptive=False)
+        hold_updates(table)
+        raise ZeroDivisionError
+    assert new_table().read([1])[1] == [5]
+    assert table.stats().updates_acknowledged == 5
+    worker.close()
+    for call in lambda: table.lookup([1]), table.flush, worker.tables:
+        with pytest.raises(embank.Error, match="closed"):
+            call()
+
+
+def test_a_program_that_just_ends_flushes_and_never_imports_torch(client, new_table, name):
+    table = new_table(adaptive=False)
+    run_python(f"""
+        def train():
+            table = embank.connect({client.address!r}).table({name!r})
+            for _ in range(5):
+                table.lookup([1])
+                table.update([1], [[1, 1]])
+            assert table.stats().dirty_rows == 1
+        train()
+        assert "torch" not in sys.modules
+    """)
+    assert table.read([1])[1] == [5]
+
+
+def test_a_forked_child_gets_a_clear_error_and_can_connect_afresh(client, new_table, name):
+    table = new_table(adaptive=False)
+    output = run_python(f"""
+        import warnings; warnings.simplefilter("ignore", DeprecationWarning)
+        with embank.connect({client.address!r}) as client:
+            table = client.table({name!r})
+            table.update([1], [[1, 1]])
+            if os.fork() == 0:
+                try:
+                    table.lookup([1])
+                except embank.Error as error:
+                    print(error)
+                embank.connect(client.address).table({name!r}).update([1], [[1, 1]])
+                sys.exit()
+            assert os.wait()[1] == 0
+            table.update([1], [[1, 1]])
+    """)
+    assert "before a fork" in output
+    assert table.read([1])[1] == [3]
+
+
+def test_a_pickle_holds_an_address_and_no_token(client, new_table):
+    with embank.connect(client.address, token="hunter2") as worker:
+        pickled = pickle.dumps((new_table(worker), embank.Batch([[1, 1]])))
+        assert b"hunter2" not in pickled and "hunter2" not in repr(worker)
+    run_python(f"import pickle; table, batch = pickle.loads({pickled!r}); table.update(batch, [[1, 2]])")
+    assert new_table().read([1])[0].tolist() == [[-1, -2]]
+
+
+def test_errors_survive_pickling():
+    error = pickle.loads(pickle.dumps(embank.UpdatesLost("why", 1, 2)))
+    assert (str(error), error.refused, error.unknown) == ("why", 1, 2)
+
+
+def test_a_local_cluster_keeps_its_folder_to_itself_and_its_tables_for_next_time(tmp_path, new_table):
+    with embank.local(tmp_path) as first:
+        hold_updates(new_table(first, adaptive=False))
+        with pytest.raises(embank.Error, match="in use"):
+            embank.local(tmp_path)
+    with embank.local(tmp_path) as second:
+        assert new_table(second).lookup([1]).tolist() == [[-5, -5]]
+
+
+def test_a_local_cluster_does_not_outlive_a_killed_program(tmp_path):
+    program = start_python(f"print(embank.local({str(tmp_path)!r}).status()['servers'][0]['pid'], flush=True); input()")
+    server = int(program.stdout.readline())
+    program.kill()
+    program.communicate()
+
+    def is_gone():
+        state = subprocess.run(["ps", "-o", "stat=", "-p", str(server)], capture_output=True, text=True).stdout
+        return state.strip()[:1] in ("", "Z")
+
+    wait_until(is_gone, "the server ends")
+
+
+def test_connecting_skips_dead_coordinators_and_times_out_with_the_reason(client):
+    nobody = f"127.0.0.1:{free_port()}"
+    for _ in range(4):
+        embank.connect([nobody, client.address]).close()
+    with pytest.raises(embank.Unavailable, match=f"{nobody}: Connection refused"):
+        embank.connect(nobody, timeout=0.5)
+
+
+def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(tmp_path, new_table):
+    with Cluster(tmp_path, servers=1, shards=2) as cluster, embank.connect(cluster.address, timeout=3) as client:
+        table = new_table(client, write_bound=1, cache_bytes=0)
+        cluster.servers[0].pause()
+        table.update(EVERY_SHARD, ONES)
+        for call in lambda: table.update(EVERY_SHARD, ONES), lambda: table.lookup([1000]), table.flush:
+            began = time.monotonic()
+            with pytest.raises(embank.Unavailable, match=r"shard \d"):
+                call()
+            assert time.monotonic() - began >= 3
+        cluster.servers[0].resume()
+        wait_until(lambda: table.stats().updates_pending == 0, "the retries get through")
+        assert client.census(table.name) == (100, 100)
+
+
+def test_closing_without_a_cluster_counts_what_is_lost(tmp_path, new_table):
+    with Cluster(tmp_path, servers=1, shards=2) as cluster:
+        client = embank.connect(cluster.address, timeout=3)
+        table = new_table(client, cache_bytes=0)
+        table.update(EVERY_SHARD, ONES)
+        table.flush()
+        cluster.servers[0].pause()
+        table.update(EVERY_SHARD, ONES)
+        with pytest.raises(embank.UpdatesLost) as lost:
+            client.close()
+        assert lost.value.refused + lost.value.unknown == 100 and lost.value.unknown > 0
+
+
+@pytest.mark.parametrize("call", ["table.lookup([1])", "table.flush()", "client.census('t')"])
+def test_ctrl_c_ends_a_blocked_call_which_did_not_hold_the_gil(tmp_path, call):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        code = f"""
+            import threading
+            with embank.connect({cluster.address!r}, timeout=1e9) as client:
+                table = client.table("t", dim=1)
+                print("open", flush=True)
+                input()
+                table.update([2], [[1]])
+                threading.Timer(0.5, print, ["blocked"], {{"flush": True}}).start()
+                {call}
+        """
+        # A shell starts background jobs with Ctrl-C ignored, and children inherit that.
+        program = start_python(code, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
+        assert program.stdout.readline() == "open\n"
+        cluster.servers[0].pause()
+        print(file=program.stdin, flush=True)
+        assert program.stdout.readline() == "blocked\n"
+        os.kill(program.pid, signal.SIGINT)
+        _, errors = program.communicate(timeout=PATIENCE_S)
+        assert "KeyboardInterrupt" in errors and "UpdatesLost" in errors

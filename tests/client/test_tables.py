@@ -1,0 +1,158 @@
+"""What the calls on a table return."""
+
+import threading
+
+import numpy as np
+import pytest
+from harness import wait_until
+
+import embank
+
+cached_or_not = pytest.mark.parametrize("cache_bytes", [0, 1 << 24])
+
+
+@cached_or_not
+def test_duplicates_are_summed_into_one_update(new_table, cache_bytes):
+    table = new_table(cache_bytes=cache_bytes)
+    table.update([7, 9, 7], [[1, 2], [3, 4], [5, 6]])
+    assert table.lookup([9, 7, 9]).tolist() == [[-3, -4], [-6, -8], [-3, -4]]
+    table.flush()
+    values, versions = table.read([7, 8, 7])
+    assert values.tolist() == [[-6, -8], [0, 0], [-6, -8]]
+    assert versions.tolist() == [1, 0, 1]
+    stats = table.stats()
+    assert (stats.lookups, stats.updates_acknowledged, stats.updates_pending) == (3, 2, 0)
+    assert "3 ids" in str(stats)
+
+
+@pytest.mark.parametrize("shape", [(), (0,), (5,), (2, 3), (2, 0, 3), (2, 3, 4)])
+def test_results_take_the_shape_of_the_ids(new_table, shape):
+    table = new_table()
+    ids = np.arange(np.prod(shape, dtype=int)).reshape(shape)
+    table.update(ids, np.stack([ids, 2 * ids], axis=-1).astype(np.float32))
+    table.flush()
+    for values, versions in table.lookup(ids, versions=True), table.read(ids):
+        assert (values.shape, values.dtype) == ((*shape, 2), np.float32)
+        assert (versions.shape, versions.dtype) == (shape, np.uint64)
+        assert (values[..., 1] == -2 * ids).all()
+
+
+def test_every_64_bit_id_is_a_row_and_a_negative_one_is_its_unsigned_twin(new_table):
+    table = new_table(dim=1)
+    table.update([0, 2**63, 2**64 - 1], [[-1], [-2], [-3]])
+    assert table.lookup(np.array([0, -(2**63), -1])).tolist() == [[1], [2], [3]]
+    assert table.lookup(np.array([-1, 0], np.int8)).tolist() == [[3], [1]]
+    assert table.lookup([-1, 2**64 - 1, 2**63 - 1]).tolist() == [[3], [3], [0]]
+
+
+def test_arrays_may_be_strided_read_only_or_float64(new_table):
+    table = new_table()
+    ids = np.arange(8)[::2]
+    gradients = np.arange(8.0).reshape(2, 4).T
+    ids.flags.writeable = False
+    table.update(ids, gradients)
+    assert (table.lookup(ids.astype(">i8")) == -gradients).all()
+
+
+def test_a_batch_has_one_line_for_each_distinct_row(new_table):
+    table = new_table(dim=1)
+    batch = embank.Batch([[7, 9], [7, 3]])
+    assert (batch.distinct.tolist(), batch.counts.tolist()) == ([7, 9, 3], [2, 1, 1])
+    table.prefetch(batch)
+    table.update(batch, [[-1], [-2], [-3]])
+    assert table.lookup(batch)[batch.inverse].tolist() == [[[1], [2]], [[1], [3]]]
+
+
+def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory(client, name):
+    tables = [client.table(f"{name}.{n}", dim=2, init=embank.Uniform(n, n), cache_bytes=0) for n in range(3)]
+    ids, out = np.arange(100), np.zeros((3, 100, 2), np.float32)
+    with embank.connect(client.address) as alone:
+        wanted = [(alone.table(table.name, cache_bytes=0), ids) for table in tables]
+        alone.lookup_many(wanted)
+        before = wanted[0][0].stats().frames_sent
+        alone.lookup_many(wanted, out=list(out))
+        assert wanted[0][0].stats().frames_sent == before + 1
+    assert (out == np.arange(3)[:, None, None]).all()
+
+
+@pytest.mark.parametrize(
+    ("init", "mean", "std"), [(embank.Uniform(-1, 3, seed=5), 1, 4 / 12**0.5), (embank.Normal(2, 0.5, seed=5), 2, 0.5)]
+)
+def test_first_values_follow_the_initialiser_and_are_the_same_on_worker_and_shard(client, new_table, init, mean, std):
+    table, ids = new_table(dim=16, init=init), np.arange(4_000)
+    first = table.lookup(ids)
+    assert (first.mean(), first.std()) == pytest.approx((mean, std), abs=0.02)
+    table.read(ids)
+    assert client.census(table.name) == (0, 0), "looking created rows"
+    table.update(ids, np.zeros_like(first))
+    table.flush()
+    assert client.census(table.name) == (4_000, 4_000)
+    assert (table.read(ids)[0] == first).all()
+
+
+def test_a_batch_larger_than_a_frame_goes_through(new_table):
+    table, ids = new_table(dim=1024, cache_bytes=0), np.arange(20_000)
+    gradients = np.broadcast_to(ids[:, None], (len(ids), 1024)).astype(np.float32)
+    table.update(ids, gradients)
+    table.flush()
+    assert (table.read(ids)[0] == -gradients).all()
+
+
+def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table, name):
+    created = new_table(optimizer=embank.Adam(lr=0.05), init=embank.Normal(0, 0.01, seed=2**63), read_bound=7)
+    assert client.table(name).info == created.info in client.tables()
+    assert created.optimizer == embank.Adam(lr=0.05)
+    changed = client.table(name, write_bound=3).info
+    assert (changed.read_bound, changed.write_bound) == (7, 3)
+
+
+def test_opening_a_table_again_gives_the_same_cache(new_table):
+    new_table(adaptive=False).update([1], [[1, 1]])
+    assert new_table().lookup([1]).tolist() == [[-1, -1]]
+    assert new_table().stats().updates_accepted == 1
+
+
+def test_a_dropped_table_refuses_its_workers_and_its_name_starts_afresh(client, new_table, name):
+    with embank.connect(client.address) as other:
+        table = new_table(other, cache_bytes=0)
+        table.update([1], [[1, 1]])
+        table.flush()
+        client.drop_table(name)
+
+        def refused():
+            try:
+                table.lookup([1])
+            except embank.Refused as error:
+                return "dropped" in str(error)
+
+        wait_until(refused, "the worker hears of it")
+    assert new_table(dim=3).lookup([1]).tolist() == [[0, 0, 0]]
+
+
+def test_a_held_update_is_sent_in_the_background_with_no_further_call(client, new_table):
+    with embank.connect(client.address) as worker:
+        table = new_table(worker, adaptive=False, max_age=0.5)
+        for _ in range(5):
+            table.lookup([1])
+            table.update([1], [[1, 1]])
+        wait_until(lambda: new_table().read([1])[1][0] == 5, "the update arrives", patience_s=20)
+
+
+@cached_or_not
+def test_threads_can_share_a_table(new_table, cache_bytes):
+    table, ids = new_table(dim=4, write_bound=2, cache_bytes=cache_bytes), np.arange(50)
+    seen = np.zeros((4, 100))
+
+    def train(column):
+        for step in range(100):
+            seen[column, step] = table.lookup(ids)[:, column].mean()
+            table.update(ids, np.tile(-np.eye(4)[column], (len(ids), 1)))
+
+    threads = [threading.Thread(target=train, args=(column,)) for column in range(4)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    table.flush()
+    assert (seen == np.arange(100)).all()
+    assert (table.read(ids)[0] == 100).all()
