@@ -53,8 +53,14 @@ fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Refusal
 }
 
 fn open_table(catalog: &mut Catalog, name: &str, spec: &TableSpec, bounds: &Bounds) -> Result<(), Refusal> {
-    let is_plain = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
-    ensure(is_plain, || format!("a table's name must have 1 to {MAX_NAME_BYTES} bytes of printable text"))?;
+    // Names end up in commands and in the names of exported files, so none may look like a path or a flag.
+    let is_plain =
+        !name.starts_with(['.', '-']) && name.chars().all(|it| it.is_alphanumeric() || "_-.".contains(it));
+    ensure(is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()), || {
+        format!(
+            "a table's name must be 1 to {MAX_NAME_BYTES} letters, digits, '_', '-' and '.', not beginning with the last two"
+        )
+    })?;
     spec.check().and(bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
 
     let revision = catalog.revision + 1;
