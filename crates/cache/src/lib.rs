@@ -28,9 +28,10 @@ mod update;
 mod writer;
 
 pub use cache::Cache;
+pub use embank_wire::Histogram;
 pub use error::{Error, Lost};
 pub use exact::ExactRead;
 pub use lookup::Lookup;
 pub use settings::Settings;
-pub use stats::{Histogram, Stats};
+pub use stats::Stats;
 pub use update::Flush;

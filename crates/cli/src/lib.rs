@@ -13,6 +13,7 @@ mod logs;
 mod server;
 mod status;
 mod tables;
+mod top;
 mod up;
 
 use std::ffi::OsString;
@@ -53,6 +54,7 @@ enum Command {
     Server(server::Args),
     Coordinator(coordinator::Args),
     Status(status::Args),
+    Top(top::Args),
     Tables(tables::Args),
     Drain(drain::Args),
     AcceptLoss(accept_loss::Args),
@@ -75,6 +77,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Server(args) => server::run(args),
         Command::Coordinator(args) => coordinator::run(args),
         Command::Status(args) => status::run(args),
+        Command::Top(args) => top::run(args),
         Command::Tables(args) => tables::run(args),
         Command::Drain(args) => drain::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),

@@ -25,6 +25,7 @@ mod connection;
 mod error;
 mod operator;
 mod options;
+mod report;
 mod router;
 mod shared;
 mod state;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use embank_link::Link;
 use embank_rows::{Bounds, ShardId, TableSpec};
+use embank_wire::activity::WorkerReport;
 use embank_wire::control::{Answer, Call, Census, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
 use embank_wire::{Role, Routes, Table};
@@ -67,6 +68,14 @@ impl Operator {
     pub fn status(&self) -> Result<Status> {
         match self.call(Call::Status)? {
             Answer::Status(status) => Ok(*status),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The sum of what workers have reported to a coordinator.
+    pub fn workers(&self) -> Result<WorkerReport> {
+        match self.call(Call::Workers)? {
+            Answer::Workers(sum) => Ok(*sum),
             other => Err(unexpected(other)),
         }
     }

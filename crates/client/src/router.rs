@@ -37,7 +37,7 @@ pub(crate) enum Event {
 pub(crate) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: Routes) {
     let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
     let security = shared.options.security.clone();
-    tokio::spawn(watch(coordinators, security.clone(), routes.cluster, events.clone()));
+    tokio::spawn(watch(shared.clone(), coordinators, routes.cluster, events.clone()));
     let dialler = Arc::new(Dialler { security, events, traffic: shared.traffic.clone() });
     let mut router = Router { dialler, routes: None, servers: BTreeMap::new() };
     let mut heard = vec![Event::Routes(routes)];

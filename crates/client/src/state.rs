@@ -112,7 +112,7 @@ impl State {
     pub fn abandon(&mut self, handle: Handle) -> Result<(), Lost> {
         let Some(Open { mut cache, .. }) = self.open.remove(&handle) else { return Ok(()) };
         let lost = cache.abandon();
-        self.closed.insert(handle, cache.stats());
+        self.closed.insert(handle, Stats { cached_rows: 0, dirty_rows: 0, bytes: 0, ..cache.stats() });
         lost
     }
 
@@ -122,6 +122,11 @@ impl State {
 
     pub fn stats(&self, handle: Handle) -> Stats {
         self.open.get(&handle).map_or_else(|| self.closed[&handle].clone(), |open| open.cache.stats())
+    }
+
+    /// The counts of every table that was ever opened.
+    pub fn all_stats(&self) -> impl Iterator<Item = Stats> {
+        self.open.values().map(|open| open.cache.stats()).chain(self.closed.values().cloned())
     }
 
     /// The open tables of the current history.

@@ -1,10 +1,11 @@
-//! Follows the routes, through whichever coordinator is alive.
+//! Follows the routes through whichever coordinator is alive, and reports to it in return.
 //!
 //! Nothing else depends on this: while no coordinator answers, the last routes stay in use.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use embank_link::Security;
 use embank_wire::control::{Answer, Call};
 use embank_wire::{ClusterId, Role};
 use tokio::sync::mpsc;
@@ -12,62 +13,77 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Result};
 use crate::options::backoff;
+use crate::report::Reporter;
 use crate::router::Event;
+use crate::shared::Shared;
 
 /// Three missed heartbeats. A coordinator may die with a primary, and then this is part of the stall.
 const SILENCE: Duration = Duration::from_millis(1_500);
 
-/// Sends every coordinator's news of `cluster` to the router, for as long as the runtime lives.
+/// Sends the coordinators' news of `cluster` to the router, for as long as the runtime lives.
 pub(crate) async fn watch(
+    shared: Arc<Shared>,
     coordinators: Vec<String>,
-    security: Security,
     cluster: ClusterId,
     events: mpsc::Sender<Event>,
 ) {
-    let mut failures = 0;
+    let mut watch = Watch { shared, cluster, events, reporter: Reporter::default(), failures: 0 };
     for address in coordinators.iter().cycle() {
         // Once all have failed, the fault is more likely slowness than silence.
-        let rounds = failures / coordinators.len() as u32;
+        let rounds = watch.failures / coordinators.len() as u32;
         sleep(backoff(rounds)).await;
-        let follower = Follower { address, security: &security, cluster, events: &events };
-        let Err(error) = follower.follow(SILENCE * (1 + rounds.min(2)), &mut failures).await;
-        failures += 1;
-        let _ = events.send(Event::Coordinator(Some(error.to_string()))).await;
+        let Err(error) = watch.follow(Patience { address, limit: SILENCE * (1 + rounds.min(2)) }).await;
+        watch.failures += 1;
+        watch.tell(Event::Coordinator(Some(error.to_string()))).await;
     }
 }
 
-struct Follower<'a> {
-    address: &'a str,
-    security: &'a Security,
+struct Watch {
+    shared: Arc<Shared>,
     cluster: ClusterId,
-    events: &'a mpsc::Sender<Event>,
+    events: mpsc::Sender<Event>,
+    reporter: Reporter,
+    /// Connections since the last sign of life.
+    failures: u32,
 }
 
-impl Follower<'_> {
-    async fn follow(&self, patience: Duration, failures: &mut u32) -> Result<std::convert::Infallible> {
-        let mut link =
-            self.within(patience, embank_link::connect(self.address, self.security, Role::Worker)).await?;
-        self.within(patience, link.sender.send(&Call::Watch)).await?;
+impl Watch {
+    async fn follow(&mut self, with: Patience<'_>) -> Result<Infallible> {
+        let mut link = with
+            .wait(embank_link::connect(with.address, &self.shared.options.security, Role::Worker))
+            .await?;
+        with.wait(link.sender.send(&Call::Watch)).await?;
         loop {
-            match self.within(patience, link.receiver.receive()).await? {
+            match with.wait(link.receiver.receive()).await? {
                 Answer::Routes(routes) if routes.cluster == self.cluster => {
-                    let _ = self.events.send(Event::Routes(routes)).await;
-                    let _ = self.events.send(Event::Coordinator(None)).await;
+                    self.tell(Event::Routes(routes)).await;
+                    self.tell(Event::Coordinator(None)).await;
                 }
-                Answer::Routes(_) => return Err(self.trouble("it now belongs to another cluster")),
-                Answer::Alive => *failures = 0,
-                Answer::Unavailable(why) => return Err(self.trouble(&why)),
-                other => return Err(self.trouble(&format!("it answered {other:?}"))),
+                Answer::Routes(_) => return Err(with.trouble("it now belongs to another cluster")),
+                Answer::Alive => self.failures = 0,
+                other => return Err(with.trouble(&format!("it answered {other:?}"))),
+            }
+            if let Some(report) = self.reporter.poll(&self.shared) {
+                with.wait(link.sender.send(&report)).await?;
             }
         }
     }
 
-    async fn within<T>(
-        &self,
-        patience: Duration,
-        step: impl Future<Output = Result<T, embank_link::Error>>,
-    ) -> Result<T> {
-        let ended = timeout(patience, step).await.map_err(|_| self.trouble("it is silent"))?;
+    async fn tell(&self, event: Event) {
+        // The router is gone only when the runtime is about to go too.
+        let _ = self.events.send(event).await;
+    }
+}
+
+/// How long to wait for each step with one coordinator.
+struct Patience<'a> {
+    address: &'a str,
+    limit: Duration,
+}
+
+impl Patience<'_> {
+    async fn wait<T>(&self, step: impl Future<Output = Result<T, embank_link::Error>>) -> Result<T> {
+        let ended = timeout(self.limit, step).await.map_err(|_| self.trouble("it is silent"))?;
         ended.map_err(|error| Error::at(self.address, error))
     }
 

@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::sync::Arc;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -35,6 +35,23 @@ impl Page<'_> {
 
     pub fn single(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
         metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    /// A worker's histogram, whose values are `per_unit` to the metric's unit.
+    pub fn histogram(
+        &mut self,
+        name: &str,
+        help: &str,
+        it: &embank_wire::Histogram,
+        per_unit: f64,
+    ) -> fmt::Result {
+        let top = |bits: usize| {
+            if bits + 1 == it.buckets.len() { f64::MAX } else { ((1u64 << bits) - 1) as f64 / per_unit }
+        };
+        let buckets: Vec<_> =
+            it.buckets.iter().enumerate().map(|(bits, &count)| (top(bits), count)).collect();
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        metric.encode_histogram::<NoLabelSet>(it.sum as f64 / per_unit, it.count(), &buckets, None)
     }
 
     /// One series for each value of `label`.

@@ -5,6 +5,7 @@
 use embank_rows::{Bounds, ShardId, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
+use crate::activity::WorkerReport;
 use crate::cluster::{ClusterId, Routes, ServerId, Table};
 use crate::status::Status;
 
@@ -14,11 +15,14 @@ use crate::status::Status;
 pub enum Call {
     /// Turns the connection into a stream: [`Answer::Routes`] at once and whenever they change, and
     /// [`Answer::Alive`] twice a second for as long as this coordinator can read the map.
+    /// The caller may then send [`WorkerReport`]s.
     Watch,
     /// Creates the table unless it exists with this `spec`, and sets its bounds: [`Answer::Table`].
     OpenTable { name: String, spec: TableSpec, bounds: Bounds },
     /// For [`Answer::Status`].
     Status,
+    /// For [`Answer::Workers`].
+    Workers,
     /// Deletes a table and its rows. It goes by id, so that a repeat cannot hit a successor.
     DropTable { table: TableId },
     /// Starts moving all shards off a server or, if not `drained`, lets it hold shards again.
@@ -30,7 +34,7 @@ pub enum Call {
 impl Call {
     /// Whether a worker's token is enough for this call.
     pub fn is_open_to_workers(&self) -> bool {
-        matches!(self, Self::Watch | Self::OpenTable { .. } | Self::Status)
+        matches!(self, Self::Watch | Self::OpenTable { .. } | Self::Status | Self::Workers)
     }
 }
 
@@ -45,6 +49,8 @@ pub enum Answer {
     Table(Table, Routes),
     /// The cluster as this coordinator sees it.
     Status(Box<Status>),
+    /// The sum of the workers' reports to this coordinator, since it started.
+    Workers(Box<WorkerReport>),
     /// The change is stored in the map.
     Done,
     /// The call cannot succeed as it stands, and changed nothing.

@@ -4,11 +4,13 @@
 //! [`Hello`] and its answer. After that a worker sends a server lists of [`Request`]s, for any of the
 //! shards and tables there, and gets lists of [`Reply`]s.
 
+pub mod activity;
 mod cluster;
 mod columns;
 pub mod control;
 pub mod frame;
 mod hello;
+mod histogram;
 mod pulled;
 mod pushed;
 pub mod status;
@@ -18,6 +20,7 @@ mod worker;
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, Table};
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
+pub use histogram::Histogram;
 pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRows, WantedRowsBuilder};
 pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder};
 pub use time::Time;

@@ -97,6 +97,8 @@ pub struct ShardStatus {
     pub epoch: Epoch,
     /// How far its log was committed when its replicas last reported.
     pub committed: LogIndex,
+    /// How many more entries its primary had logged by then, which were waiting for a disk or the backup.
+    pub lag: u64,
 }
 
 /// How a shard is doing, from best to worst.

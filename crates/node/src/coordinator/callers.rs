@@ -24,6 +24,7 @@ pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<
             }
             Call::Watch => return stream_routes(coordinator, link).await,
             Call::Status => Answer::Status(Box::new(coordinator.status())),
+            Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
             call => change(coordinator, call, &link).await.unwrap_or_else(|failure| match failure {
                 Failure::Refused(why) => Answer::Refused(why),
                 Failure::Unavailable(why) => Answer::Unavailable(why),
@@ -36,10 +37,14 @@ pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let mut routes = coordinator.routes.subscribe();
     routes.mark_changed();
+    let reporting = coordinator.workers.join(link.peer);
     loop {
         let news = tokio::select! {
             news = tokio::time::timeout(BETWEEN_SIGNS_OF_LIFE, routes.changed()) => news,
-            ended = link.receiver.receive::<()>() => return Ok(ended?),
+            report = link.receiver.receive() => {
+                reporting.add(report?, coordinator.map().settings.shards);
+                continue;
+            }
         };
         let answer = match news {
             Ok(_) => Answer::Routes(Routes::clone(&routes.borrow_and_update())),
@@ -83,6 +88,6 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         }
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::AcceptLoss { shard } => Some(Change::AcceptLoss { shard }),
-        Call::Watch | Call::Status => None,
+        Call::Watch | Call::Status | Call::Workers => None,
     }
 }

@@ -10,6 +10,7 @@ mod observe;
 mod register;
 mod servers;
 mod stored;
+mod workers;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -73,6 +74,7 @@ struct Coordinator {
     /// Why the register cannot be used, if it cannot.
     trouble: Mutex<Option<String>>,
     seats: Mutex<HashMap<ServerId, servers::Seat>>,
+    workers: workers::Workers,
 }
 
 /// Runs a coordinator until it is wished to stop. `ready` is told its address once it answers there.
@@ -105,6 +107,7 @@ async fn serve(settings: CoordinatorSettings, ready: impl FnOnce(&str)) -> Resul
         jobs,
         trouble: Mutex::default(),
         seats: Mutex::default(),
+        workers: workers::Workers::default(),
     });
     keeper::start(coordinator.clone(), store, queue)?;
     endpoints.show(coordinator.clone());

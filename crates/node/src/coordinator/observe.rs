@@ -74,7 +74,10 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
         (true, false) => ShardCondition::Rebuilding,
         (false, _) => ShardCondition::Waiting,
     };
-    let committed = coordinator.shard_reports(id).iter().map(|(_, report)| report.committed.index).max();
+    let reports = coordinator.shard_reports(id);
+    let committed = reports.iter().map(|(_, report)| report.committed.index).max();
+    let lags = reports.iter().filter(|(_, report)| report.backup.is_some());
+    let lag = lags.map(|(_, report)| report.tip.index.0.saturating_sub(report.committed.index.0)).max();
     ShardStatus {
         id,
         primary: map.primary(id),
@@ -82,6 +85,7 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
         state,
         epoch: placement.epoch(),
         committed: committed.unwrap_or_default(),
+        lag: lag.unwrap_or(0),
     }
 }
 
@@ -104,7 +108,7 @@ impl Observable for Coordinator {
         )?;
         page.gauge("embank_history", "Raised by a restore or an accepted loss.", status.history.0)?;
         page.gauge("embank_tables", "Tables in the cluster.", status.tables.len())?;
-        page.gauge("embank_workers", "Workers that follow this coordinator.", self.routes.receiver_count())
+        self.workers.describe(page)
     }
 
     fn readiness(&self) -> Result<(), String> {

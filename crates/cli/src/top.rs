@@ -1,0 +1,291 @@
+//! `embank top`.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use console::{Term, style};
+use embank_client::{Operator, Options};
+use embank_wire::activity::{Activity, Holdings};
+use embank_wire::status::{ServerCondition, ShardCondition, ShardStatus, Status};
+
+use crate::columns::columns;
+use crate::flags::{ClusterArgs, seconds};
+use crate::{bytes, say};
+
+const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
+const TREND_LENGTH: usize = 30;
+
+/// Watch throughput, waits, skew between shards, replica lag and memory, live
+///
+/// Each worker reports to one coordinator, so name them all. Ctrl-C ends it.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank top 127.0.0.1:7400
+  embank top a:7400,b:7400,c:7400 --interval 10 --once")]
+pub(crate) struct Args {
+    /// The time between screens, over which rates are taken. Workers report once a second
+    #[arg(long, default_value = "3", value_name = "SECONDS", value_parser = seconds)]
+    interval: Duration,
+    /// Print one screen and exit
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let (operator, terminal) = (args.cluster.operator()?, Term::stdout());
+    operator.status()?;
+    let mut sources = Source::all(&args.cluster)?;
+    let mut trend = VecDeque::new();
+    let mut sampled_at = Instant::now();
+    loop {
+        std::thread::sleep(args.interval);
+        let (done, held) = sources
+            .iter_mut()
+            .filter_map(Source::sample)
+            .fold((Activity::default(), Holdings::default()), |(done, held), (more_done, more_held)| {
+                (done.plus(&more_done), held.plus(more_held))
+            });
+        let seconds = std::mem::replace(&mut sampled_at, Instant::now()).elapsed().as_secs_f64();
+        trend.push_back(done.lookups as f64 / seconds);
+        trend.drain(..trend.len().saturating_sub(TREND_LENGTH));
+
+        let (height, width) = terminal.size();
+        let text = match operator.status() {
+            Ok(status) => {
+                Screen { status, done, held, seconds, trend: &trend }.draw(height.into(), width.into())
+            }
+            Err(error) if args.once => return Err(error.into()),
+            Err(error) => error.to_string(),
+        };
+        if args.once {
+            say(text);
+            return Ok(());
+        }
+        terminal.clear_screen()?;
+        terminal.write_line(&text)?;
+    }
+}
+
+/// One coordinator's sum of its workers' reports.
+struct Source {
+    operator: Operator,
+    last: Option<Activity>,
+}
+
+impl Source {
+    fn all(cluster: &ClusterArgs) -> Result<Vec<Self>> {
+        let options = Options {
+            timeout: Duration::from_secs(1),
+            security: cluster.security.load()?,
+            ..Options::default()
+        };
+        let start = |address| {
+            let mut source = Self { operator: Operator::new(address, options.clone())?, last: None };
+            source.sample();
+            Ok(source)
+        };
+        cluster.address.split(',').map(start).collect()
+    }
+
+    /// What was done since the last sample, and is held now, if the coordinator answered both times.
+    fn sample(&mut self) -> Option<(Activity, Holdings)> {
+        let earlier = self.last.take();
+        let now = self.operator.workers().ok()?;
+        Some((self.last.insert(now.done).since(&earlier?), now.held))
+    }
+}
+
+struct Screen<'a> {
+    status: Status,
+    /// In the last so many `seconds`.
+    done: Activity,
+    held: Holdings,
+    seconds: f64,
+    trend: &'a VecDeque<f64>,
+}
+
+impl Screen<'_> {
+    fn draw(&self, height: usize, width: usize) -> String {
+        let mut lines = self.summary();
+        lines.push(String::new());
+        lines.extend(self.shard_map(width));
+        lines.push(String::new());
+        let room = height.saturating_sub(lines.len() + 2).max(1);
+        lines.push(self.worst_shards(room));
+        lines.join("\n")
+    }
+
+    fn summary(&self) -> Vec<String> {
+        let Self { status, done, held, .. } = self;
+        let up = status.servers.iter().filter(|it| it.state != ServerCondition::Dead).count();
+        let healthy = status.shards.iter().filter(|it| it.state <= ShardCondition::Moving).count();
+        let (servers, shards) = (status.servers.len(), status.shards.len());
+        let heading = format!(
+            "{up} of {servers} servers up, {healthy} of {shards} shards healthy, {} workers",
+            held.workers
+        );
+        let heading = if up == servers && healthy == shards { style(heading) } else { style(heading).red() };
+
+        let local = |moved: u64, all: u64| {
+            format!("{:3.0}% local", 100.0 * all.saturating_sub(moved) as f64 / all.max(1) as f64)
+        };
+        let bandwidth = |count: u64| bytes::show((count as f64 / self.seconds) as u64);
+        let wait_ms = |share| done.wait_us.quantile(share) as f64 / 1e3;
+        let peak = self.trend.iter().copied().fold(0.0, f64::max);
+        let trend: String = self.trend.iter().map(|&rate| bar(rate, peak)).collect();
+        let mut lines = vec![
+            heading.bold().to_string(),
+            format!(
+                "lookups  {:>9}  {}  {trend}",
+                self.rate(done.lookups),
+                local(done.rows_pulled, done.lookups)
+            ),
+            format!(
+                "updates  {:>9}  {}  {} unacknowledged, {} lost",
+                self.rate(done.updates),
+                local(done.rows_pushed, done.updates),
+                short(held.unacknowledged as f64),
+                done.updates_lost
+            ),
+            format!(
+                "wait     mean {:.2} ms, p50 under {:.1} ms, p99 under {:.1} ms",
+                done.wait_us.mean() / 1e3,
+                wait_ms(0.5),
+                wait_ms(0.99)
+            ),
+            format!(
+                "stale    mean {:.1} updates, p99 at most {}",
+                done.staleness.mean(),
+                done.staleness.quantile(0.99)
+            ),
+            format!(
+                "network  {}/s from workers, {}/s to them, {} retries",
+                bandwidth(done.bytes_sent),
+                bandwidth(done.bytes_received),
+                done.retries
+            ),
+            format!("memory   {}; {} in caches", self.memory(), bytes::show(held.cache_bytes)),
+        ];
+        lines.extend(
+            status
+                .trouble
+                .iter()
+                .map(|why| style(format!("Failover cannot happen: {why}")).red().to_string()),
+        );
+        lines
+    }
+
+    fn memory(&self) -> String {
+        let usages = || self.status.servers.iter().filter_map(|server| Some((server.id, server.usage?)));
+        let used = bytes::show(usages().map(|(_, it)| it.memory_bytes).sum());
+        let fullest =
+            usages().map(|(id, it)| (it.memory_bytes * 100 / it.memory_budget_bytes.max(1), id)).max();
+        fullest.map_or("unknown".into(), |(percent, id)| {
+            format!("{used} on servers, most on {id} ({percent}% full)")
+        })
+    }
+
+    /// One character for each shard, so that hundreds fit and an odd one stands out.
+    fn shard_map(&self, width: usize) -> Vec<String> {
+        let shards = &self.status.shards;
+        let busiest = shards.iter().map(|shard| self.moved(shard)).max().unwrap_or(0) as f64;
+        let mean = self.done.rows_moved.iter().map(|&rows| rows as f64).sum::<f64>() / shards.len() as f64;
+        let cell = |shard: &ShardStatus| match shard.state {
+            ShardCondition::Healthy | ShardCondition::Moving => {
+                style(bar(self.moved(shard) as f64, busiest)).green()
+            }
+            ShardCondition::Rebuilding => style('r').yellow(),
+            ShardCondition::Waiting => style('W').red(),
+            ShardCondition::Lost => style('L').red().reverse(),
+        };
+        let line = |some: &[ShardStatus]| {
+            format!(
+                "{:>7}  {}",
+                some[0].id,
+                some.iter().map(|shard| cell(shard).to_string()).collect::<String>()
+            )
+        };
+        let skew = if mean > 0.0 { busiest / mean } else { 1.0 };
+        let mut lines =
+            vec![format!("shards   the busiest moves {skew:.2}x the mean (r rebuilding, W waiting, L lost)")];
+        lines.extend(shards.chunks((width.saturating_sub(9) / 10).max(1) * 10).map(line));
+        lines
+    }
+
+    /// Those in trouble, and then the busiest.
+    fn worst_shards(&self, room: usize) -> String {
+        let mut shards: Vec<_> = self.status.shards.iter().collect();
+        shards.sort_by_key(|shard| Reverse((shard.state, self.moved(shard))));
+        let row = |shard: &ShardStatus| {
+            let primary = self.status.servers.iter().find(|server| Some(server.id) == shard.primary);
+            [
+                shard.id.to_string(),
+                format!("{:?}", shard.state).to_lowercase(),
+                self.rate(self.moved(shard)),
+                shard.lag.to_string(),
+                primary.map_or("-".into(), |server| format!("{} on {}", server.id, server.machine)),
+            ]
+        };
+        columns(["SHARD", "STATE", "ROWS", "LAG", "PRIMARY"], shards.into_iter().take(room).map(row))
+    }
+
+    fn moved(&self, shard: &ShardStatus) -> u64 {
+        self.done.rows_moved.get(shard.id.0 as usize).copied().unwrap_or(0)
+    }
+
+    fn rate(&self, count: u64) -> String {
+        format!("{}/s", short(count as f64 / self.seconds))
+    }
+}
+
+fn bar(value: f64, peak: f64) -> char {
+    BARS[((value / peak.max(1.0) * 7.0).round() as usize).min(7)]
+}
+
+fn short(number: f64) -> String {
+    let unit = [(1e9, "G"), (1e6, "M"), (1e3, "k")].into_iter().find(|(size, _)| number >= *size);
+    unit.map_or(format!("{number:.0}"), |(size, name)| format!("{:.1} {name}", number / size))
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn a_hundred_and_twenty_shards_fit_a_small_terminal_with_the_lost_one_first() {
+        let shard = |id| ShardStatus {
+            id: ShardId(id),
+            primary: None,
+            in_sync: Vec::new(),
+            state: if id == 77 { ShardCondition::Lost } else { ShardCondition::Healthy },
+            epoch: Default::default(),
+            committed: Default::default(),
+            lag: 3,
+        };
+        let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
+            Default::default();
+        let shards = (0..120).map(shard).collect();
+        let status =
+            Status { cluster, revision, history, durability, redundant, trouble, servers, shards, tables };
+        let done = Activity { lookups: 156_000_000, rows_moved: (0..120).collect(), ..Activity::default() };
+        let trend = VecDeque::from([1.0; TREND_LENGTH]);
+        let text =
+            Screen { status, done, held: Holdings::default(), seconds: 2.0, trend: &trend }.draw(24, 80);
+
+        let text = console::strip_ansi_codes(&text);
+        assert!(text.lines().count() < 24 && text.lines().all(|line| line.chars().count() <= 80), "{text}");
+        assert!(text.contains("78.0 M/s") && text.contains("2.00x the mean"), "{text}");
+        let mut listed = text.lines().skip_while(|line| !line.starts_with("SHARD")).skip(1);
+        assert!(
+            listed.next().unwrap().starts_with("77 ") && listed.next().unwrap().starts_with("119 "),
+            "{text}"
+        );
+    }
+}

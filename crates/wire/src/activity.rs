@@ -1,0 +1,101 @@
+//! The figures that workers send to a coordinator, which adds them up.
+//!
+//! Workers are many and short-lived, so nobody should have to find and scrape them. The figures are
+//! only for people: they may have gaps, and no decision rests on them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+
+/// From one worker, or the sum of several.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    /// What a worker did since its last report.
+    pub done: Activity,
+    /// What it holds now.
+    pub held: Holdings,
+}
+
+/// Counts that only rise, for all tables together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// Ids looked up, duplicates included.
+    pub lookups: u64,
+    /// Rows that had to come from their shards.
+    pub rows_pulled: u64,
+    /// Updates accepted.
+    pub updates: u64,
+    /// Gradients sent, each the sum of one or more updates.
+    pub rows_pushed: u64,
+    /// Updates that were refused or are of unknown outcome.
+    pub updates_lost: u64,
+    /// Requests sent again.
+    pub retries: u64,
+    /// Bytes to servers.
+    pub bytes_sent: u64,
+    /// Bytes from servers.
+    pub bytes_received: u64,
+    /// Rows pulled and pushed, for each shard.
+    pub rows_moved: Vec<u64>,
+    /// How many updates a copy lacked by the time it was replaced or checked.
+    pub staleness: Histogram,
+    /// Microseconds from the start of a lookup to its rows.
+    pub wait_us: Histogram,
+}
+
+/// Amounts that rise and fall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// 1, until reports are added up.
+    pub workers: u64,
+    /// Updates that would die with the worker.
+    pub unacknowledged: u64,
+    /// Memory in caches.
+    pub cache_bytes: u64,
+}
+
+impl Activity {
+    /// Both together. The largest value in a histogram is not kept.
+    pub fn plus(&self, other: &Self) -> Self {
+        self.zip(other, u64::saturating_add)
+    }
+
+    /// What was counted after `earlier`.
+    pub fn since(&self, earlier: &Self) -> Self {
+        self.zip(earlier, u64::saturating_sub)
+    }
+
+    fn zip(&self, other: &Self, join: fn(u64, u64) -> u64) -> Self {
+        let histograms = |a: &Histogram, b: &Histogram| Histogram {
+            buckets: std::array::from_fn(|bucket| join(a.buckets[bucket], b.buckets[bucket])),
+            sum: join(a.sum, b.sum),
+            max: u64::MAX,
+        };
+        let moved = |it: &Self, shard| it.rows_moved.get(shard).copied().unwrap_or(0);
+        let shards = 0..self.rows_moved.len().max(other.rows_moved.len());
+        Self {
+            lookups: join(self.lookups, other.lookups),
+            rows_pulled: join(self.rows_pulled, other.rows_pulled),
+            updates: join(self.updates, other.updates),
+            rows_pushed: join(self.rows_pushed, other.rows_pushed),
+            updates_lost: join(self.updates_lost, other.updates_lost),
+            retries: join(self.retries, other.retries),
+            bytes_sent: join(self.bytes_sent, other.bytes_sent),
+            bytes_received: join(self.bytes_received, other.bytes_received),
+            rows_moved: shards.map(|shard| join(moved(self, shard), moved(other, shard))).collect(),
+            staleness: histograms(&self.staleness, &other.staleness),
+            wait_us: histograms(&self.wait_us, &other.wait_us),
+        }
+    }
+}
+
+impl Holdings {
+    /// Both together.
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            workers: self.workers.saturating_add(other.workers),
+            unacknowledged: self.unacknowledged.saturating_add(other.unacknowledged),
+            cache_bytes: self.cache_bytes.saturating_add(other.cache_bytes),
+        }
+    }
+}
