@@ -1,0 +1,90 @@
+# Prometheus alert rules. Each links to what to do about it, in docs/runbook.md.
+# They expect the jobs of prometheus.yml, and one cluster for each Prometheus.
+groups:
+  - name: embank
+    rules:
+      - alert: EmbankShardLost
+        expr: max(embank_shards{state="lost"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No running server can vouch for {{ $value }} shards. Training on them has stopped."
+          runbook: docs/runbook.md#both-copies-are-lost
+
+      - alert: EmbankShardWithoutPrimary
+        expr: max(embank_shards{state="waiting"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards do not serve. Workers are waiting for them."
+          runbook: docs/runbook.md#training-is-stalled-or-slow
+
+      - alert: EmbankShardUnderReplicated
+        expr: max(embank_shards{state="rebuilding"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have been short of a whole second copy for half an hour."
+          runbook: docs/runbook.md#a-server-died
+
+      - alert: EmbankServerDead
+        expr: max(embank_servers{state="dead"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} servers are dead."
+          runbook: docs/runbook.md#a-server-died
+
+      - alert: EmbankNoFailover
+        expr: absent(embank_map_writable == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No coordinator can change the map, so the next failure will stall training."
+          runbook: docs/runbook.md#etcd-or-the-coordinators-are-down
+
+      - alert: EmbankServerFull
+        expr: embank_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes for lack of memory or disk."
+          runbook: docs/runbook.md#a-disk-or-the-memory-filled
+
+      - alert: EmbankMemoryRunningOut
+        expr: embank_memory_bytes / embank_memory_budget_bytes > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory budget."
+          runbook: docs/runbook.md#grow-or-shrink
+
+      - alert: EmbankDiskRunningOut
+        # A server writes a new segment beside the old one, so it needs room for all its rows again.
+        expr: embank_disk_free_bytes < embank_memory_bytes
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has less free disk than its rows take."
+          runbook: docs/runbook.md#a-disk-or-the-memory-filled
+
+      - alert: EmbankSlowDisk
+        expr: histogram_quantile(0.99, rate(embank_sync_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile."
+          runbook: docs/runbook.md#training-is-stalled-or-slow
+
+      - alert: EmbankReplicasDisagree
+        expr: increase(embank_digests_mismatched_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The copies of shard {{ $labels.shard }} computed different rows."
+          runbook: docs/runbook.md#replicas-disagree
+
+      - alert: EmbankUpdatesLost
+        expr: sum(increase(embank_worker_updates_lost_total[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Workers have reported updates as refused, or as of unknown outcome."
+          runbook: docs/runbook.md#a-trainer-got-an-error
