@@ -83,7 +83,8 @@ def test_a_name_cannot_be_a_path(client, bad):
 
 
 @pytest.mark.parametrize(
-    "other", [{"dim": 3}, {"optimizer": embank.Sgd(lr=0.5)}, {"optimizer": embank.Adam()}, {"init": embank.Normal()}]
+    "other",
+    [{"dim": 3}, {"optimizer": embank.Sgd(lr=0.5)}, {"optimizer": embank.Adam()}, {"init": embank.Normal()}],
 )
 def test_a_table_cannot_be_reopened_as_another(client, new_table, name, other):
     before = new_table().info
@@ -106,7 +107,9 @@ def test_an_output_that_cannot_be_filled_is_refused(new_table, out, error):
         new_table().lookup([1, 2], out=out)
 
 
-@pytest.mark.parametrize("optimizer", [embank.Sgd(1e6), embank.Adagrad(1e6), embank.RowwiseAdagrad(1e6), embank.Adam(1e6)])
+@pytest.mark.parametrize(
+    "optimizer", [embank.Sgd(1e6), embank.Adagrad(1e6), embank.RowwiseAdagrad(1e6), embank.Adam(1e6)]
+)
 @pytest.mark.parametrize("wire", ["f32", "int8"])
 def test_the_largest_gradients_allowed_poison_no_row(new_table, optimizer, wire):
     table = new_table(optimizer=optimizer, wire=wire)

@@ -10,10 +10,10 @@ import time
 
 import numpy as np
 import pytest
-from harness import Cluster, free_port, wait_until
-from harness.process import PATIENCE_S
 
 import embank
+from harness import Cluster, free_port, wait_until
+from harness.process import PATIENCE_S
 
 EVERY_SHARD = np.arange(100)
 ONES = np.ones((100, 2), np.float32)
@@ -112,13 +112,17 @@ def test_a_local_cluster_keeps_its_folder_to_itself_and_its_tables_for_next_time
 
 
 def test_a_local_cluster_does_not_outlive_a_killed_program(tmp_path):
-    program = start_python(f"print(embank.local({str(tmp_path)!r}).status()['servers'][0]['pid'], flush=True); input()")
+    program = start_python(
+        f"print(embank.local({str(tmp_path)!r}).status()['servers'][0]['pid'], flush=True); input()"
+    )
     server = int(program.stdout.readline())
     program.kill()
     program.communicate()
 
     def is_gone():
-        state = subprocess.run(["ps", "-o", "stat=", "-p", str(server)], capture_output=True, text=True).stdout
+        state = subprocess.run(
+            ["ps", "-o", "stat=", "-p", str(server)], capture_output=True, text=True
+        ).stdout
         return state.strip()[:1] in ("", "Z")
 
     wait_until(is_gone, "the server ends")
@@ -133,7 +137,10 @@ def test_connecting_skips_dead_coordinators_and_times_out_with_the_reason(client
 
 
 def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(tmp_path, new_table):
-    with Cluster(tmp_path, servers=1, shards=2) as cluster, embank.connect(cluster.address, timeout=3) as client:
+    with (
+        Cluster(tmp_path, servers=1, shards=2) as cluster,
+        embank.connect(cluster.address, timeout=3) as client,
+    ):
         table = new_table(client, write_bound=1, cache_bytes=0)
         cluster.servers[0].pause()
         table.update(EVERY_SHARD, ONES)

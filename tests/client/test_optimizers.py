@@ -31,7 +31,10 @@ class RowwiseAdagrad(torch.optim.Optimizer):
     [
         (embank.Sgd(0.1), lambda row: torch.optim.SGD(row, 0.1)),
         (embank.Adagrad(0.1), lambda row: torch.optim.Adagrad(row, 0.1)),
-        (embank.Adagrad(0.1, 0.01, 2.0), lambda row: torch.optim.Adagrad(row, 0.1, eps=0.01, initial_accumulator_value=2.0)),
+        (
+            embank.Adagrad(0.1, 0.01, 2.0),
+            lambda row: torch.optim.Adagrad(row, 0.1, eps=0.01, initial_accumulator_value=2.0),
+        ),
         (embank.RowwiseAdagrad(0.1), lambda row: RowwiseAdagrad(row, 0.1, 1e-10, 0.0)),
         (embank.RowwiseAdagrad(0.1, 0.01, 2.0), lambda row: RowwiseAdagrad(row, 0.1, 0.01, 2.0)),
         (embank.Adam(0.1), lambda row: torch.optim.SparseAdam(row, 0.1)),

@@ -4,9 +4,9 @@ import threading
 
 import numpy as np
 import pytest
-from harness import wait_until
 
 import embank
+from harness import wait_until
 
 cached_or_not = pytest.mark.parametrize("cache_bytes", [0, 1 << 24])
 
@@ -76,9 +76,12 @@ def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory
 
 
 @pytest.mark.parametrize(
-    ("init", "mean", "std"), [(embank.Uniform(-1, 3, seed=5), 1, 4 / 12**0.5), (embank.Normal(2, 0.5, seed=5), 2, 0.5)]
+    ("init", "mean", "std"),
+    [(embank.Uniform(-1, 3, seed=5), 1, 4 / 12**0.5), (embank.Normal(2, 0.5, seed=5), 2, 0.5)],
 )
-def test_first_values_follow_the_initialiser_and_are_the_same_on_worker_and_shard(client, new_table, init, mean, std):
+def test_first_values_follow_the_initialiser_and_are_the_same_on_worker_and_shard(
+    client, new_table, init, mean, std
+):
     table, ids = new_table(dim=16, init=init), np.arange(4_000)
     first = table.lookup(ids)
     assert (first.mean(), first.std()) == pytest.approx((mean, std), abs=0.02)
