@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+
 from embank.workloads import Stream
 
 BENCH = [sys.executable, "-m", "embank", "bench"]

@@ -2,9 +2,10 @@ import os
 import uuid
 from collections.abc import Callable, Iterator
 
-import embank
 import pytest
 import torch
+
+import embank
 
 
 @pytest.fixture(scope="session")

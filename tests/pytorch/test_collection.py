@@ -2,13 +2,14 @@
 
 from dataclasses import dataclass
 
-import embank
 import pytest
 import torch
-from embank.torch import EmbeddingBagCollection, Optimizer
 from torch import Tensor
 from torch.nn.functional import embedding_bag
 from twins import assert_close, loss_of, random_ids, weight_of
+
+import embank
+from embank.torch import EmbeddingBagCollection, Optimizer
 
 
 @dataclass

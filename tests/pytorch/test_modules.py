@@ -3,12 +3,13 @@
 import copy
 import pickle
 
-import embank
-import embank.torch
 import pytest
 import torch
-from embank.torch import Embedding, EmbeddingBag, Optimizer
 from twins import ROWS, assert_close, loss_of, plain_bag, plain_embedding, random_ids, versions_of, weight_of
+
+import embank
+import embank.torch
+from embank.torch import Embedding, EmbeddingBag, Optimizer
 
 RULES = {
     "sgd": (embank.Sgd(lr=2.0), lambda weights: torch.optim.SGD(weights, lr=2.0)),

@@ -1,14 +1,15 @@
 """Several ranks under DDP, as separate processes on a replicated cluster."""
 
-import embank
-import embank.torch
 import pytest
 import torch
 import torch.distributed as dist
 import torch.multiprocessing
-from harness import Cluster
 from torch import nn
 from twins import assert_close, plain_bag, random_ids, versions_of, weight_of
+
+import embank
+import embank.torch
+from harness import Cluster
 
 
 @pytest.fixture

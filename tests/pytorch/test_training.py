@@ -1,14 +1,15 @@
 """What people do in a training loop works as it does with `nn.Embedding`."""
 
-import embank
-import embank.torch
 import pytest
 import torch
-from embank.torch import Embedding, Optimizer, prefetch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader, TensorDataset
 from twins import assert_close, loss_of, plain_embedding, random_ids, versions_of, weight_of
+
+import embank
+import embank.torch
+from embank.torch import Embedding, Optimizer, prefetch
 
 
 class Trainer:

@@ -1,9 +1,10 @@
 """Plain PyTorch twins of embank's modules, over the ids from 0 to ROWS."""
 
-import embank
 import numpy as np
 import torch
 from torch import Tensor, nn
+
+import embank
 
 ROWS = 50
 

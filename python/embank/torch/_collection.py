@@ -6,12 +6,12 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
-from embank import Table
-from embank.torch._pull import Ids, TableModule, host_ids
-
 import torch
 from torch import Tensor
 from torch.nn import functional
+
+from embank import Table
+from embank.torch._pull import Ids, TableModule, host_ids
 
 
 class KeyedTensor:

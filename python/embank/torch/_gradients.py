@@ -11,10 +11,10 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from embank import Batch, Table
-
 import torch
 from torch import Tensor
+
+from embank import Batch, Table
 
 
 class PendingGradient:

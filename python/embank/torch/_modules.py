@@ -4,12 +4,12 @@ from __future__ import annotations
 
 from typing import Any
 
-from embank import Table
-from embank.torch._pull import Ids, TableModule, host_ids
-
 import torch
 from torch import Tensor
 from torch.nn import functional
+
+from embank import Table
+from embank.torch._pull import Ids, TableModule, host_ids
 
 # PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
 _UNSUPPORTED: dict[str, tuple[object, str]] = {

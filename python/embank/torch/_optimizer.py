@@ -5,13 +5,13 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from embank import Table
-from embank.torch._gradients import pending_gradient
-from embank.torch._pull import table_modules
-
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+
+from embank import Table
+from embank.torch._gradients import pending_gradient
+from embank.torch._pull import table_modules
 
 
 class Optimizer(torch.optim.Optimizer):

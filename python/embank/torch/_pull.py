@@ -8,12 +8,12 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
 from embank import Batch, Table
 from embank.torch._gradients import track
-from numpy.typing import NDArray
-
-import torch
-from torch import Tensor, nn
 
 Ids = NDArray[np.int64]
 
