@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use embank_wire::frame::{self, HEADER_BYTES, Header};
 use embank_wire::{Hello, Malformed, Role, Welcome};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::framed::{Receiver, Sender};
@@ -17,6 +18,9 @@ use crate::{Error, Link, tls};
 
 /// How long either side gives the whole handshake.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a caller's packets may go unanswered until it is let in. The peer's kernel answers them
+/// however busy its process is, so this tells a broken path from a slow node, which gets [`PATIENCE`].
+const PATIENCE_WITH_PATH: Duration = Duration::from_millis(1_500);
 /// The largest frame that is read from a peer who has not proved anything yet.
 pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
 /// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
@@ -39,9 +43,11 @@ pub(crate) async fn accept(stream: TcpStream, peer: SocketAddr, security: &Secur
 }
 
 async fn call(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
-    let mut stream = TcpStream::connect(address).await?;
+    let mut stream = dial(address).await?;
     let peer = stream.peer_addr()?;
-    tune(&stream)?;
+    // A caller that awaits the greeting sends nothing, so only a probe can find that the node's end is gone.
+    let socket = SockRef::from(&stream).try_clone()?;
+    tune(&socket, Duration::from_secs(1), Some(PATIENCE_WITH_PATH))?;
     let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &security.tls_client) {
         (false, None) => plain(stream),
         (true, Some(config)) => {
@@ -54,13 +60,16 @@ async fn call(address: &str, security: &Security, role: Role) -> Result<Link, Er
     };
     sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
-        Welcome::Accepted => Ok(Link { sender, receiver, role, peer }),
+        Welcome::Accepted => {
+            tune(&socket, KEEPALIVE, None)?;
+            Ok(Link { sender, receiver, role, peer })
+        }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
 }
 
 async fn answer(mut stream: TcpStream, peer: SocketAddr, security: &Security) -> Result<Link, Error> {
-    tune(&stream)?;
+    tune(&SockRef::from(&stream), KEEPALIVE, None)?;
     let mut greeting = Vec::new();
     frame::encode(&security.tls_server.is_some(), &mut greeting)?;
     stream.write_all(&greeting).await?;
@@ -92,9 +101,27 @@ async fn read_greeting(stream: &mut TcpStream) -> Result<bool, Error> {
     Ok(header.open(&body)?)
 }
 
-fn tune(stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(PATIENCE))
+/// Tries each address that the name has. A fresh attempt is sooner than TCP's own third one.
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    for resolved in lookup_host(address).await? {
+        failure = match timeout(PATIENCE_WITH_PATH, TcpStream::connect(resolved)).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(error)) => error,
+            Err(_) => io::ErrorKind::TimedOut.into(),
+        };
+    }
+    Err(failure)
+}
+
+fn tune(socket: &Socket, probe_after: Duration, give_up_after: Option<Duration>) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(probe_after).with_interval(probe_after.min(PATIENCE)),
+    )?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(give_up_after)?;
+    Ok(())
 }
 
 fn plain(stream: TcpStream) -> (Sender, Receiver) {
@@ -118,5 +145,5 @@ fn blame_certificate(error: io::Error) -> Error {
 async fn in_time(handshake: impl Future<Output = Result<Link, Error>>) -> Result<Link, Error> {
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the handshake timed out");
     // Boxed, or its state would be part of every long-lived task that once made a connection.
-    tokio::time::timeout(PATIENCE, Box::pin(handshake)).await.map_err(late)?
+    timeout(PATIENCE, Box::pin(handshake)).await.map_err(late)?
 }
