@@ -152,7 +152,7 @@ impl Log {
         out.disk(Command::Reset { after: (base.epoch, base.index) });
         self.shape = Shape::empty_after(base);
         self.forget_after(LogIndex(0));
-        (self.committed, self.anchor) = (base.index, base.index);
+        (self.saved, self.committed, self.anchor) = (base.index, base.index, base.index);
     }
 
     fn forget_after(&mut self, index: LogIndex) {
