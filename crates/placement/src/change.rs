@@ -127,15 +127,18 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Re
 
 /// Whether the shard has no primary, and no running server could become one and get the rows.
 pub(crate) fn is_lost(map: &ClusterMap, watch: &Watch, shard: ShardId) -> bool {
-    let copies = || watch.reports().filter_map(|report| watch.replica(report.member, shard));
-    let can_get_rows = |member: Member| {
-        let log = watch.replica(member, shard);
-        log.is_none_or(|log| copies().any(|copy| copy.rows != RowsHeld::Missing && copy.tip >= log.base))
-    };
+    let can_get_rows = |member| watch.reports().any(|other| has_rows_for(watch, shard, other.member, member));
     map.placement(shard)
         .active
         .is_some_and(|pair| !pair.members().any(|member| watch.is_overdue(map, member)))
         && !watch.eligible(map, shard).into_iter().any(can_get_rows)
+}
+
+/// Whether `keeper` has rows that `primary`'s log carries on from. They may be the same server.
+fn has_rows_for(watch: &Watch, shard: ShardId, keeper: Member, primary: Member) -> bool {
+    let base = watch.replica(primary, shard).map(|log| log.base).unwrap_or_default();
+    let kept = watch.replica(keeper, shard);
+    kept.map_or(keeper == primary, |kept| kept.rows != RowsHeld::Missing && kept.tip >= base)
 }
 
 fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<(), Refusal> {
@@ -147,10 +150,18 @@ fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<()
     let mut members: Vec<Member> = watch.reports().map(|report| report.member).collect();
     members.retain(|&member| map.is_running(member));
     members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
-    let primary = *(members.iter())
-        .find(|member| copy(member).is_none_or(|copy| copy.rows != RowsHeld::Missing))
+
+    // The newest log that has rows to go with it, its own or a partner's.
+    let pair_up = |primary: Member| {
+        let has_rows = has_rows_for(watch, shard, primary, primary);
+        let backup = members.iter().copied().find(|&other| {
+            map.are_apart(primary.server, other.server)
+                && (has_rows || has_rows_for(watch, shard, other, primary))
+        });
+        (has_rows || backup.is_some()).then_some((primary, backup))
+    };
+    let (primary, backup) = (members.iter().copied().find_map(pair_up))
         .ok_or_else(|| Refusal("no running server can take the shard: start one".to_owned()))?;
-    let backup = members.iter().copied().find(|other| map.are_apart(primary.server, other.server));
     ensure(backup.is_some() || map.settings.min_copies < 2, || {
         "the shard needs servers on two machines: start another".to_owned()
     })?;

@@ -15,6 +15,8 @@ pub struct Witness {
     pub tip: Position,
     /// Its previous run synced its logs before it stopped.
     pub clean_start: bool,
+    /// It has seen the map that is being changed, so it is not a run from before the active epoch.
+    pub has_seen_map: bool,
 }
 
 /// The witnesses that may be the next primary, given at most one for each server.
@@ -35,16 +37,17 @@ pub fn eligible(
         return witnesses.iter().map(|witness| witness.member).collect();
     };
 
-    // After both holders have restarted, either disk may be old, but not both. An empty or damaged
-    // one confirms nothing, for then nobody can tell whether the other is old.
+    // After both holders have restarted, either disk may be old or damaged, but not both.
     let restarted: Option<Vec<&Witness>> = active
         .members()
         .map(|holder| {
             let witness = witnesses.iter().find(|witness| witness.member.server == holder.server)?;
-            (witness.member != holder && witness.tip.epoch >= active.epoch).then_some(witness)
+            let is_later_run = witness.has_seen_map || witness.tip.epoch >= active.epoch;
+            (witness.member != holder && is_later_run).then_some(witness)
         })
         .collect();
     let mut restarted = restarted.unwrap_or_default();
+    restarted.retain(|witness| witness.tip.epoch >= active.epoch);
     if durability == Durability::Memory && !restarted.iter().any(|witness| witness.clean_start) {
         restarted.clear();
     }

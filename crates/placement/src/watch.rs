@@ -147,6 +147,7 @@ impl Watch {
             member: report.member,
             tip: self.replica(report.member, shard).map(|replica| replica.tip).unwrap_or_default(),
             clean_start: report.clean_start,
+            has_seen_map: report.revision >= map.revision,
         };
         let witnesses: Vec<Witness> = self.reports().map(witness).collect();
         let floor = self.floors.get(&shard).copied().unwrap_or_default();
