@@ -1,0 +1,209 @@
+//! What all simulated processes share: true time, their own clocks, the network, and chance.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Arguments;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_placement::{Beacon, ClusterMap, Report};
+use embank_replica::PeerMessage;
+use embank_rows::ShardId;
+use embank_wire::{Reply, Request, ServerId, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::fault::Fault;
+use crate::oracle::Oracle;
+use crate::plan::Plan;
+
+/// A place where a process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "numbered from 0")]
+pub enum Host {
+    Server(usize),
+    Coordinator(usize),
+    Worker(usize),
+    /// The store that holds the map.
+    Etcd,
+}
+
+/// How often each thing of note happened.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Message {
+    Request(Request),
+    Reply(Reply),
+    Peer { from: ServerId, to: ServerId, message: PeerMessage },
+    Report(Report),
+    Beacon(Beacon),
+    Map(Arc<ClusterMap>),
+    Load,
+    Swap(Arc<ClusterMap>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    Input(Host, Input),
+    Fault(Fault),
+}
+
+#[derive(Debug)]
+pub(crate) enum Input {
+    Message(Host, Message),
+    Wake,
+    /// A shard's disk has got round to its queue.
+    Disk(ShardId),
+    /// A worker notices that its connection to this server broke.
+    Disconnected(usize),
+}
+
+pub(crate) struct Env {
+    pub plan: Plan,
+    pub rng: SmallRng,
+    /// The true time, which no process knows.
+    pub now: Time,
+    pub oracle: Oracle,
+    pub tally: Tally,
+    /// What the first sends to the second is lost.
+    pub cuts: BTreeSet<(Host, Host)>,
+    pub mishaps: f64,
+    events: BTreeMap<(Time, u64), Event>,
+    scheduled: u64,
+    wakes: BTreeMap<Host, Time>,
+    /// When the last message on each link arrives. Later ones do not overtake it, barring mishaps.
+    links: BTreeMap<(Host, Host), Time>,
+    /// The connections whose workers have yet to notice that they broke.
+    broken: BTreeSet<(Host, usize)>,
+}
+
+/// A process's monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clock {
+    origin: u64,
+    rate: f64,
+}
+
+impl Clock {
+    pub fn new(env: &mut Env) -> Self {
+        let rate = 1.0 + env.plan.drift * f64::from(env.rng.random_range(-1..=1));
+        Self { origin: env.rng.random_range(0..1 << 40), rate }
+    }
+
+    pub fn read(self, env: &Env) -> Time {
+        Time(self.origin + (env.now.0 as f64 * self.rate) as u64)
+    }
+
+    /// How long, in truth, until it reads `time`.
+    pub fn until(self, time: Time, env: &Env) -> Duration {
+        (time - self.read(env)).div_f64(self.rate) + Duration::from_micros(20)
+    }
+}
+
+impl Env {
+    pub fn new(plan: Plan) -> Self {
+        Self {
+            rng: SmallRng::seed_from_u64(plan.seed),
+            now: Time(0),
+            oracle: Oracle::default(),
+            tally: Tally::new(),
+            cuts: BTreeSet::new(),
+            mishaps: plan.mishaps,
+            events: BTreeMap::new(),
+            scheduled: 0,
+            wakes: BTreeMap::new(),
+            links: BTreeMap::new(),
+            broken: BTreeSet::new(),
+            plan,
+        }
+    }
+
+    pub fn schedule(&mut self, delay: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + delay, self.scheduled), event);
+    }
+
+    /// Wakes `host` after `delay`, unless it is to wake sooner anyway.
+    pub fn wake(&mut self, host: Host, delay: Duration) {
+        if self.wakes.get(&host).is_none_or(|&at| self.now + delay < at) {
+            self.wakes.insert(host, self.now + delay);
+            self.schedule(delay, Event::Input(host, Input::Wake));
+        }
+    }
+
+    /// Moves time on to the next event, or to `deadline` if there is none before.
+    pub fn next_event(&mut self, deadline: Time) -> Option<Event> {
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= deadline) {
+            self.now = entry.key().0;
+            match entry.remove() {
+                Event::Input(host, Input::Wake) if self.wakes.get(&host) != Some(&self.now) => {}
+                Event::Input(host, Input::Wake) => {
+                    self.wakes.remove(&host);
+                    return Some(Event::Input(host, Input::Wake));
+                }
+                Event::Input(host, Input::Disconnected(server)) => {
+                    self.broken.remove(&(host, server));
+                    return Some(Event::Input(host, Input::Disconnected(server)));
+                }
+                event => return Some(event),
+            }
+        }
+        self.now = deadline;
+        None
+    }
+
+    pub fn cancel_faults(&mut self) {
+        self.events.retain(|_, event| !matches!(event, Event::Fault(_)));
+    }
+
+    pub fn send(&mut self, from: Host, to: Host, message: Message) {
+        if self.cuts.contains(&(from, to)) || self.chance(self.mishaps) {
+            return self.lose(from, to);
+        }
+        if self.chance(self.mishaps) {
+            let delay = self.up_to(Duration::from_secs(2));
+            self.schedule(delay, Event::Input(to, Input::Message(from, message.clone())));
+        }
+        let delay = if self.chance(self.mishaps) {
+            self.up_to(Duration::from_secs(1))
+        } else {
+            let arrival = self.now + self.up_to(self.plan.latency);
+            let last = self.links.entry((from, to)).or_default();
+            *last = arrival.max(*last);
+            *last - self.now
+        };
+        self.schedule(delay, Event::Input(to, Input::Message(from, message)));
+    }
+
+    /// A worker usually learns of a loss, by its connection breaking.
+    pub fn lose(&mut self, from: Host, to: Host) {
+        if let (worker @ Host::Worker(_), Host::Server(server))
+        | (Host::Server(server), worker @ Host::Worker(_)) = (from, to)
+            && self.chance(0.8)
+            && self.broken.insert((worker, server))
+        {
+            let delay = Duration::from_millis(50) + self.up_to(Duration::from_millis(400));
+            self.schedule(delay, Event::Input(worker, Input::Disconnected(server)));
+        }
+    }
+
+    pub fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.random_bool(share)
+    }
+
+    pub fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_nanos(self.rng.random_range(0..=most.as_nanos() as u64))
+    }
+
+    pub fn count(&mut self, what: &'static str, times: u64) {
+        if times > 0 {
+            *self.tally.entry(what).or_default() += times;
+        }
+    }
+
+    pub fn trace(&self, line: Arguments) {
+        if self.plan.trace {
+            eprintln!("{:9.4} {line}", self.now.0 as f64 / 1e9);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! A whole cluster in one thread: the real replicas, coordinators, caches and file formats, under a
+//! clock, a network and disks that follow from one seed.
+//!
+//! [`run`] draws a [`Plan`], attacks the cluster with random [`Fault`]s, heals it, and checks that it
+//! recovers. A named scenario drives a [`World`] by hand instead. Either way an oracle watches every
+//! message, and a broken promise is a panic. The same seed gives the same run.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod coordinator;
+mod env;
+mod fault;
+mod nemesis;
+mod oracle;
+mod plan;
+mod server;
+mod verdict;
+mod worker;
+mod world;
+
+use std::panic::catch_unwind;
+
+pub use env::{Host, Tally};
+pub use fault::{DiskFault, Fault, Stop};
+pub use plan::Plan;
+pub use world::World;
+
+/// Runs one seed. Returns what happened in it, or else what went wrong.
+pub fn run(seed: u64, trace: bool) -> Result<Tally, String> {
+    let attempt = || {
+        let mut world = World::new(Plan { trace, ..Plan::draw(seed) });
+        nemesis::attack(&mut world);
+        world.finish()
+    };
+    catch_unwind(attempt).map_err(|panic| match panic.downcast::<String>() {
+        Ok(message) => *message,
+        Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or("a panic").to_owned(),
+    })
+}

@@ -1,0 +1,179 @@
+//! Chooses faults at random, and aims them: at whoever holds a shard, and at the moment the map changes.
+//!
+//! It keeps to what is promised in one respect only. A second disk loses data only after the cluster
+//! has been whole since the first. Everything else may overlap.
+
+use std::time::Duration;
+
+use embank_placement::{Change, Durability};
+use embank_replica::Room;
+use rand::Rng;
+
+use crate::env::{Event, Host};
+use crate::fault::{DiskFault, Fault, Stop};
+use crate::plan::pick;
+use crate::world::World;
+
+const LENGTH: Duration = Duration::from_secs(20);
+
+type Attack = fn(&mut World, usize);
+
+/// Each run uses a random half of these, so that rare combinations get their turn.
+const ATTACKS: [Attack; 14] = [
+    crash,
+    crash,
+    cut_all_power,
+    leave,
+    harm_disk,
+    harm_disk,
+    hamper_disk,
+    pause,
+    pause,
+    isolate,
+    cut_links,
+    hit_control_plane,
+    hit_worker,
+    resize,
+];
+
+pub(crate) fn attack(world: &mut World) {
+    let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
+    attacks.push(pick(&mut world.env.rng, &ATTACKS));
+    let gap = Duration::from_millis(pick(&mut world.env.rng, &[800, 2000, 5000]));
+    let end = world.now() + LENGTH;
+    while world.now() < end {
+        let (revision, wait) = (world.map.revision, world.env.up_to(gap));
+        if !world.env.chance(0.4) {
+            world.run_for(wait);
+        } else if world.run_until(gap, |world| world.map.revision > revision) {
+            let moment = world.env.up_to(world.env.plan.latency * 8);
+            world.run_for(moment);
+        }
+        world.has_harmed_disk &= !world.is_whole();
+        let victim = choose_victim(world);
+        if world.env.chance(0.3) {
+            world.inject(Fault::CopyDisk(victim));
+        }
+        world.env.count("faults", 1);
+        pick(&mut world.env.rng, &attacks)(world, victim);
+    }
+}
+
+fn choose_victim(world: &mut World) -> usize {
+    let shard = world.env.rng.random_range(0..world.env.plan.settings.shards);
+    let mut choices = world.holders(shard);
+    choices.push(world.env.rng.random_range(0..world.servers.len()));
+    pick(&mut world.env.rng, &choices)
+}
+
+/// Injects `fault`, and `repair` after a time that is short, near the failure timeout, or long.
+fn for_a_while(world: &mut World, fault: Fault, repair: Fault) {
+    world.inject(fault);
+    let longest = Duration::from_millis(pick(&mut world.env.rng, &[100, 1500, 3000, 12_000]));
+    let delay = world.env.up_to(longest);
+    world.env.schedule(delay, Event::Fault(repair));
+}
+
+/// Whether a disk may lose data now. If so, none may after it for a while.
+fn may_lose_data(world: &mut World) -> bool {
+    world.map.settings.min_copies > 1 && !std::mem::replace(&mut world.has_harmed_disk, true)
+}
+
+/// Where acknowledgements do not wait for the disk, any crash loses data.
+fn may_crash(world: &mut World) -> bool {
+    world.map.settings.durability == Durability::Disk || may_lose_data(world)
+}
+
+fn crash(world: &mut World, victim: usize) {
+    let how =
+        if may_crash(world) { pick(&mut world.env.rng, &[Stop::Kill, Stop::PowerCut]) } else { Stop::Clean };
+    for_a_while(world, Fault::Stop(victim, how), Fault::Start(Host::Server(victim)));
+}
+
+fn cut_all_power(world: &mut World, _: usize) {
+    let how = if world.map.settings.durability == Durability::Disk { Stop::PowerCut } else { Stop::Clean };
+    for server in 0..world.servers.len() {
+        for_a_while(world, Fault::Stop(server, how), Fault::Start(Host::Server(server)));
+    }
+    for host in (0..world.coordinators.len()).map(Host::Coordinator) {
+        for_a_while(world, Fault::Kill(host), Fault::Start(host));
+    }
+}
+
+fn leave(world: &mut World, victim: usize) {
+    for_a_while(world, Fault::Leave(victim), Fault::Start(Host::Server(victim)));
+}
+
+fn harm_disk(world: &mut World, victim: usize) {
+    use DiskFault::{Corrupt, Replace, RollBack, Wipe};
+    if may_lose_data(world) {
+        let how = pick(&mut world.env.rng, &[Wipe, Replace, RollBack, RollBack, Corrupt]);
+        world.env.count("disks wiped, rolled back or corrupted", 1);
+        for_a_while(world, Fault::Harm(victim, how), Fault::Start(Host::Server(victim)));
+    }
+}
+
+fn hamper_disk(world: &mut World, victim: usize) {
+    let rng = &mut world.env.rng;
+    let (kind, writes, has_memory) = (rng.random_range(0..3), rng.random_range(0..20), rng.random());
+    let delay = Duration::from_millis(pick(rng, &[100, 1000, 10_000]));
+    match kind {
+        0 if world.map.settings.durability == Durability::Disk => {
+            for_a_while(world, Fault::FailDisk(victim, writes), Fault::Start(Host::Server(victim)));
+        }
+        1 => for_a_while(world, Fault::SlowDisk(victim, delay), Fault::SlowDisk(victim, Duration::ZERO)),
+        _ => {
+            let room = Room { memory: has_memory, disk: !has_memory };
+            for_a_while(world, Fault::SetRoom(victim, room), Fault::SetRoom(victim, Room::AMPLE));
+        }
+    }
+}
+
+fn pause(world: &mut World, victim: usize) {
+    for_a_while(world, Fault::Pause(Host::Server(victim)), Fault::Resume(Host::Server(victim)));
+}
+
+/// Cuts a server off, along with a few others, who go on talking to it.
+fn isolate(world: &mut World, victim: usize) {
+    let side: Vec<Host> =
+        world.hosts().filter(|&host| host == Host::Server(victim) || world.env.chance(0.25)).collect();
+    let links = world.links_around(&side);
+    for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+}
+
+/// Cuts some of a server's links, each in one direction.
+fn cut_links(world: &mut World, victim: usize) {
+    let mut links = world.links_around(&[Host::Server(victim)]);
+    links.retain(|_| world.env.chance(0.3));
+    for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+}
+
+fn hit_control_plane(world: &mut World, _: usize) {
+    let host = Host::Coordinator(world.map.leader.map_or(0, |leader| leader.0 as usize));
+    let links = match world.env.rng.random_range(0..5) {
+        0 => return for_a_while(world, Fault::Kill(host), Fault::Start(host)),
+        1 => return for_a_while(world, Fault::Pause(host), Fault::Resume(host)),
+        2 => return for_a_while(world, Fault::Pause(Host::Etcd), Fault::Resume(Host::Etcd)),
+        3 => vec![(Host::Etcd, host)],
+        _ => world.links_around(&[host, Host::Etcd]),
+    };
+    for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+}
+
+fn hit_worker(world: &mut World, _: usize) {
+    let host = Host::Worker(world.env.rng.random_range(0..world.workers.len()));
+    if world.env.chance(0.3) {
+        world.inject(Fault::Kill(host));
+    } else {
+        for_a_while(world, Fault::Pause(host), Fault::Resume(host));
+    }
+}
+
+fn resize(world: &mut World, victim: usize) {
+    if let Some(stopped) = (0..world.servers.len()).find(|&server| !world.is_running(server)) {
+        world.inject(Fault::Start(Host::Server(stopped)));
+    }
+    let server = world.id(victim);
+    let drain = |drained| Fault::Ask(Change::Drain { server, drained });
+    for_a_while(world, drain(true), drain(false));
+}

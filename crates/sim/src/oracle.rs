@@ -1,0 +1,144 @@
+//! Watches every push, acknowledgement and read, and every replica's log and rows.
+//!
+//! On the counting table a worker's gradient is -1 in its own column, under SGD at rate 1. So a cell
+//! is exactly the number of that worker's updates that were applied, and must lie between those
+//! acknowledged and those accepted. On both tables a row's version must.
+
+use std::collections::BTreeMap;
+
+use embank_placement::Position;
+use embank_rows::{RowId, ShardId, TableId, Version};
+use embank_wire::{Answer, Epoch, History, LogIndex, Push, Reply, Sequence, Target, Time, WriterId};
+
+#[derive(Default)]
+pub(crate) struct Oracle {
+    rows: BTreeMap<(TableId, RowId), Row>,
+    streams: BTreeMap<(ShardId, WriterId), Stream>,
+    /// The epoch of each entry that any replica has called committed.
+    committed: BTreeMap<(ShardId, LogIndex), Epoch>,
+    digests: BTreeMap<(ShardId, History, LogIndex), u64>,
+    /// A scenario has destroyed every copy of something, so that acknowledgements are void.
+    pub expects_loss: bool,
+}
+
+#[derive(Default)]
+struct Row {
+    /// By worker.
+    accepted: BTreeMap<usize, u64>,
+    /// Each acknowledgement that a shard has sent: when, to which worker, and of how many updates.
+    acknowledged: Vec<(Time, usize, u64)>,
+}
+
+/// One writer's pushes.
+struct Stream {
+    worker: usize,
+    table: TableId,
+    acknowledged: Sequence,
+    is_closed: bool,
+    /// The rows of each push that is not acknowledged yet, with their counts of updates.
+    sent: BTreeMap<Sequence, Vec<(RowId, u64)>>,
+}
+
+impl Oracle {
+    pub fn accept(&mut self, worker: usize, table: TableId, ids: &[RowId]) {
+        for &id in ids {
+            *self.rows.entry((table, id)).or_default().accepted.entry(worker).or_default() += 1;
+        }
+    }
+
+    /// Notes a push as it leaves its worker.
+    pub fn send(&mut self, worker: usize, target: Target, push: &Push, dim: usize) {
+        let stream = self.streams.entry((target.shard, push.writer)).or_insert_with(|| Stream {
+            worker,
+            table: target.table,
+            acknowledged: Sequence(0),
+            is_closed: false,
+            sent: BTreeMap::new(),
+        });
+        if self.expects_loss {
+            return;
+        }
+        assert_eq!(stream.worker, worker, "writer {} was given to two workers", push.writer);
+        if push.sequence > stream.acknowledged {
+            let rows: Vec<_> = push.rows.iter(dim).map(|(row, _)| (row.id, row.updates.into())).collect();
+            assert_eq!(*stream.sent.entry(push.sequence).or_insert(rows.clone()), rows, "a retry changed");
+        }
+    }
+
+    /// Notes a reply as it leaves its server, whether or not it will arrive.
+    pub fn reply(&mut self, now: Time, reply: &Reply) {
+        let (Answer::Acknowledged { writer, applied } | Answer::Closed { writer, applied }) = reply.answer
+        else {
+            return;
+        };
+        let Some(stream) = self.streams.get_mut(&(reply.target.shard, writer)).filter(|_| !self.expects_loss)
+        else {
+            return;
+        };
+        let is_closed = matches!(reply.answer, Answer::Closed { .. });
+        assert!(!stream.is_closed || applied <= stream.acknowledged, "a closed writer's push was applied");
+        assert!(!is_closed || applied >= stream.acknowledged, "an acknowledged push was taken back");
+        stream.is_closed |= is_closed;
+        while stream.acknowledged < applied {
+            stream.acknowledged = stream.acknowledged.next();
+            let rows =
+                stream.sent.remove(&stream.acknowledged).expect("a push was acknowledged, but never sent");
+            for (id, updates) in rows {
+                self.rows.entry((stream.table, id)).or_default().acknowledged.push((
+                    now,
+                    stream.worker,
+                    updates,
+                ));
+            }
+        }
+    }
+
+    /// How many updates to a row, by one worker or by all, its shard had acknowledged before `time`.
+    pub fn acknowledged(&self, table: TableId, id: RowId, worker: Option<usize>, time: Time) -> u64 {
+        let acks = self.rows.get(&(table, id)).into_iter().flat_map(|row| &row.acknowledged);
+        acks.filter(|ack| ack.0 < time && worker.is_none_or(|worker| worker == ack.1)).map(|ack| ack.2).sum()
+    }
+
+    /// How many updates to a row one worker, or all, have accepted.
+    pub fn accepted(&self, table: TableId, id: RowId, worker: Option<usize>) -> u64 {
+        let counts = self.rows.get(&(table, id)).into_iter().flat_map(|row| &row.accepted);
+        counts.filter(|(by, _)| worker.is_none_or(|worker| worker == **by)).map(|(_, count)| count).sum()
+    }
+
+    /// Checks a row's version, or with `worker` its cell, as a shard gave it to a read sent at `asked`.
+    pub fn check_count(&self, table: TableId, id: RowId, worker: Option<usize>, count: u64, asked: Time) {
+        let (least, most) = (self.acknowledged(table, id, worker, asked), self.accepted(table, id, worker));
+        let what =
+            || worker.map_or(format!("row {id}"), |worker| format!("worker {worker}'s cell of row {id}"));
+        assert!(
+            count >= least || self.expects_loss,
+            "lost: {} has {count} of {least} acknowledged updates",
+            what()
+        );
+        assert!(count <= most, "repeated: {} has {count} updates, of {most} accepted", what());
+    }
+
+    /// Checks a row of the counting table.
+    pub fn check_cells(&self, table: TableId, id: RowId, version: Version, cells: &[f32], asked: Time) {
+        assert_eq!(cells.iter().sum::<f32>(), version.0 as f32, "half-applied: row {id} is {cells:?}");
+        for (worker, &cell) in cells.iter().enumerate() {
+            self.check_count(table, id, Some(worker), cell as u64, asked);
+        }
+    }
+
+    pub fn check_committed(&mut self, shard: ShardId, Position { epoch, index }: Position) {
+        let first = *self.committed.entry((shard, index)).or_insert(epoch);
+        assert!(
+            first == epoch || self.expects_loss,
+            "forked: entry {index} committed in epochs {first} and {epoch}"
+        );
+    }
+
+    pub fn check_digest(&mut self, shard: ShardId, history: History, index: LogIndex, digest: u64) {
+        let first = *self.digests.entry((shard, history, index)).or_insert(digest);
+        assert!(
+            first == digest || self.expects_loss,
+            "diverged: shard {shard} has two states after entry {index}"
+        );
+    }
+}

@@ -1,0 +1,134 @@
+//! The shape of one run. Everything is tiny, so that seconds of it reach the bounds that take a real
+//! cluster hours.
+
+use std::time::Duration;
+
+use embank_placement::{Durability, Settings};
+use embank_replica::Config;
+use embank_rows::{Bounds, Format};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// What is fixed for a run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Decides all that is left to chance.
+    pub seed: u64,
+    /// Whether to print what happens.
+    pub trace: bool,
+    /// The cluster's settings. Its `initial_servers` start at once.
+    pub settings: Settings,
+    /// How many more servers there are, which may be started later.
+    pub spare_servers: usize,
+    /// Servers `2n` and `2n + 1` share a machine's name if this is 2.
+    pub servers_per_machine: usize,
+    /// How many coordinators run.
+    pub coordinators: usize,
+    /// Every third trains a table with Adagrad and windows; the others count with SGD.
+    pub workers: usize,
+    /// How many rows each table has.
+    pub rows: u64,
+    /// The mean time that a worker spends between steps.
+    pub think: Duration,
+    /// The tables' bounds.
+    pub bounds: Bounds,
+    /// The workers' caches.
+    pub cache: embank_cache::Settings,
+    /// The replicas' bounds and paces.
+    pub replica: Config,
+    /// How many closed writers a shard remembers.
+    pub tombstones: usize,
+    /// The longest usual delay of a message.
+    pub latency: Duration,
+    /// The share of messages that is lost; as many are repeated, and as many delayed for long.
+    pub mishaps: f64,
+    /// The longest usual time that a disk takes.
+    pub disk_latency: Duration,
+    /// How far a clock's rate may be from the truth, either way.
+    pub drift: f64,
+}
+
+impl Plan {
+    /// A cluster in which nothing goes wrong unless a scenario says so.
+    pub fn calm(seed: u64, servers: u32, shards: u32) -> Self {
+        Self {
+            seed,
+            trace: false,
+            settings: Settings::new(shards, servers),
+            spare_servers: 0,
+            servers_per_machine: 1,
+            coordinators: 1,
+            workers: 3,
+            rows: 24 * u64::from(shards),
+            think: Duration::from_millis(30),
+            bounds: Bounds { read_bound: 16, write_bound: 4, adaptive: false, safety: None, window_rows: 32 },
+            cache: embank_cache::Settings {
+                freshness: Duration::from_millis(200),
+                max_age: Duration::from_millis(500),
+                cache_bytes: 0,
+                wire: Format::F32,
+                feed: true,
+            },
+            replica: Config {
+                uncommitted_bytes: 4096,
+                held_bytes: 8192,
+                window_bytes: 2048,
+                recent_bytes: 4096,
+                batch_bytes: 256,
+                min_log_bytes: 8192,
+                segment_bytes_per_s: 8192,
+                copy_bytes_per_s: 8192,
+                writer_expiry: Duration::from_secs(60),
+            },
+            tombstones: 1024,
+            latency: Duration::from_millis(1),
+            mishaps: 0.0,
+            disk_latency: Duration::from_millis(2),
+            drift: 0.0,
+        }
+    }
+
+    /// A random plan.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let millis = Duration::from_millis;
+        let servers = pick(rng, &[1, 2, 2, 3, 3, 3, 3, 4, 4, 5]);
+        let mut plan = Self::calm(seed, servers, pick(rng, &[1, 1, 2, 3, 4]));
+        plan.settings.durability = if rng.random_bool(0.1) { Durability::Memory } else { Durability::Disk };
+        plan.spare_servers = rng.random_range(0..3);
+        plan.servers_per_machine = if servers > 3 { pick(rng, &[1, 2]) } else { 1 };
+        plan.coordinators = rng.random_range(1..=3);
+        plan.workers = rng.random_range(2..=6);
+        plan.think = millis(pick(rng, &[15, 40, 100, 200]));
+        plan.bounds.read_bound = pick(rng, &[0, 3, 16, 64]);
+        plan.bounds.write_bound = pick(rng, &[1, 2, 8]);
+        plan.bounds.adaptive = rng.random_bool(0.3);
+        plan.bounds.window_rows = pick(rng, &[8, 64, 1024]);
+        plan.cache.freshness = millis(pick(rng, &[0, 50, 300, 1000]));
+        plan.cache.cache_bytes = pick(rng, &[0, 4 << 10, 64 << 10]);
+        plan.replica.uncommitted_bytes = pick(rng, &[1, 1024, 1 << 16]);
+        plan.replica.held_bytes = pick(rng, &[1024, 1 << 16]);
+        plan.replica.window_bytes = pick(rng, &[1024, 4096, 1 << 16]);
+        plan.replica.recent_bytes = pick(rng, &[0, 2048, 1 << 16]);
+        plan.replica.batch_bytes = pick(rng, &[256, 512, 4096]);
+        plan.replica.min_log_bytes = pick(rng, &[1024, 8192, 1 << 16]);
+        plan.replica.copy_bytes_per_s = pick(rng, &[1024, 8192, 1 << 20]);
+        plan.replica.writer_expiry = millis(pick(rng, &[500, 3000, 60_000]));
+        plan.tombstones = pick(rng, &[1, 1024, 1024]);
+        plan.latency = millis(pick(rng, &[1, 5, 20]));
+        plan.mishaps = pick(rng, &[0.0, 0.002, 0.02]);
+        plan.disk_latency = millis(pick(rng, &[1, 5, 20]));
+        plan.drift = pick(rng, &[0.0, 0.045]);
+        plan
+    }
+
+    /// How many servers there are, spares included.
+    pub fn servers(&self) -> usize {
+        self.settings.initial_servers as usize + self.spare_servers
+    }
+}
+
+pub(crate) fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}

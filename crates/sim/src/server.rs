@@ -1,0 +1,311 @@
+//! A server: replicas, their disks and a reporter, driven as the real one drives them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_placement::{ClusterMap, Contact, Incarnation, Member, ReplicaReport, Reporter};
+use embank_replica::{ConnectionId, Output, Replica, Room};
+use embank_rows::{ShardId, mix};
+use embank_store::{Command, Disk, DiskSettings, SimFs};
+use embank_wire::{LogIndex, Refusal, ServerId, Time};
+use rand::Rng;
+
+use crate::env::{Clock, Env, Event, Host, Input, Message};
+use crate::fault::Stop;
+
+/// A server's id is its host's number plus a multiple of this, raised when its disk is replaced.
+pub(crate) const ID_STRIDE: u32 = 100;
+/// A disk this large has room for the log, and none for a segment.
+const RESERVE_BYTES: u64 = 1 << 30;
+const DISK: DiskSettings = DiskSettings { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
+/// How long a server that is asked to stop waits for its shards to be taken.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) type Folders = BTreeMap<ShardId, SimFs>;
+
+pub(crate) struct Server {
+    pub id: ServerId,
+    pub process: Option<Process>,
+    /// The disk, while no process has it open.
+    pub folders: Folders,
+    /// An earlier state of the disk.
+    pub old_copy: Folders,
+    pub room: Room,
+    pub disk_delay: Duration,
+    stopped_cleanly: bool,
+}
+
+pub(crate) struct Process {
+    pub member: Member,
+    pub replicas: BTreeMap<ShardId, Hosted>,
+    clock: Clock,
+    reporter: Reporter,
+    map: Option<Arc<ClusterMap>>,
+    leave_by: Option<Time>,
+}
+
+pub(crate) struct Hosted {
+    pub replica: Replica,
+    pub disk: Disk<SimFs>,
+    queue: Vec<Command>,
+    /// Whether it has had input since it last advanced.
+    is_stirred: bool,
+    /// What the oracle has seen of it.
+    checked: LogIndex,
+}
+
+pub(crate) fn host_of(id: ServerId) -> Host {
+    Host::Server((id.0 % ID_STRIDE) as usize)
+}
+
+impl Server {
+    pub fn new(number: usize) -> Self {
+        Self {
+            id: ServerId(number as u32),
+            process: None,
+            folders: Folders::new(),
+            old_copy: Folders::new(),
+            room: Room::AMPLE,
+            disk_delay: Duration::ZERO,
+            stopped_cleanly: false,
+        }
+    }
+
+    pub fn start(&mut self, env: &mut Env) {
+        if self.process.is_some() {
+            return;
+        }
+        let member = Member { server: self.id, incarnation: Incarnation(env.rng.random()) };
+        let machine = (self.id.0 % ID_STRIDE) as usize / env.plan.servers_per_machine;
+        let contact = Contact { machine: machine.to_string(), ..Contact::default() };
+        let reporter = Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly));
+        let clock = Clock::new(env);
+        let mut process =
+            Process { member, replicas: BTreeMap::new(), clock, reporter, map: None, leave_by: None };
+        for (shard, fs) in std::mem::take(&mut self.folders) {
+            process.open(shard, fs, env);
+        }
+        self.process = Some(process);
+        env.wake(host_of(self.id), Duration::ZERO);
+    }
+
+    pub fn stop(&mut self, how: Stop, env: &mut Env) {
+        if let Some(process) = self.process.take() {
+            self.stopped_cleanly = how == Stop::Clean;
+            for (shard, mut hosted) in process.replicas {
+                hosted.tally(env);
+                if how == Stop::Clean {
+                    hosted.replica.advance(process.clock.read(env));
+                    let outputs = std::iter::from_fn(|| hosted.replica.poll_output());
+                    hosted
+                        .queue
+                        .extend(outputs.filter_map(|o| if let Output::Disk(c) = o { Some(c) } else { None }));
+                    hosted.queue.push(Command::Sync { ticket: 0 });
+                } else {
+                    // The process dies somewhere in the middle of what its disk was doing.
+                    hosted.disk.fs_mut().fail_after(env.rng.random_range(0..6));
+                }
+                self.stopped_cleanly &= hosted.disk.run_batch(hosted.queue).is_ok();
+                let mut fs = hosted.disk.into_fs();
+                fs.fail_after(u64::MAX);
+                self.folders.insert(shard, fs);
+            }
+        }
+        if how == Stop::PowerCut {
+            self.folders.values_mut().for_each(|fs| fs.crash(env.rng.random()));
+        }
+    }
+
+    pub fn leave(&mut self, env: &mut Env) {
+        if let Some(process) = &mut self.process {
+            process.reporter.leave();
+            process.leave_by.get_or_insert(env.now + LEAVE_PATIENCE);
+            env.wake(host_of(self.id), Duration::ZERO);
+        }
+    }
+
+    /// The disk as a backup tool would find it now.
+    pub fn copy_disk(&mut self) -> Folders {
+        let open = self.process.iter_mut().flat_map(|process| &mut process.replicas);
+        let mut copy = self.folders.clone();
+        copy.extend(open.map(|(&shard, hosted)| (shard, hosted.disk.fs_mut().clone())));
+        copy.values_mut().for_each(|fs| fs.fail_after(u64::MAX));
+        copy
+    }
+
+    pub fn handle(&mut self, input: Input, env: &mut Env) {
+        let host = host_of(self.id);
+        let Some(process) = &mut self.process else {
+            if let Input::Message(from, _) = input {
+                env.lose(from, host);
+            }
+            return;
+        };
+        let now = process.clock.read(env);
+        match input {
+            Input::Message(from, message @ Message::Map(_)) => {
+                process.receive(now, from, message, env);
+                // A replica that retires must be gone before the next map names its shard again.
+                process.advance(now, self.room, self.disk_delay, env);
+            }
+            Input::Message(from, message) => process.receive(now, from, message, env),
+            Input::Disk(shard) => {
+                let Some(hosted) = process.replicas.get_mut(&shard) else { return };
+                hosted.disk.fs_mut().set_capacity((!self.room.disk).then_some(RESERVE_BYTES));
+                let Ok(completions) = hosted.disk.run_batch(std::mem::take(&mut hosted.queue)) else {
+                    // After a failed sync, what was not on the disk may never get there.
+                    env.count("disk errors", 1);
+                    return self.stop(Stop::PowerCut, env);
+                };
+                completions.into_iter().for_each(|completion| hosted.replica.handle_disk(now, completion));
+                hosted.is_stirred = true;
+            }
+            Input::Wake | Input::Disconnected(_) => {
+                process.advance(now, self.room, self.disk_delay, env);
+                let may_stop = || process.map.as_ref().is_some_and(|map| map.may_stop(self.id));
+                if process.leave_by.is_some_and(|deadline| env.now >= deadline || may_stop()) {
+                    env.trace(format_args!("{host:?} has left"));
+                    self.stop(Stop::Clean, env);
+                }
+                return;
+            }
+        }
+        // What else arrives meanwhile joins the burst.
+        let delay = env.up_to(Duration::from_micros(300));
+        env.wake(host, delay);
+    }
+}
+
+impl Process {
+    fn open(&mut self, shard: ShardId, fs: SimFs, env: &mut Env) {
+        let (disk, found) = Disk::open(fs, DISK).expect("a disk that works can be opened");
+        env.count("damaged logs found", found.damage.is_some().into());
+        env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
+        let mut settings = embank_shard::Settings::new(shard, env.plan.settings.shards, env.rng.random());
+        (settings.feed_ids, settings.tombstones) = (16, env.plan.tombstones);
+        let replica =
+            Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
+        self.replicas.insert(
+            shard,
+            Hosted { replica, disk, queue: Vec::new(), is_stirred: true, checked: LogIndex(0) },
+        );
+    }
+
+    fn receive(&mut self, now: Time, from: Host, message: Message, env: &mut Env) {
+        match (from, message) {
+            (Host::Worker(worker), Message::Request(request)) => match self.stir(request.target.shard) {
+                Some(replica) => replica.handle_request(now, ConnectionId(worker as u64), request),
+                None => env.send(
+                    host_of(self.member.server),
+                    from,
+                    Message::Reply(request.refuse(Refusal::NotPrimary)),
+                ),
+            },
+            (_, Message::Peer { from, to, message }) if to == self.member.server => {
+                if let Some(replica) = self.stir(message.shard) {
+                    replica.handle_peer(now, from, message);
+                }
+            }
+            (_, Message::Beacon(beacon)) => self.reporter.handle_beacon(now, beacon),
+            (_, Message::Map(map)) if self.reporter.handle_map(now, &map) => {
+                for (shard, _) in map.placements() {
+                    if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
+                        self.open(shard, SimFs::default(), env);
+                    }
+                    if let Some(replica) = self.stir(shard) {
+                        replica.handle_map(now, &map);
+                    }
+                }
+                self.map = Some(map);
+            }
+            _ => {}
+        }
+    }
+
+    fn stir(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        let hosted = self.replicas.get_mut(&shard)?;
+        hosted.is_stirred = true;
+        Some(&mut hosted.replica)
+    }
+
+    fn advance(&mut self, now: Time, room: Room, disk_delay: Duration, env: &mut Env) {
+        let host = host_of(self.member.server);
+        self.replicas.retain(|&shard, hosted| {
+            if !std::mem::take(&mut hosted.is_stirred) && now < hosted.replica.next_wake() {
+                return true;
+            }
+            hosted.replica.set_room(room);
+            hosted.replica.advance(now);
+            hosted.check(shard, env);
+            hosted.act(self.member.server, shard, disk_delay, env)
+        });
+        let replicas: Vec<ReplicaReport> =
+            self.replicas.values().map(|hosted| hosted.replica.report()).collect();
+        if let Some(report) = self.reporter.poll_report(now, replicas) {
+            for coordinator in 0..env.plan.coordinators {
+                env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone()));
+            }
+        }
+        let wakes = self.replicas.values().map(|hosted| hosted.replica.next_wake());
+        env.wake(host, self.clock.until(wakes.fold(self.reporter.next_wake(), Time::min), env));
+    }
+}
+
+impl Hosted {
+    /// Does what the replica asks. Returns whether it is to be kept.
+    fn act(&mut self, me: ServerId, shard: ShardId, disk_delay: Duration, env: &mut Env) -> bool {
+        let host = host_of(me);
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Reply(ConnectionId(worker), reply) => {
+                    env.oracle.reply(env.now, &reply);
+                    env.send(host, Host::Worker(worker as usize), Message::Reply(reply));
+                }
+                Output::Peer(to, message) => {
+                    env.send(host, host_of(to), Message::Peer { from: me, to, message })
+                }
+                Output::Disk(command) => {
+                    if let Command::Truncate { .. } | Command::Reset { .. } = command {
+                        env.trace(format_args!("server {me}, shard {shard}: {command:?}"));
+                        env.count("divergent tails cut", matches!(command, Command::Truncate { .. }).into());
+                    }
+                    if self.queue.is_empty() {
+                        let delay = disk_delay + env.up_to(env.plan.disk_latency);
+                        env.schedule(delay, Event::Input(host, Input::Disk(shard)));
+                    }
+                    self.queue.push(command);
+                }
+                Output::Submitted(..) => {}
+                Output::Retire => {
+                    env.trace(format_args!("server {me} deletes shard {shard}"));
+                    self.tally(env);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    fn check(&mut self, shard: ShardId, env: &mut Env) {
+        assert_eq!(self.replica.stats().digests_mismatched, 0, "diverged: a backup's digest differs");
+        let Some(state) = self.replica.shard().filter(|state| state.is_settled()) else { return };
+        let applied = state.applied();
+        if std::mem::replace(&mut self.checked, applied) != applied {
+            env.oracle.check_committed(shard, self.replica.report().committed);
+            if mix(applied.0).is_multiple_of(8) {
+                env.oracle.check_digest(shard, state.catalog().history, applied, state.digest());
+            }
+        }
+    }
+
+    pub fn tally(&self, env: &mut Env) {
+        let stats = self.replica.stats();
+        env.count("pushes logged", stats.pushes);
+        env.count("duplicate pushes", stats.duplicates);
+        env.count("writes refused as full", stats.refused_full);
+        env.count("writers expired", stats.writers_expired);
+        env.count("segments written", stats.segments_written);
+        env.count("digests compared by backups", stats.digests_compared);
+    }
+}

@@ -1,0 +1,207 @@
+//! The end of a run: every fault is healed, and then the cluster has to recover by itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_placement::{Change, Pair, ServerState};
+use embank_replica::Room;
+use embank_rows::{Format, ShardId, Version};
+use embank_wire::{Found, Read, RequestId, Sequence, ServerId, Table, WantedRowsBuilder};
+
+use crate::coordinator::summary;
+use crate::env::{Host, Tally};
+use crate::fault::Fault;
+use crate::worker::row;
+use crate::world::World;
+
+/// Generous, since some plans copy rows at a kilobyte a second.
+const RECOVERY: Duration = Duration::from_secs(120);
+const BEAT: Duration = Duration::from_millis(500);
+/// How long the map must stand still. Longer than a new server waits for its first shard.
+const QUIET: Duration = Duration::from_secs(3);
+
+impl World {
+    /// Heals everything, and checks that the cluster becomes whole and even, under load or idle.
+    /// Then flushes the workers, and checks every row of every copy.
+    pub fn finish(mut self) -> Tally {
+        let is_idle = self.env.chance(0.3);
+        self.workers.iter_mut().for_each(|worker| worker.is_finishing |= is_idle);
+        self.recover();
+        self.workers.iter_mut().for_each(|worker| worker.is_finishing = true);
+        let has_flushed =
+            self.run_until(RECOVERY, |world| world.workers.iter().all(|worker| worker.is_done()));
+        assert!(has_flushed, "stuck: a worker cannot flush to a healthy cluster");
+        assert!(self.run_until(RECOVERY, Self::is_level), "stuck: the backups do not catch up");
+        self.check_rows();
+        for process in self.servers.iter().flat_map(|server| &server.process) {
+            process.replicas.values().for_each(|hosted| hosted.tally(&mut self.env));
+        }
+        self.env.count("steps", self.workers.iter().map(|worker| worker.steps).sum());
+        self.env.tally
+    }
+
+    fn recover(&mut self) {
+        self.env.cancel_faults();
+        self.env.cuts.clear();
+        self.env.mishaps = 0.0;
+        for host in self.hosts() {
+            self.inject(Fault::Resume(host));
+        }
+        for server in &mut self.servers {
+            (server.room, server.disk_delay) = (Room::AMPLE, Duration::ZERO);
+        }
+        self.workers.iter_mut().for_each(|worker| worker.reconnect(|_, _| true));
+
+        let deadline = self.now() + RECOVERY;
+        let (mut revision, mut changed) = (0, self.now());
+        while !(self.is_at_rest() && self.now() >= changed + QUIET) {
+            assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
+            // A server may yet stop because it was asked to, or for a disk error that was laid earlier.
+            for host in self.hosts().filter(|&host| !matches!(host, Host::Worker(_) | Host::Etcd)) {
+                if !matches!(host, Host::Server(server) if self.is_running(server)) {
+                    self.inject(Fault::Start(host));
+                }
+            }
+            self.run_for(BEAT);
+            if self.map.revision != revision {
+                (revision, changed) = (self.map.revision, self.now());
+            } else if self.now() >= changed + QUIET {
+                self.accept_losses();
+            }
+        }
+    }
+
+    /// An operator is needed only if a disk lost data and its partner restarted before the repair. Even
+    /// then the best remaining copy has all that was acknowledged, and the oracle goes on insisting on it.
+    fn accept_losses(&mut self) {
+        if let Some(shard) = (0..self.map.settings.shards).find(|&shard| self.is_lost(shard)) {
+            assert!(
+                self.has_harmed_disk,
+                "shard {shard} is given up though no disk was harmed\n{}",
+                self.describe()
+            );
+            self.inject(Fault::Ask(Change::AcceptLoss { shard: ShardId(shard) }));
+        }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        let has_no_strays = self.servers.iter().all(|server| {
+            let process = server.process.as_ref();
+            process
+                .is_some_and(|process| process.replicas.keys().all(|&shard| self.map.names(shard, server.id)))
+                && self.map.servers.get(&server.id).is_some_and(|entry| entry.state == ServerState::Up)
+        });
+        self.is_whole()
+            && has_no_strays
+            && self.map.shards.iter().all(|p| p.learner.is_none())
+            && self.is_even()
+    }
+
+    /// Whether drained servers are empty, and the others within one copy and two primaries of each other.
+    fn is_even(&self) -> bool {
+        let serving =
+            self.map.servers.iter().filter(|(_, entry)| entry.state == ServerState::Up && !entry.drained);
+        let mut loads: BTreeMap<ServerId, [usize; 2]> = serving.map(|(&id, _)| (id, [0, 0])).collect();
+        if loads.len() < 2 || self.env.plan.servers_per_machine > 1 {
+            // With shared machines there may be no even placement at all.
+            return true;
+        }
+        for pair in self.map.shards.iter().flat_map(|placement| placement.active) {
+            for member in pair.members() {
+                let Some([copies, primaries]) = loads.get_mut(&member.server) else { return false };
+                *copies += 1;
+                *primaries += usize::from(member == pair.primary);
+            }
+        }
+        let spread = |of: usize| {
+            let counts = || loads.values().map(|load| load[of]);
+            counts().max().unwrap_or(0) - counts().min().unwrap_or(0)
+        };
+        spread(0) <= 1 && spread(1) <= 2
+    }
+
+    fn is_level(&self) -> bool {
+        self.is_whole()
+            && self.pairs().all(|(shard, pair)| {
+                let tip = self.replica_of(pair.primary, shard).map(|replica| replica.report().tip.index);
+                let applied = |member| Some(self.replica_of(member, shard)?.shard()?.applied());
+                pair.members().all(|member| applied(member) == tip)
+            })
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = (ShardId, Pair)> {
+        self.map.placements().filter_map(|(shard, placement)| Some((shard, placement.active?)))
+    }
+
+    fn check_rows(&self) {
+        for (shard, pair) in self.pairs() {
+            let digest = |member| Some(self.replica_of(member, shard)?.shard()?.digest());
+            assert!(
+                pair.members().all(|member| digest(member) == digest(pair.primary)),
+                "diverged: shard {shard}"
+            );
+        }
+        for table in &self.map.catalog.tables {
+            let (oracle, mut missing) = (&self.env.oracle, 0);
+            for id in (0..self.env.plan.rows).map(row) {
+                let (version, cells) = self.read_row(table, id);
+                oracle.check_count(table.id, id, None, version.0, self.now());
+                if table.spec.optimizer.is_linear() {
+                    oracle.check_cells(table.id, id, version, &cells, self.now());
+                }
+                missing += oracle.accepted(table.id, id, None) - version.0;
+            }
+            let losses =
+                self.workers.iter().filter(|worker| worker.table.id == table.id).map(|worker| &worker.lost);
+            let (refused, unknown) =
+                losses.fold((0, 0), |sum, lost| (sum.0 + lost.refused, sum.1 + lost.unknown));
+            assert!(
+                (refused..=refused + unknown).contains(&missing) || oracle.expects_loss,
+                "dropped: {missing} updates are missing, but {refused} were refused and {unknown} are unknown"
+            );
+        }
+    }
+
+    fn read_row(&self, table: &Table, id: embank_rows::RowId) -> (Version, Vec<f32>) {
+        let shard = id.shard(self.map.settings.shards);
+        let primary = self.map.placement(shard).active.and_then(|pair| self.replica_of(pair.primary, shard));
+        let mut wanted = WantedRowsBuilder::new(1);
+        wanted.add(id, None);
+        let (revision, rows) = (table.revision, wanted.finish(Format::F32));
+        let read = Read {
+            id: RequestId(0),
+            revision,
+            writer: None,
+            after: Sequence(0),
+            cursor: None,
+            confirm: false,
+            rows,
+        };
+        let state = primary.and_then(|replica| replica.shard()).expect("the cluster is whole");
+        let answer = state.read(table.id, &read).expect("the shard has the table");
+        let mut cells = vec![0.0; table.spec.dim];
+        let Some(Found::Row { version, line, .. }) = answer.rows.iter(Format::F32, table.spec.dim).next()
+        else {
+            return (Version(0), cells);
+        };
+        Format::F32.decode(line, &mut cells);
+        (version, cells)
+    }
+
+    /// The map and every replica, for whoever has to find out why.
+    pub fn describe(&self) -> String {
+        let shards = self.map.placements().map(|(shard, placement)| summary(shard, placement));
+        let servers = self
+            .map
+            .servers
+            .iter()
+            .map(|(id, entry)| format!("server {id} {:?} {}", entry.state, entry.drained));
+        let replicas = self.servers.iter().flat_map(|server| &server.process).flat_map(|process| {
+            process
+                .replicas
+                .values()
+                .map(|hosted| format!("{}: {:?}", process.member.server, hosted.replica.report()))
+        });
+        shards.chain(servers).chain(replicas).collect::<Vec<_>>().join("\n")
+    }
+}

@@ -1,0 +1,200 @@
+//! The cluster, and the loop that runs it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_placement::{Change, ClusterMap, Coordinator, CoordinatorId, Member, ReplicaReport, RowsHeld};
+use embank_replica::Replica;
+use embank_rows::{Init, Optimizer, ShardId, TableSpec};
+use embank_wire::{ClusterId, ServerId, Time};
+
+use crate::env::{Env, Event, Host, Input, Tally};
+use crate::plan::Plan;
+use crate::server::{ID_STRIDE, Server};
+use crate::worker::Worker;
+use crate::{Fault, coordinator};
+
+/// A simulated cluster with its workers. Running it panics if a promise is broken.
+pub struct World {
+    pub(crate) env: Env,
+    /// What the store holds.
+    pub(crate) map: Arc<ClusterMap>,
+    pub(crate) servers: Vec<Server>,
+    pub(crate) coordinators: Vec<Option<coordinator::Process>>,
+    pub(crate) workers: Vec<Worker>,
+    /// What waits for each paused process.
+    pub(crate) paused: BTreeMap<Host, Vec<Input>>,
+    /// A disk has lost data since the cluster was last whole.
+    pub(crate) has_harmed_disk: bool,
+}
+
+impl World {
+    /// Starts a cluster. Its shards are placed as it runs.
+    pub fn new(plan: Plan) -> Self {
+        let map = Arc::new(first_map(&plan));
+        let mut env = Env::new(plan.clone());
+        env.trace(format_args!("{plan:?}"));
+        let mut world = Self {
+            workers: (0..plan.workers).map(|number| Worker::start(number, map.clone(), &mut env)).collect(),
+            servers: (0..plan.servers()).map(Server::new).collect(),
+            coordinators: (0..plan.coordinators).map(|_| None).collect(),
+            paused: BTreeMap::new(),
+            has_harmed_disk: false,
+            map,
+            env,
+        };
+        let servers = (0..plan.settings.initial_servers as usize).map(Host::Server);
+        for host in servers.chain((0..plan.coordinators).map(Host::Coordinator)) {
+            world.inject(Fault::Start(host));
+        }
+        world
+    }
+
+    /// Lets `span` pass.
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Runs until `holds`, or for `limit` at most. Returns whether it came to hold.
+    pub fn run_until(&mut self, limit: Duration, mut holds: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.env.now + limit;
+        while !holds(self) {
+            match self.env.next_event(deadline) {
+                Some(Event::Fault(fault)) => self.inject(fault),
+                Some(Event::Input(host, input)) => self.deliver(host, input),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    fn deliver(&mut self, host: Host, input: Input) {
+        if let Some(waiting) = self.paused.get_mut(&host) {
+            return waiting.push(input);
+        }
+        let env = &mut self.env;
+        match host {
+            Host::Server(number) => self.servers[number].handle(input, env),
+            Host::Worker(number) => self.workers[number].handle(input, env),
+            Host::Coordinator(number) => {
+                if let Some(process) = &mut self.coordinators[number] {
+                    process.handle(input, env);
+                }
+            }
+            Host::Etcd => coordinator::serve_store(&mut self.map, input, env),
+        }
+    }
+
+    /// The map as it is stored.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// The true time.
+    pub fn now(&self) -> Time {
+        self.env.now
+    }
+
+    /// What has happened so far. A replica's counts are added when it ends.
+    pub fn tally(&self) -> &Tally {
+        &self.env.tally
+    }
+
+    /// The numbers of the hosts of a shard's newest primary, its backup, and its learner if it has one.
+    pub fn holders(&self, shard: u32) -> Vec<usize> {
+        self.map
+            .placement(ShardId(shard))
+            .members()
+            .map(|member| (member.server.0 % ID_STRIDE) as usize)
+            .collect()
+    }
+
+    /// The id that the server on a host has now.
+    pub fn id(&self, server: usize) -> ServerId {
+        self.servers[server].id
+    }
+
+    /// A running server's replica of a shard.
+    pub fn replica(&self, server: usize, shard: u32) -> Option<&Replica> {
+        Some(&self.servers[server].process.as_ref()?.replicas.get(&ShardId(shard))?.replica)
+    }
+
+    /// Whether a server's process is running.
+    pub fn is_running(&self, server: usize) -> bool {
+        self.servers[server].process.is_some()
+    }
+
+    /// Whether a coordinator finds that nobody can vouch for a shard.
+    pub fn is_lost(&self, shard: u32) -> bool {
+        self.coordinators
+            .iter()
+            .flatten()
+            .flat_map(|process| &process.core)
+            .any(|core| core.is_lost(ShardId(shard)))
+    }
+
+    /// Whether every shard has an active epoch whose members run and have all the rows, in truth.
+    pub fn is_whole(&self) -> bool {
+        self.map.placements().all(|(shard, placement)| {
+            let Some(pair) = placement.active.filter(|_| placement.settled) else { return false };
+            let is_ready =
+                |report: ReplicaReport| report.rows == RowsHeld::Ready && report.tip.epoch == pair.epoch;
+            pair.members().all(|member| self.replica_of(member, shard).is_some_and(|r| is_ready(r.report())))
+        })
+    }
+
+    /// How many steps each worker has taken.
+    pub fn steps(&self) -> Vec<u64> {
+        self.workers.iter().map(|worker| worker.steps).collect()
+    }
+
+    /// The longest that any worker's call has waited since this was last asked.
+    pub fn take_longest_wait(&mut self) -> Duration {
+        self.workers
+            .iter_mut()
+            .map(|worker| std::mem::take(&mut worker.longest_wait))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// How many updates the workers have been told were refused, and how many are of unknown outcome.
+    pub fn updates_lost(&self) -> (u64, u64) {
+        self.workers
+            .iter()
+            .fold((0, 0), |sum, worker| (sum.0 + worker.lost.refused, sum.1 + worker.lost.unknown))
+    }
+
+    /// Tells the oracle that every copy of something was destroyed on purpose.
+    pub fn expect_loss(&mut self) {
+        self.env.oracle.expects_loss = true;
+    }
+
+    /// Every host.
+    pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        let servers = (0..self.servers.len()).map(Host::Server);
+        let coordinators = (0..self.coordinators.len()).map(Host::Coordinator);
+        servers.chain(coordinators).chain((0..self.workers.len()).map(Host::Worker)).chain([Host::Etcd])
+    }
+
+    pub(crate) fn replica_of(&self, member: Member, shard: ShardId) -> Option<&Replica> {
+        let process = self.servers[(member.server.0 % ID_STRIDE) as usize].process.as_ref()?;
+        Some(&process.replicas.get(&shard).filter(|_| process.member == member)?.replica)
+    }
+}
+
+/// A map with no servers and two tables: one to count with, and one whose bits depend on the order of pushes.
+fn first_map(plan: &Plan) -> ClusterMap {
+    let counts = TableSpec { dim: plan.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+    let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
+    let weights =
+        TableSpec { dim: 3, optimizer, init: Init::Uniform { low: -1.0, high: 1.0, seed: plan.seed } };
+    [("counts", counts), ("weights", weights)].into_iter().fold(
+        ClusterMap::new(ClusterId(plan.seed), plan.settings),
+        |map, (name, spec)| {
+            let change = Change::OpenTable { name: name.to_owned(), spec, bounds: plan.bounds };
+            let changed = Coordinator::new(CoordinatorId(0), Arc::new(map), Time(0)).change(Time(0), &change);
+            changed.expect("the plan is valid").expect("the table is new")
+        },
+    )
+}
