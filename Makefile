@@ -11,13 +11,16 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
 PY := $(VIRTUAL_ENV)/bin/python
 
-.PHONY: help setup test test-rust test-python lint format planted wheel clean
+.PHONY: help setup demo test test-rust test-python lint format planted wheel clean
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
 
 setup: .venv/setup.installed ## Build the package and the `embank` command into .venv
 	$(PY) -m maturin develop --quiet --profile $(PROFILE)
+
+demo: setup ## Train a click model for a minute on a cluster that loses a server halfway
+	$(PY) examples/demo.py
 
 test: lint test-rust test-python ## Lint, then run every test
 
@@ -47,6 +50,16 @@ planted: .venv/setup.installed ## Build a copy of the package with deliberate bu
 
 wheel: .venv/setup.installed ## Build the wheel into dist/
 	$(PY) -m maturin build --release --out dist
+
+.PHONY: torch-quality torch-step test-cuda
+torch-quality: setup ## Compare the example on 8 workers with plain PyTorch in one process
+	$(PY) examples/compare.py $(ARGS)
+
+torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="--model dlrm --dim 64"
+	$(PY) examples/step_time.py $(ARGS)
+
+test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
+	TEST_DEVICE=cuda $(PY) -m pytest tests/pytorch/test_modules.py tests/pytorch/test_collection.py tests/pytorch/test_training.py
 
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so

@@ -1,0 +1,194 @@
+"""Trains a click model whose embedding table is on an embank cluster, under DDP.
+
+    embank up --servers 4 --shards 8 --data /tmp/cluster     # prints "ready HOST:PORT"
+    torchrun --standalone --nproc-per-node 4 examples/train.py HOST:PORT
+
+On many hosts, run the second line on each, with torchrun's --nnodes and --rdzv-endpoint in place
+of --standalone.
+"""
+
+import argparse
+import dataclasses
+import json
+import math
+import os
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import clicks
+import embank
+import embank.torch
+import torch
+import torch.distributed as dist
+from models import MODELS
+from scores import evaluate
+from torch import nn
+from tqdm import tqdm
+
+HELDOUT_BATCH = 8192
+
+
+def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("address", help="the cluster's coordinator, HOST:PORT")
+    add("--data", type=Path, nargs="+", help="Criteo's TSV or Parquet files (default: generate clicks)")
+    add("--heldout", type=Path, nargs="+", help="files to score the model on, with --data")
+    add("--heldout-samples", type=int, default=1 << 18, help="at most (default: %(default)s)")
+    add("--steps", type=int, help="stop after this step (default: all the data, or 1000 if generated)")
+    add("--seconds", type=float, help="stop after training for this long")
+    add("--model", choices=MODELS, default="deepfm")
+    add("--device", choices=["cpu", "cuda"], default="cuda" if torch.cuda.is_available() else "cpu")
+    add("--batch", type=int, default=512, help="samples a step on each rank (default: %(default)s)")
+    add("--dim", type=int, default=16, help="floats in a row (default: %(default)s)")
+    add("--lr", type=float, default=0.05, help="of the rows' Adagrad (default: %(default)s)")
+    add("--dense-lr", type=float, default=1e-3, help="of the towers' Adam (default: %(default)s)")
+    add("--seed", type=int, default=0)
+    add("--table", default="clicks", help="its name on the cluster (default: %(default)s)")
+    add("--cache-bytes", type=int, default=1 << 30, help="on each rank; 0 turns the cache off")
+    add("--wire", choices=["f32", "int8"], default="f32")
+    add("--prefetch", type=int, default=1, help="batches to look ahead (default: %(default)s)")
+    add("--report", type=Path, help="write the scores and every rank's counts here, as JSON")
+    options = parser.parse_args(arguments)
+    if options.steps is None and options.seconds is None and options.data is None:
+        options.steps = 1000
+    return options
+
+
+def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] | None:
+    """Runs one rank of an initialised process group. Rank 0 returns the report."""
+    with embank.connect(options.address) as client:
+        table = open_table(client, options)
+        torch.manual_seed(options.seed)
+        embedding = embank.torch.Embedding(table)
+        model = MODELS[options.model](embedding, options.dim).to(device)
+        # Without device_ids DDP leaves the inputs where they are, and ids belong on the CPU.
+        parallel = nn.parallel.DistributedDataParallel(model)
+        dense = torch.optim.Adam(model.parameters(), lr=options.dense_lr, fused=True)
+        sparse = embank.torch.Optimizer(model)
+
+        step = 0
+        progress = Progress(options, step, device)
+        loader = training_data(options, dist.get_rank(), dist.get_world_size(), first_step=step)
+        inputs = {embedding: lambda batch: batch.ids}
+        for batch in embank.torch.prefetch(loader, inputs, depth=options.prefetch):
+            logits = parallel(batch.numbers.to(device, non_blocking=True), batch.ids)
+            labels = batch.labels.to(device, non_blocking=True)
+            loss = nn.functional.binary_cross_entropy_with_logits(logits, labels)
+            dense.zero_grad()
+            loss.backward()
+            dense.step()
+            sparse.step()
+
+            step += 1
+            if not progress.advance(len(labels), loss):
+                break
+        sparse.flush()
+        counts = progress.finish() | dataclasses.asdict(table.stats())
+
+        ranks: list[Any] = [None] * dist.get_world_size()
+        dist.all_gather_object(ranks, counts)
+        if dist.get_rank() != 0:
+            return None
+        heldout = list(heldout_data(options))
+        scores = evaluate(model, heldout, device)._asdict() if heldout else {}
+        return {"steps": step, "ranks": ranks} | scores
+
+
+def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Table:
+    return client.table(
+        options.table,
+        dim=options.dim,
+        optimizer=embank.RowwiseAdagrad(lr=options.lr),
+        init=embank.Uniform(-0.01, 0.01, seed=options.seed),
+        cache_bytes=options.cache_bytes,
+        wire=options.wire,
+    )
+
+
+def training_data(
+    options: argparse.Namespace, rank: int, ranks: int, first_step: int = 0
+) -> Iterator[clicks.Clicks]:
+    if not options.data:
+        return islice(clicks.generate(options.batch, seed=options.seed, rank=rank), first_step, options.steps)
+    batches = clicks.read(options.data, options.batch, rank=rank, ranks=ranks, first_step=first_step)
+    return islice(batches, None if options.steps is None else max(0, options.steps - first_step))
+
+
+def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
+    if options.data:
+        batches = clicks.read(options.heldout or [], HELDOUT_BATCH)
+    else:
+        batches = clicks.generate(HELDOUT_BATCH, seed=options.seed, rank=None)
+    return islice(batches, math.ceil(options.heldout_samples / HELDOUT_BATCH))
+
+
+class Progress:
+    """Times the steps, draws the bar, and makes all ranks stop at the same step."""
+
+    REPORT_EVERY = 16
+
+    def __init__(self, options: argparse.Namespace, step: int, device: torch.device) -> None:
+        self.limit, self.device = options.seconds, device
+        self.steps = self.samples = 0
+        self.longest_step = 0.0
+        self.began = self.last = time.monotonic()
+        self.bar = tqdm(
+            total=self.limit or options.steps,
+            initial=0 if self.limit else step,
+            disable=dist.get_rank() != 0,
+            mininterval=0.1 if sys.stderr.isatty() else 5,
+            bar_format="{l_bar}{bar}| {elapsed}<{remaining}{postfix}" if self.limit else None,
+        )
+
+    def advance(self, samples: int, loss: torch.Tensor) -> bool:
+        """Counts a step, and returns whether to go on."""
+        now = time.monotonic()
+        if self.steps:  # The first step pays for PyTorch's lazy set-up.
+            self.longest_step = max(self.longest_step, now - self.last)
+        self.steps, self.samples, self.last = self.steps + 1, self.samples + samples, now
+        if self.steps % self.REPORT_EVERY:
+            return True
+        totals = torch.tensor([loss.item(), now - self.began], device=self.device)
+        dist.all_reduce(totals)
+        mean_loss, seconds = (totals / dist.get_world_size()).tolist()
+        speed = self.samples * dist.get_world_size() / seconds
+        self.bar.set_postfix_str(f"loss {mean_loss:.4f}, {speed:,.0f} samples/s", refresh=False)
+        self.bar.update(min(seconds, self.limit) - self.bar.n if self.limit else self.REPORT_EVERY)
+        return self.limit is None or bool(seconds < self.limit)
+
+    def finish(self) -> dict[str, float]:
+        if not self.limit:
+            self.bar.update(self.steps % self.REPORT_EVERY)
+        self.bar.close()
+        seconds = time.monotonic() - self.began
+        return {"samples": self.samples, "seconds": seconds, "longest_step": self.longest_step}
+
+
+def main() -> None:
+    options = parse()
+    device = torch.device(options.device)
+    if options.device == "cuda":
+        torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)))
+    backend = "nccl" if options.device == "cuda" else "gloo"
+    if dist.is_torchelastic_launched():
+        dist.init_process_group(backend)
+    else:
+        dist.init_process_group(backend, store=dist.HashStore(), rank=0, world_size=1)
+    try:
+        report = train(options, device)
+    except (clicks.BadData, embank.Error) as error:
+        sys.exit(f"error: {error}")
+    if report and options.report:
+        options.report.write_text(json.dumps(report, indent=2))
+    elif report and "auc" in report:
+        print(f"held-out AUC {report['auc']:.4f}, log loss {report['log_loss']:.5f}")
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main()
