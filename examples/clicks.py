@@ -15,9 +15,10 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
-from embank.workloads import Stream
 from numpy.typing import NDArray
 from torch import Tensor
+
+from embank.workloads import Stream
 
 NUMBERS, FIELDS = 13, 26
 COLUMNS = 1 + NUMBERS + FIELDS

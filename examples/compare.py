@@ -10,7 +10,6 @@ import statistics
 import sys
 from collections.abc import Sequence
 
-import embank
 import launch
 import numpy as np
 import torch
@@ -19,6 +18,8 @@ from clicks import Clicks
 from models import MODELS
 from scores import Scores, evaluate
 from torch import nn
+
+import embank
 
 TOLERANCE = 0.001
 

@@ -10,10 +10,11 @@ import time
 from collections import Counter
 from typing import Any
 
-import embank
 import launch
 import numpy as np
 import train
+
+import embank
 
 SERVERS, SHARDS = 3, 6
 

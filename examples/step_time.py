@@ -10,8 +10,6 @@ import time
 from collections import Counter
 from collections.abc import Iterable
 
-import embank
-import embank.torch
 import launch
 import numpy as np
 import torch
@@ -19,6 +17,9 @@ import train
 from clicks import FIELDS, Clicks
 from models import MODELS
 from torch import Tensor, nn
+
+import embank
+import embank.torch
 
 
 class FreeRows(nn.Module):

@@ -20,14 +20,15 @@ from pathlib import Path
 from typing import Any
 
 import clicks
-import embank
-import embank.torch
 import torch
 import torch.distributed as dist
 from models import MODELS
 from scores import evaluate
 from torch import nn
 from tqdm import tqdm
+
+import embank
+import embank.torch
 
 HELDOUT_BATCH = 8192
 

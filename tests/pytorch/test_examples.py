@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 import train
-from harness import Cluster
 from test_clicks import record, write
+
+from harness import Cluster
 
 EXAMPLES = Path(train.__file__).parent
 
