@@ -14,6 +14,7 @@ import importlib
 from types import ModuleType
 
 from embank._batch import Batch
+from embank._checkpoints import Checkpoint, list_checkpoints, prune_checkpoints, verify_checkpoint
 from embank._client import Client, connect
 from embank._errors import Denied, Error, HistoryChanged, Refused, Unavailable, UpdatesLost
 from embank._local import local
@@ -26,6 +27,7 @@ __all__ = [
     "Adagrad",
     "Adam",
     "Batch",
+    "Checkpoint",
     "Client",
     "Denied",
     "Error",
@@ -44,7 +46,10 @@ __all__ = [
     "Zeros",
     "__version__",
     "connect",
+    "list_checkpoints",
     "local",
+    "prune_checkpoints",
+    "verify_checkpoint",
 ]
 
 

@@ -89,6 +89,16 @@ def as_gradients(gradients: ArrayLike, shape: tuple[int, ...]) -> Values:
     return np.require(array, np.float32, ["C", "A"]).reshape(-1)
 
 
+def as_weights(weights: Any) -> Values:
+    """Return a matrix of floats, which may be a PyTorch parameter on any device, as contiguous float32."""
+    array = np.asarray(weights.detach().cpu().float() if hasattr(weights, "detach") else weights)
+    if array.dtype.kind != "f":
+        raise TypeError(f"weights must be floats, not {array.dtype}")
+    if array.ndim != 2:
+        raise ValueError(f"weights must have shape (rows, dim), not {array.shape}")
+    return np.require(array, np.float32, ["C", "A"])
+
+
 def _as_id(value: Any) -> int:
     try:
         id = operator.index(value)

@@ -12,8 +12,11 @@ from functools import partial
 from types import TracebackType
 from typing import Any, Literal
 
-from embank import _native
-from embank._batch import Ids, Values, as_batch
+from numpy.typing import ArrayLike
+
+from embank import _checkpoints, _native
+from embank._batch import Ids, Values, as_batch, as_ids, as_weights
+from embank._checkpoints import Checkpoint, Url
 from embank._errors import Error
 from embank._settings import CacheSettings, Init, Optimizer, TableInfo
 from embank._table import Rows, Table
@@ -155,6 +158,74 @@ class Client:
         """Delete a table and all its rows. This needs the operator's token."""
         self._connect().drop_table(name)
 
+    def checkpoint(self, url: Url, *, full: bool = False, progress: bool = True) -> Checkpoint:
+        """Flush this client, then save all of the cluster's tables while training goes on.
+
+        The checkpoint holds every update acknowledged before the call. Like restoring, exporting and
+        importing, it needs the operator's token, and draws a bar on a terminal if `progress` is true.
+
+        Args:
+            url: A folder, or `s3://bucket/prefix` with the usual `AWS_` variables set.
+            full: Write every row, instead of those changed since the latest checkpoint there.
+
+        Raises:
+            Refused: A file could not be written. Earlier checkpoints are as they were.
+        """
+        self.flush()
+        return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full))
+
+    def restore(
+        self, url: Url, *, checkpoint: int | None = None, overwrite: bool = False, progress: bool = True
+    ) -> Checkpoint:
+        """Load a checkpoint, by default the latest, from a cluster of any size.
+
+        This starts a new history: open tables, this client's too, raise `HistoryChanged` until they are
+        opened again. Tables that the checkpoint lacks keep their rows.
+
+        Raises:
+            Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
+                The cluster is as it was.
+        """
+        checkpoint = _checkpoints.check_id(checkpoint)
+        return _checkpoints.parse(self._transfers(progress).restore(os.fspath(url), checkpoint, overwrite))
+
+    def export(self, name: str, url: Url, *, progress: bool = True) -> int:
+        """Flush this client, write a table's ids and weights as safetensors, and return how many rows."""
+        self.flush()
+        return self._transfers(progress).export(name, os.fspath(url))
+
+    def import_table(
+        self,
+        name: str,
+        source: Url | ArrayLike,
+        *,
+        ids: ArrayLike | None = None,
+        tensor: str | None = None,
+        optimizer: Optimizer | None = None,
+        init: Init | None = None,
+        overwrite: bool = False,
+        progress: bool = True,
+    ) -> int:
+        """Make a table from weights, and return how many rows it has. Open it with `table(name)`.
+
+        Args:
+            name: The new table's name.
+            source: The URL of an export or of a `.safetensors` file, or a matrix such as the `weight`
+                of an `nn.Embedding`.
+            ids: One for each row of a matrix. By default 0, 1, 2 and so on.
+            tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix.
+            optimizer: How the table will be trained. Needed unless the source is an export.
+            init: The values of all other rows. By default as in the export, or `Zeros()`.
+            overwrite: Replace a table of this name.
+        """
+        options = optimizer, init, tensor, overwrite
+        if not isinstance(source, str | os.PathLike):
+            row_ids = None if ids is None else as_ids(ids).reshape(-1)
+            return self._transfers(progress).import_rows(name, row_ids, as_weights(source), options)
+        if ids is not None:
+            raise ValueError("ids go with a matrix; a file has its own")
+        return self._transfers(progress).import_file(name, os.fspath(source), options)
+
     def lookup_many(
         self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[Values]:
@@ -193,6 +264,9 @@ class Client:
 
     def __repr__(self) -> str:
         return f"Client({self._address!r})"
+
+    def _transfers(self, progress: bool) -> _native.Transfers:
+        return _native.Transfers(self._connect(), progress)
 
     def _existing(self, name: str) -> TableInfo | None:
         return next((table for table in self.tables() if table.name == name), None)

@@ -4,5 +4,6 @@ from harness.cluster import Cluster
 from harness.etcd import Etcd
 from harness.oracle import Load
 from harness.process import Node, embank_command, free_port, run_embank, wait_until
+from harness.s3 import S3
 
-__all__ = ["Cluster", "Etcd", "Load", "Node", "embank_command", "free_port", "run_embank", "wait_until"]
+__all__ = ["S3", "Cluster", "Etcd", "Load", "Node", "embank_command", "free_port", "run_embank", "wait_until"]

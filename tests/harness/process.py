@@ -25,9 +25,11 @@ def embank_command() -> list[str]:
     return [binary] if binary else [sys.executable, "-m", "embank"]
 
 
-def run_embank(*args: object, env: Mapping[str, str] | None = None) -> "subprocess.CompletedProcess[str]":
+def run_embank(
+    *args: object, env: Mapping[str, str] | None = None, launcher: Sequence[str] = ()
+) -> "subprocess.CompletedProcess[str]":
     """Run a command to its end, whatever its exit code."""
-    command = [*embank_command(), *map(str, args)]
+    command = [*launcher, *embank_command(), *map(str, args)]
     environment = {**os.environ, **(env or {})}
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=PATIENCE_S)
 

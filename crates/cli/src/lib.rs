@@ -4,12 +4,17 @@
 
 mod accept_loss;
 mod bench;
+mod checkpoint;
+mod checkpoints;
 mod columns;
 mod coordinator;
 mod drain;
+mod export;
 mod flags;
+mod import;
 mod lifetime;
 mod logs;
+mod restore;
 mod server;
 mod status;
 mod tables;
@@ -56,6 +61,11 @@ enum Command {
     Status(status::Args),
     Top(top::Args),
     Tables(tables::Args),
+    Checkpoint(checkpoint::Args),
+    Checkpoints(checkpoints::Args),
+    Restore(restore::Args),
+    Export(export::Args),
+    Import(import::Args),
     Drain(drain::Args),
     AcceptLoss(accept_loss::Args),
     Bench(Box<embank_bench::Options>),
@@ -79,6 +89,11 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Status(args) => status::run(args),
         Command::Top(args) => top::run(args),
         Command::Tables(args) => tables::run(args),
+        Command::Checkpoint(args) => checkpoint::run(args),
+        Command::Checkpoints(args) => checkpoints::run(args),
+        Command::Restore(args) => restore::run(args),
+        Command::Export(args) => export::run(args),
+        Command::Import(args) => import::run(args),
         Command::Drain(args) => drain::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::Bench(options) => bench::run(&options, respawn, &line[1..]),

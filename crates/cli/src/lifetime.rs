@@ -2,6 +2,8 @@
 
 use std::io::Read;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use anyhow::Result;
 use embank_node::{Wish, Wishes};
 use tokio::signal::unix::{SignalKind, signal};
@@ -62,4 +64,22 @@ fn stop_on_panic() {
 /// Tells whoever started a node where it is.
 pub(crate) fn announce(address: &str) {
     crate::say(format_args!("ready {address}"));
+}
+
+/// Lets a command clean up after Ctrl-C or SIGTERM, which the function returned reports. A second one ends it.
+pub(crate) fn catch_interrupts() -> Result<fn() -> bool> {
+    static CAUGHT: AtomicBool = AtomicBool::new(false);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listen = |kind| runtime.block_on(async { signal(kind) });
+    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    std::thread::spawn(move || {
+        loop {
+            runtime
+                .block_on(async { tokio::select!(_ = interrupt.recv() => {}, _ = terminate.recv() => {}) });
+            if CAUGHT.swap(true, Ordering::Relaxed) {
+                std::process::exit(130);
+            }
+        }
+    });
+    Ok(|| CAUGHT.load(Ordering::Relaxed))
 }

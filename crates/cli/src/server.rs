@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use embank_checkpoint::Roots;
 use embank_link::SecurityArgs;
 use embank_node::host;
 use embank_node::server::ServerSettings;
@@ -61,6 +62,10 @@ pub(crate) struct ResourceArgs {
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Write and read checkpoints directly, and only under these shared folders or s3:// prefixes. With none,
+    /// it uses no such files, and rows pass through whoever asks
+    #[arg(long, env = "EMBANK_CHECKPOINT_ROOT", value_name = "URL", value_delimiter = ',')]
+    pub checkpoint_root: Vec<String>,
 }
 
 impl ResourceArgs {
@@ -83,6 +88,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         machine: args.machine,
         memory_budget_bytes: args.resources.memory(1),
         disk_reserve_bytes: args.resources.disk_reserve,
+        checkpoint_roots: Roots::new(&args.resources.checkpoint_root)?,
         threads: args.resources.threads(1),
         handover_timeout: args.handover_timeout,
         addresses: args.listen.into(),

@@ -76,8 +76,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn row(Table { name, spec, bounds, loading, .. }: &Table) -> [String; 5] {
-    let name = if *loading { format!("{name} (loading)") } else { name.clone() };
+fn row(Table { name, spec, bounds, .. }: &Table) -> [String; 5] {
     let (read, write) = (bounds.read_bound.to_string(), bounds.write_bound.to_string());
-    [name, spec.dim.to_string(), read, write, format!("{:?}", spec.optimizer)]
+    [name.clone(), spec.dim.to_string(), read, write, format!("{:?}", spec.optimizer)]
 }

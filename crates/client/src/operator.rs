@@ -54,6 +54,16 @@ impl Operator {
         })
     }
 
+    /// Another operator of the same cluster, whose calls give up when `interrupted` says so.
+    pub fn interrupted_by(&self, interrupted: fn() -> bool) -> Result<Self> {
+        Self::new(&self.coordinators.join(","), Options { interrupted, ..self.options.clone() })
+    }
+
+    /// The options that it was made with.
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
     /// Makes any call on a coordinator. The answers that say no come back as errors.
     pub fn call(&self, call: Call) -> Result<Answer> {
         self.retry(PATIENCE, async || self.ask_coordinator(&call).await)

@@ -9,7 +9,6 @@ use crate::watch::Watch;
 
 /// Keeps the map far below the size of value that etcd accepts.
 const MAX_TABLES: usize = 4096;
-const MAX_NAME_BYTES: usize = 128;
 
 /// A change to the map that does not follow from the servers' reports.
 #[derive(Clone, Debug, PartialEq)]
@@ -53,15 +52,7 @@ fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Refusal
 }
 
 fn open_table(catalog: &mut Catalog, name: &str, spec: &TableSpec, bounds: &Bounds) -> Result<(), Refusal> {
-    // Names end up in commands and in the names of exported files, so none may look like a path or a flag.
-    let is_plain =
-        !name.starts_with(['.', '-']) && name.chars().all(|it| it.is_alphanumeric() || "_-.".contains(it));
-    ensure(is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()), || {
-        format!(
-            "a table's name must be 1 to {MAX_NAME_BYTES} letters, digits, '_', '-' and '.', not beginning with the last two"
-        )
-    })?;
-    spec.check().and(bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
+    Table::check_name(name).and(spec.check()).and(bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
 
     let revision = catalog.revision + 1;
     if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.loading) {

@@ -5,6 +5,7 @@
 
 mod batch;
 mod bench;
+mod checkpoints;
 mod client;
 mod errors;
 mod settings;
@@ -31,6 +32,7 @@ mod _native {
     use crate::{
         batch::Batch,
         bench::{Stream, work_in_bench},
+        checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
         run_command,
         table::{Table, lookup, prefetch, read},

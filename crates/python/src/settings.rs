@@ -82,7 +82,7 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::Table) -> PyResult
     ))
 }
 
-fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
+pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
     let adagrad = || PyResult::Ok((field(it, "lr")?, field(it, "eps")?, field(it, "initial_accumulator")?));
     if is(it, "Sgd")? {
         Ok(Optimizer::Sgd { lr: field(it, "lr")? })
@@ -103,7 +103,7 @@ fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
     }
 }
 
-fn init(it: &Any<'_>) -> PyResult<Init> {
+pub(crate) fn init(it: &Any<'_>) -> PyResult<Init> {
     if is(it, "Zeros")? {
         Ok(Init::Zeros)
     } else if is(it, "Uniform")? {

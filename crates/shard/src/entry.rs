@@ -24,7 +24,8 @@ pub enum Entry {
     Push { table: TableId, push: Push },
     /// Settles for good which of the writer's pushes count.
     Close { writer: WriterId },
-    /// Sets whole rows of a table that is being restored or imported. A repeat does no harm.
+    /// Whole rows for a table that is being restored or imported. Of two copies of a row the higher version
+    /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
 }
 

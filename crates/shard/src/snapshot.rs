@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use embank_rows::TableId;
 use embank_store::{Row, Slot};
-use embank_wire::{LogIndex, Table};
+use embank_wire::LogIndex;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
@@ -42,22 +42,10 @@ pub enum SnapshotError {
 
 /// A shard's tables as they were at one position. Dropping it ends its cost to the shard.
 pub struct Snapshot {
-    position: LogIndex,
-    tables: Vec<Table>,
     state: Arc<Mutex<State>>,
 }
 
 impl Snapshot {
-    /// The last entry that the rows contain.
-    pub fn position(&self) -> LogIndex {
-        self.position
-    }
-
-    /// The tables' settings at that position.
-    pub fn tables(&self) -> &[Table] {
-        &self.tables
-    }
-
     /// How many rows the sweep has still to look at.
     pub fn rows_left(&self) -> u64 {
         self.state.lock().sweeps.values().map(|sweep| sweep.slots.len() as u64).sum()
@@ -74,18 +62,16 @@ impl Shard {
     /// with it. Position 0 takes all rows.
     pub fn snapshot(&mut self, wanted: &[(TableId, LogIndex)]) -> Result<Snapshot, SnapshotError> {
         assert!(self.is_settled(), "only an exact state is scanned");
-        let (mut tables, mut sweeps) = (Vec::new(), BTreeMap::new());
+        let mut sweeps = BTreeMap::new();
         for &(id, since) in wanted {
-            let listed =
-                self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
-            tables.push(listed.clone());
+            self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
             let slots = 0..self.tables[&id].rows.count();
             sweeps.insert(id, Sweep { since, until: self.applied, slots, saved: VecDeque::new() });
         }
         let max_bytes = self.settings.snapshot_bytes.max(self.memory_bytes() / 10);
         let state = Arc::new(Mutex::new(State { sweeps, saved_bytes: 0, max_bytes, overran: false }));
         self.snapshots.0.push(Arc::downgrade(&state));
-        Ok(Snapshot { position: self.applied, tables, state })
+        Ok(Snapshot { state })
     }
 
     /// More rows of `snapshot`, in no particular order; perhaps none yet. `None` once all have been taken.

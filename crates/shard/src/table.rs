@@ -141,6 +141,9 @@ impl Table {
         for (place, given) in rows.enumerate().filter(|(place, _)| done.get(*place) != Some(&true)) {
             let slot = self.rows.find_or_insert(&probe, place, given.header.id);
             let row = self.rows.row_mut(slot);
+            if { given.header.version } <= { row.header.version } {
+                continue;
+            }
             self.versions =
                 self.versions.wrapping_sub(row.header.version.0).wrapping_add(given.header.version.0);
             let changed_at = at.map_or(given.header.changed_at, |at| at.index);

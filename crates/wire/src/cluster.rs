@@ -1,6 +1,6 @@
 //! The names of a cluster's parts, and the two pieces of its map that travel furthest.
 
-use embank_rows::{Bounds, ShardId, TableId, TableSpec, number};
+use embank_rows::{Bounds, Invalid, ShardId, TableId, TableSpec, number};
 use serde::{Deserialize, Serialize};
 
 number! {
@@ -45,6 +45,21 @@ pub struct Table {
     pub revision: u64,
     /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.
     pub loading: bool,
+}
+
+impl Table {
+    /// Names end up in commands and scripts, so this refuses any that could pass for a path or a flag.
+    pub fn check_name(name: &str) -> Result<(), Invalid> {
+        const MAX_BYTES: usize = 128;
+        let is_plain = !name.starts_with(['.', '-'])
+            && name.chars().all(|it| it.is_alphanumeric() || "_-.".contains(it));
+        if is_plain && (1..=MAX_BYTES).contains(&name.len()) {
+            return Ok(());
+        }
+        Err(Invalid(format!(
+            "a table's name must be 1 to {MAX_BYTES} letters, digits, '_', '-' and '.', not beginning with the last two"
+        )))
+    }
 }
 
 /// All tables. The map owns it, and each primary copies every new revision into its log.

@@ -6,8 +6,9 @@ use embank_rows::{Bounds, ShardId, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::WorkerReport;
-use crate::cluster::{ClusterId, Routes, ServerId, Table};
+use crate::cluster::{Catalog, ClusterId, Routes, ServerId, Table};
 use crate::status::Status;
+use crate::transfer::{Transfer, Transferred};
 
 /// To a coordinator, from a worker or an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,10 @@ pub enum Call {
     Drain { server: ServerId, drained: bool },
     /// Restarts a shard that no replica can vouch for from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
+    /// For [`Answer::Catalog`].
+    Catalog,
+    /// Stores the catalog's next revision, unless another change came first.
+    ReplaceCatalog(Catalog),
 }
 
 impl Call {
@@ -51,6 +56,8 @@ pub enum Answer {
     Status(Box<Status>),
     /// The sum of the workers' reports to this coordinator, since it started.
     Workers(Box<WorkerReport>),
+    /// All tables, as the map has them now.
+    Catalog(Catalog),
     /// The change is stored in the map.
     Done,
     /// The call cannot succeed as it stands, and changed nothing.
@@ -67,6 +74,8 @@ pub enum Answer {
 pub enum ServerCall {
     /// Counts a table's rows on one shard: [`ServerAnswer::Census`].
     Census { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Moves rows out of one shard or into it: [`ServerAnswer::Transferred`].
+    Transfer { cluster: ClusterId, shard: ShardId, transfer: Transfer },
 }
 
 /// From a server to an operator.
@@ -74,6 +83,8 @@ pub enum ServerCall {
 pub enum ServerAnswer {
     /// What was counted.
     Census(Census),
+    /// How the transfer stands.
+    Transferred(Transferred),
     /// The call cannot succeed as it stands.
     Refused(String),
     /// Try again, wherever the routes then point.

@@ -15,6 +15,7 @@ mod pulled;
 mod pushed;
 pub mod status;
 mod time;
+pub mod transfer;
 mod worker;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, Table};

@@ -100,6 +100,7 @@ impl Args {
                 .with("machine", &name)
                 .with("memory", self.resources.memory(servers).to_string())
                 .with("threads", self.resources.threads(servers).to_string())
+                .with_any("checkpoint-root", &self.resources.checkpoint_root)
                 .with("disk-reserve", self.resources.disk_reserve.to_string());
             children.spawn("server", &name, flags)?;
         }

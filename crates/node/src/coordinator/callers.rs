@@ -65,6 +65,9 @@ async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<An
         let table = map.catalog.named(name).expect("the change has just made it");
         return Ok(Answer::Table(table.clone(), map.routes()));
     }
+    if call == Call::Catalog {
+        return coordinator.jobs.change(planner(call)).await.map(|map| Answer::Catalog(map.catalog.clone()));
+    }
     tracing::info!(peer = %link.peer, ?call, "an operator asks");
     coordinator.jobs.change(planner(call)).await.map(|_| Answer::Done)
 }
@@ -88,6 +91,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         }
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::AcceptLoss { shard } => Some(Change::AcceptLoss { shard }),
-        Call::Watch | Call::Status | Call::Workers => None,
+        Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
+        Call::Catalog | Call::Watch | Call::Status | Call::Workers => None,
     }
 }

@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use embank_checkpoint::{Roots, Service};
 use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
 use embank_rows::ShardId;
@@ -57,6 +58,8 @@ pub struct ServerSettings {
     pub memory_budget_bytes: u64,
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
+    /// Where it may write and read checkpoints.
+    pub checkpoint_roots: Roots,
     /// How many data threads.
     pub threads: usize,
     /// How long a handover may take before the server stops regardless.
@@ -84,6 +87,7 @@ struct Server {
     /// Rung when a replica has something new to tell the coordinators.
     news: Notify,
     workers: workers::Mailboxes,
+    transfers: Arc<Service>,
     capacity: Capacity,
     meters: Meters,
 }
@@ -138,6 +142,7 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
         opened: Notify::new(),
         news: Notify::new(),
         workers: workers::Mailboxes::default(),
+        transfers: Service::start(settings.checkpoint_roots)?,
         meters: Meters::default(),
     });
     endpoints.show(server.clone());

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use embank_checkpoint::Primary;
 use embank_link::{Error, Link};
 use embank_rows::{ShardId, TableId};
-use embank_shard::Entry;
+use embank_shard::{Entry, Shard};
 use embank_wire::control::{Census, ServerAnswer, ServerCall};
+use embank_wire::transfer::Transfer;
 use embank_wire::{ClusterId, Refusal};
+use tokio::runtime::Handle;
 
 use super::Server;
 use super::hosted::Hosted;
@@ -15,6 +18,9 @@ pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error>
     loop {
         let outcome = match link.receiver.receive().await? {
             ServerCall::Census { cluster, shard, table } => census(server, cluster, shard, table).await,
+            ServerCall::Transfer { cluster, shard, transfer: call } => {
+                transfer(server, cluster, shard, call).await
+            }
         };
         link.sender.send(&outcome.unwrap_or_else(refuse)).await?;
     }
@@ -39,10 +45,40 @@ async fn census(
     Ok(ServerAnswer::Census(Census { rows: counted.rows, versions: counted.versions }))
 }
 
+async fn transfer(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    call: Transfer,
+) -> Result<ServerAnswer, Refusal> {
+    let (transfers, primary) =
+        (server.transfers.clone(), Arc::new(Blocking(replica(server, cluster, shard)?, Handle::current())));
+    tokio::task::spawn_blocking(move || transfers.answer(shard, primary, call))
+        .await
+        .map_err(|_| Refusal::Busy)
+}
+
+/// A replica for the threads of a transfer, which wait instead of awaiting.
+struct Blocking(Arc<Hosted>, Handle);
+
+impl Primary for Blocking {
+    fn visit(&self, visit: &mut dyn FnMut(&mut Shard)) {
+        let _runtime = self.1.enter();
+        self.0.drive(|replica, _| replica.shard_mut().filter(|shard| shard.is_settled()).map(visit));
+    }
+
+    fn submit(&self, entry: Entry) -> Result<(), Refusal> {
+        self.1.block_on(self.0.submit(entry))
+    }
+}
+
+fn replica(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<Hosted>, Refusal> {
+    server.replica(shard).filter(|_| cluster == server.identity.cluster).ok_or(Refusal::NotPrimary)
+}
+
 /// The replica of `shard`, once a commit has shown that it holds all that was acknowledged before now.
 async fn proven_primary(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<Hosted>, Refusal> {
-    let hosted =
-        server.replica(shard).filter(|_| cluster == server.identity.cluster).ok_or(Refusal::NotPrimary)?;
+    let hosted = replica(server, cluster, shard)?;
     hosted.submit(Entry::Epoch).await?;
     Ok(hosted)
 }

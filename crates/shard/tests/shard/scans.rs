@@ -108,7 +108,7 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
     let (mut restored, mut since) = (Rows::new(), LogIndex(0));
     for entries_before in [25, 0, 3] {
         (0..entries_before).for_each(|_| churn(&mut logged, &mut rng, 100_000));
-        let expected = all_rows(&mut logged.shard);
+        let (expected, position) = (all_rows(&mut logged.shard), logged.shard.applied());
         let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
         while take(&logged.shard, &snapshot, &mut rows) {
             churn(&mut logged, &mut rng, 100_000);
@@ -116,7 +116,7 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
         assert!(rows.iter().all(|(id, row)| restored.get(id) != Some(row)));
         restored.extend(rows);
         assert!(restored.len() > 50_000 && restored == expected);
-        since = snapshot.position();
+        since = position;
     }
 }
 

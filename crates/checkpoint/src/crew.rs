@@ -1,0 +1,107 @@
+//! Runs one task for each shard or file on a few threads, under one progress bar.
+//!
+//! The first failure, or an interrupt, stops them all.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+
+use embank_wire::transfer::Progress;
+use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+
+use crate::row_file::Report;
+use crate::{Error, Result};
+
+const BETWEEN_REDRAWS: Duration = Duration::from_millis(50);
+const BAR_STEPS: f32 = 10_000.0;
+
+thread_local! {
+    static STOP: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
+}
+
+/// Who is waiting for some long work.
+#[derive(Clone, Copy, Debug)]
+pub struct Audience {
+    /// Whether to draw a progress bar, if standard error is a terminal.
+    pub wants_progress: bool,
+    /// Asked now and then, on the calling thread, whether to give up.
+    pub interrupted: fn() -> bool,
+}
+
+impl Audience {
+    /// Runs `task` for each number below `tasks`, `at_once` at a time, and returns the results in order.
+    pub(crate) fn run<T: Send>(
+        self,
+        label: &'static str,
+        tasks: usize,
+        at_once: usize,
+        task: impl Fn(usize, Report<'_>) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let (stop, next) = (Arc::new(AtomicBool::new(false)), AtomicUsize::new(0));
+        let progress = Mutex::new(vec![Progress::default(); tasks]);
+        let (finish, finished) = channel();
+        let work = |finish: std::sync::mpsc::Sender<_>| {
+            STOP.with(|cell| cell.get_or_init(|| stop.clone()).load(Relaxed));
+            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+            for number in numbers.take_while(|&number| number < tasks && !is_stopped()) {
+                let report = |now| {
+                    progress.lock()[number] = now;
+                    if is_stopped() { Err(Error::Interrupted) } else { Ok(()) }
+                };
+                let _ = finish.send((number, task(number, &report)));
+            }
+        };
+
+        let bar = self.bar(label);
+        let (mut results, mut failure) = (Vec::new(), None);
+        std::thread::scope(|scope| {
+            for finish in vec![finish; at_once.min(tasks)] {
+                scope.spawn(|| work(finish));
+            }
+            loop {
+                match finished.recv_timeout(BETWEEN_REDRAWS) {
+                    Ok((number, Ok(result))) => results.push((number, result)),
+                    Ok((_, Err(error))) => drop(failure.get_or_insert(error)),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => break,
+                }
+                if failure.is_none() && (self.interrupted)() {
+                    failure = Some(Error::Interrupted);
+                }
+                stop.store(failure.is_some(), Relaxed);
+                draw(&bar, &progress.lock());
+            }
+        });
+        bar.finish_and_clear();
+        results.sort_by_key(|(number, _)| *number);
+        failure.map_or_else(|| Ok(results.into_iter().map(|(_, result)| result).collect()), Err)
+    }
+
+    fn bar(self, label: &'static str) -> ProgressBar {
+        if !self.wants_progress {
+            return ProgressBar::hidden();
+        }
+        let style = ProgressStyle::with_template(
+            "{prefix:.bold} {wide_bar:.cyan/blue} {percent:>3}% {msg}, {eta} left",
+        );
+        ProgressBar::new(BAR_STEPS as u64)
+            .with_style(style.expect("the template is valid"))
+            .with_prefix(label)
+    }
+}
+
+/// Whether the crew that this thread belongs to should stop.
+pub(crate) fn is_stopped() -> bool {
+    STOP.with(|stop| stop.get().is_some_and(|stop| stop.load(Relaxed)))
+}
+
+fn draw(bar: &ProgressBar, tasks: &[Progress]) {
+    let share = tasks.iter().map(|task| task.share).sum::<f32>() / tasks.len() as f32;
+    let bytes: u64 = tasks.iter().map(|task| task.bytes).sum();
+    let rate = (bytes as f64 / bar.elapsed().as_secs_f64()) as u64;
+    bar.set_position((share * BAR_STEPS) as u64);
+    bar.set_message(format!("{} at {}/s", HumanBytes(bytes), HumanBytes(rate)));
+}

@@ -1,0 +1,192 @@
+//! The manifest: one JSON file that makes a checkpoint exist.
+//!
+//! It is written last and atomically, and never changed. It names every file that its checkpoint needs, those
+//! inherited from earlier ones too, so no manifest depends on another and any of them can be deleted.
+
+use std::collections::BTreeMap;
+
+use embank_rows::{Bounds, TableId, TableSpec};
+use embank_wire::transfer::RowFile;
+use embank_wire::{ClusterId, History, LogIndex, frame};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::place::Place;
+use crate::{Error, Result, row_file};
+
+/// The folder that holds all row files.
+pub(crate) const ROWS: &str = "rows";
+
+const FORMAT: u32 = 1;
+
+/// What one checkpoint holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its number in its place, from 1.
+    pub id: u64,
+    /// When it began, in seconds since 1970.
+    pub created: u64,
+    /// The cluster that it was taken from.
+    pub cluster: ClusterId,
+    /// The history that its log positions belong to.
+    pub history: History,
+    /// The bytes that it added to those of earlier checkpoints.
+    pub bytes_written: u64,
+    /// Its tables.
+    pub tables: Vec<SavedTable>,
+    /// One for each of the cluster's shards.
+    pub shards: Vec<SavedShard>,
+}
+
+/// A table in a checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedTable {
+    /// What the row files call it.
+    pub id: TableId,
+    /// What people call it.
+    pub name: String,
+    /// Its width, optimizer and initialiser.
+    pub spec: TableSpec,
+    /// Its limits on staleness.
+    pub bounds: Bounds,
+    /// How many rows it has.
+    pub rows: u64,
+    /// The sum of their versions.
+    pub versions: u64,
+}
+
+/// A shard in a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedShard {
+    /// The last log entry that its rows contain.
+    pub position: LogIndex,
+    /// All its rows as of some earlier position, and then the rows that changed, oldest first.
+    pub files: Vec<RowFile>,
+}
+
+/// A [`Checkpoint`] without its list of files, as commands print it and Python gets it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    id: u64,
+    created: u64,
+    /// The rows of each table.
+    tables: BTreeMap<String, u64>,
+    shards: usize,
+    bytes: u64,
+    bytes_written: u64,
+}
+
+#[derive(Deserialize)]
+struct Envelope<'a> {
+    format: u32,
+    /// CRC-32C of the text of `checkpoint`.
+    checksum: u32,
+    #[serde(borrow)]
+    checkpoint: &'a RawValue,
+}
+
+impl Checkpoint {
+    /// Reads the manifest of checkpoint `id`, or with none that of the latest.
+    pub fn load(place: &Place, id: Option<u64>) -> Result<Self> {
+        let ids = ids(place)?;
+        let Some(&id) = ids.iter().rfind(|&&found| id.is_none_or(|id| id == found)) else {
+            return Err(Error::Refused(match (id, ids.last()) {
+                (Some(id), Some(latest)) => {
+                    format!("there is no checkpoint {id} in {place}; the latest is {latest}")
+                }
+                _ => format!("there is no checkpoint in {place}"),
+            }));
+        };
+        Self::read(place, id)
+    }
+
+    /// Checks and reads the text of a manifest.
+    pub fn parse(text: &[u8]) -> Result<Self, String> {
+        let envelope: Envelope =
+            serde_json::from_slice(text).map_err(|why| format!("it is truncated or corrupt ({why})"))?;
+        if envelope.format != FORMAT {
+            return Err(format!("it has format {}, and this release reads {FORMAT}", envelope.format));
+        }
+        if frame::checksum(envelope.checkpoint.get().as_bytes()) != envelope.checksum {
+            return Err("it is corrupt and fails its checksum".into());
+        }
+        let checkpoint: Self =
+            serde_json::from_str(envelope.checkpoint.get()).map_err(|why| why.to_string())?;
+        checkpoint.tables.iter().try_for_each(|table| table.spec.check()).map_err(|why| why.0)?;
+        if checkpoint.shards.is_empty() { Err("it has no shards".into()) } else { Ok(checkpoint) }
+    }
+
+    /// The rows of all its tables.
+    pub fn rows(&self) -> u64 {
+        self.tables.iter().map(|table| table.rows).sum()
+    }
+
+    /// The size of all the files that it needs.
+    pub fn bytes(&self) -> u64 {
+        self.files().map(|file| file.bytes).sum()
+    }
+
+    /// The little about it that people want to know.
+    pub fn summary(&self) -> Summary {
+        Summary {
+            id: self.id,
+            created: self.created,
+            tables: self.tables.iter().map(|table| (table.name.clone(), table.rows)).collect(),
+            shards: self.shards.len(),
+            bytes: self.bytes(),
+            bytes_written: self.bytes_written,
+        }
+    }
+
+    pub(crate) fn read(place: &Place, id: u64) -> Result<Self> {
+        let name = name(id);
+        let checkpoint = Self::parse(&place.read_small(&name)?).map_err(|why| place.damaged(&name, why))?;
+        Ok(Self { id, ..checkpoint })
+    }
+
+    pub(crate) fn files(&self) -> impl Iterator<Item = &RowFile> {
+        self.shards.iter().flat_map(|shard| &shard.files)
+    }
+
+    /// Makes sure, without reading them, that all its files are there and of the right length.
+    pub(crate) fn check_present(&self, place: &Place) -> Result<()> {
+        let sizes: BTreeMap<_, _> =
+            place.list(ROWS)?.into_iter().map(|file| (file.name, file.bytes)).collect();
+        self.files().try_for_each(|file| {
+            let found = sizes.get(&file.name).map_or_else(|| place.size(&file.name), |&size| Ok(size))?;
+            row_file::check_size(place, file, found)
+        })
+    }
+
+    /// Makes the checkpoint exist, under the next number that nobody else has taken.
+    pub(crate) fn publish(&mut self, place: &Place) -> Result<()> {
+        self.id = ids(place)?.last().copied().unwrap_or_default();
+        loop {
+            self.id += 1;
+            if place.publish(&name(self.id), self.text().into())? {
+                return Ok(());
+            }
+        }
+    }
+
+    fn text(&self) -> String {
+        let checkpoint = serde_json::to_string_pretty(self).expect("a manifest is plain data");
+        let checksum = frame::checksum(checkpoint.as_bytes());
+        format!("{{\"format\": {FORMAT}, \"checksum\": {checksum}, \"checkpoint\": {checkpoint}}}\n")
+    }
+}
+
+/// The numbers of the checkpoints in `place`, oldest first.
+pub(crate) fn ids(place: &Place) -> Result<Vec<u64>> {
+    let id_of = |found: &str| {
+        let id: u32 = found.strip_prefix("checkpoint-")?.strip_suffix(".json")?.parse().ok()?;
+        (found == name(id.into())).then_some(id.into())
+    };
+    let mut ids: Vec<u64> = place.list("")?.iter().filter_map(|file| id_of(&file.name)).collect();
+    ids.sort_unstable();
+    Ok(ids)
+}
+
+pub(crate) fn name(id: u64) -> String {
+    format!("checkpoint-{id:06}.json")
+}

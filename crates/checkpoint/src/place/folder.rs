@@ -1,0 +1,125 @@
+//! A folder. `object_store` has one too, but it never syncs, and a checkpoint must survive a power cut.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use super::{Backend, Listed, Sink};
+
+/// Syncing as it goes keeps a log on the same disk from waiting behind gigabytes of dirty pages.
+const SYNC_EVERY_BYTES: usize = 8 << 20;
+
+pub(super) struct Folder(pub PathBuf);
+
+impl Backend for Folder {
+    fn create(&self, name: &str) -> io::Result<Box<dyn Sink>> {
+        Ok(Box::new(NewFile::create(self.0.join(name))?))
+    }
+
+    fn publish(&self, name: &str, contents: Bytes) -> io::Result<()> {
+        let path = self.0.join(name);
+        let mut draft = NewFile::create(self.0.join(format!("{name}.{:016x}.draft", rand::random::<u64>())))?;
+        draft.write(contents)?;
+        draft.file.sync_all()?;
+        // A link, unlike a rename, refuses to replace a file. Not every file system has them.
+        match fs::hard_link(&draft.path, &path) {
+            Err(_) if path.exists() => return Err(io::ErrorKind::AlreadyExists.into()),
+            Err(_) => fs::rename(&draft.path, &path)?,
+            Ok(()) => {}
+        }
+        drop(draft);
+        sync_name(&path)
+    }
+
+    fn size(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.0.join(name))?.len())
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let mut file = File::open(self.0.join(name))?;
+        file.seek(SeekFrom::Start(range.start))?;
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        file.take(range.end - range.start).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<Listed>> {
+        let entries = match fs::read_dir(self.0.join(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut files = Vec::new();
+        for entry in entries {
+            let entry = entry?;
+            // Another process may be removing files meanwhile.
+            if let Ok(found) = fs::metadata(entry.path())
+                && found.is_file()
+                && let Some(name) = Path::new(folder).join(entry.file_name()).to_str()
+            {
+                files.push(Listed { name: name.into(), bytes: found.len(), modified: found.modified()? });
+            }
+        }
+        Ok(files)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.0.join(name))
+    }
+
+    fn read_ahead_bytes(&self) -> u64 {
+        0
+    }
+}
+
+struct NewFile {
+    path: PathBuf,
+    file: File,
+    unsynced_bytes: usize,
+    is_finished: bool,
+}
+
+impl NewFile {
+    /// Never replaces a file, nor follows a link that is in its place.
+    fn create(path: PathBuf) -> io::Result<Self> {
+        let missing: Vec<&Path> = path.ancestors().skip(1).take_while(|folder| !folder.exists()).collect();
+        if let Some(deepest) = missing.first() {
+            fs::create_dir_all(deepest)?;
+        }
+        missing.into_iter().try_for_each(sync_name)?;
+        Ok(Self { file: File::create_new(&path)?, path, unsynced_bytes: 0, is_finished: false })
+    }
+}
+
+impl Sink for NewFile {
+    fn write(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.file.write_all(&bytes)?;
+        self.unsynced_bytes += bytes.len();
+        if self.unsynced_bytes >= SYNC_EVERY_BYTES {
+            self.file.sync_data()?;
+            self.unsynced_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
+        self.file.sync_all()?;
+        sync_name(&self.path)?;
+        self.is_finished = true;
+        Ok(())
+    }
+}
+
+impl Drop for NewFile {
+    fn drop(&mut self) {
+        if !self.is_finished {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+}

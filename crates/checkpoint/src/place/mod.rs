@@ -1,0 +1,268 @@
+//! Where files are kept: a folder, or a prefix in an S3 bucket.
+
+mod folder;
+mod roots;
+mod s3;
+
+use std::fmt;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use bytes::Bytes;
+
+pub use self::roots::Roots;
+use crate::{Error, Result};
+
+/// A folder or an S3 prefix. Every error from it names the file and the cause.
+pub struct Place {
+    url: Url,
+    backend: Box<dyn Backend>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Url {
+    /// Absolute.
+    Folder(PathBuf),
+    /// The prefix is empty or a valid name.
+    S3 { bucket: String, prefix: String },
+}
+
+/// One file that a place holds.
+pub(crate) struct Listed {
+    /// From the top of the place.
+    pub name: String,
+    pub bytes: u64,
+    pub modified: SystemTime,
+}
+
+/// Names are relative, with `/` between their parts.
+trait Backend: Send + Sync {
+    fn create(&self, name: &str) -> io::Result<Box<dyn Sink>>;
+    /// Makes a small file appear whole and durable, or fails with `AlreadyExists`.
+    fn publish(&self, name: &str, contents: Bytes) -> io::Result<()>;
+    fn size(&self, name: &str) -> io::Result<u64>;
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+    /// The files directly in `folder`, which may be empty for the top, and need not exist.
+    fn list(&self, folder: &str) -> io::Result<Vec<Listed>>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// The least that is worth reading at a time.
+    fn read_ahead_bytes(&self) -> u64;
+}
+
+/// A file being written. Dropping it unfinished discards it.
+trait Sink: Send {
+    fn write(&mut self, bytes: Bytes) -> io::Result<()>;
+    /// Makes it durable.
+    fn finish(&mut self) -> io::Result<()>;
+}
+
+impl Place {
+    /// Opens a path, a `file://` URL or `s3://bucket/prefix`, without touching it.
+    ///
+    /// S3's endpoint, region and credentials come from the usual `AWS_` variables, never from the URL.
+    pub fn open(url: &str) -> Result<Self> {
+        let url = Url::parse(url)?;
+        let backend: Box<dyn Backend> = match &url {
+            Url::Folder(path) => Box::new(folder::Folder(path.clone())),
+            Url::S3 { bucket, prefix } => {
+                Box::new(s3::S3::new(bucket, prefix).map_err(|cause| failed("open", &url, cause))?)
+            }
+        };
+        Ok(Self { url, backend })
+    }
+
+    pub(crate) fn create(&self, name: &str) -> Result<Upload> {
+        let sink = self.attempt("create", name, |backend| backend.create(name))?;
+        Ok(Upload { path: self.path(name), sink })
+    }
+
+    /// Makes a small file appear whole and durable. Returns false, changing nothing, if the name is taken.
+    pub(crate) fn publish(&self, name: &str, contents: Bytes) -> Result<bool> {
+        self.attempt("write", name, |backend| match backend.publish(name, contents) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            result => result.map(|()| true),
+        })
+    }
+
+    pub(crate) fn size(&self, name: &str) -> Result<u64> {
+        self.attempt("read", name, |backend| backend.size(name))
+    }
+
+    pub(crate) fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let length = range.end - range.start;
+        let bytes = self.attempt("read", name, |backend| backend.read(name, range))?;
+        if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is truncated")) }
+    }
+
+    /// Reads a whole file that should be small.
+    pub(crate) fn read_small(&self, name: &str) -> Result<Bytes> {
+        const MAX_BYTES: u64 = 64 << 20;
+        match self.size(name)? {
+            size @ ..=MAX_BYTES => self.read(name, 0..size),
+            _ => Err(self.damaged(name, "it is far too large")),
+        }
+    }
+
+    /// Starts reading `range` of a file from front to back.
+    pub(crate) fn download<'a>(&'a self, name: &'a str, range: Range<u64>) -> Download<'a> {
+        Download { place: self, name, unread: range, ahead: Bytes::new() }
+    }
+
+    /// The files directly in `folder`, by name.
+    pub(crate) fn list(&self, folder: &str) -> Result<Vec<Listed>> {
+        let mut files =
+            self.backend.list(folder).map_err(|cause| failed("list", self.path(folder), cause))?;
+        files.sort_by(|one, other| one.name.cmp(&other.name));
+        Ok(files)
+    }
+
+    /// Removes a file, if it exists.
+    pub(crate) fn remove(&self, name: &str) -> Result<()> {
+        self.attempt("remove", name, |backend| match backend.remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
+    }
+
+    /// The error for a file that does not hold what it should.
+    pub(crate) fn damaged(&self, name: &str, why: impl fmt::Display) -> Error {
+        Error::Refused(format!("{} is damaged: {why}", self.path(name)))
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("{}/{name}", self.url.to_string().trim_end_matches('/'))
+    }
+
+    /// Names can come from a manifest or over the network, so each is checked before it is used.
+    fn attempt<T>(
+        &self,
+        verb: &str,
+        name: &str,
+        act: impl FnOnce(&dyn Backend) -> io::Result<T>,
+    ) -> Result<T> {
+        check_name(name)?;
+        act(&*self.backend).map_err(|cause| failed(verb, self.path(name), cause))
+    }
+}
+
+/// The absolute URL, which means the same to a server as to the caller.
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.url.fmt(f)
+    }
+}
+
+/// A file being written. Dropping it unfinished discards it.
+pub(crate) struct Upload {
+    path: String,
+    sink: Box<dyn Sink>,
+}
+
+impl Upload {
+    pub fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
+        self.sink.write(bytes.into()).map_err(|cause| failed("write", &self.path, cause))
+    }
+
+    /// Makes it durable.
+    pub fn finish(mut self) -> Result<()> {
+        self.sink.finish().map_err(|cause| failed("write", &self.path, cause))
+    }
+}
+
+/// Part of a file, being read from front to back.
+pub(crate) struct Download<'a> {
+    place: &'a Place,
+    name: &'a str,
+    unread: Range<u64>,
+    ahead: Bytes,
+}
+
+impl Download<'_> {
+    pub fn bytes_left(&self) -> u64 {
+        self.unread.end - self.unread.start + self.ahead.len() as u64
+    }
+
+    /// The next `length` bytes.
+    pub fn take(&mut self, length: usize) -> Result<Bytes> {
+        if length as u64 > self.bytes_left() {
+            return Err(self.place.damaged(self.name, "it ends too soon"));
+        }
+        if length <= self.ahead.len() {
+            return Ok(self.ahead.split_to(length));
+        }
+        let missing = length - self.ahead.len();
+        let end = self
+            .unread
+            .end
+            .min(self.unread.start + self.place.backend.read_ahead_bytes().max(missing as u64));
+        let more = self.place.read(self.name, self.unread.start..end)?;
+        self.unread.start = end;
+        let front = std::mem::replace(&mut self.ahead, more);
+        let back = self.ahead.split_to(missing);
+        Ok(if front.is_empty() { back } else { [front, back].concat().into() })
+    }
+}
+
+impl Url {
+    fn parse(url: &str) -> Result<Self> {
+        let path = match url.split_once("://") {
+            None => url,
+            Some(("file", path)) if path.starts_with('/') => path,
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+                if check_name(bucket).is_err() || !bucket.chars().all(is_plain) {
+                    // Not repeated, since it may well hold a secret.
+                    return Err(Error::Invalid(
+                        "expected s3://BUCKET/PREFIX, with credentials in AWS_ variables".into(),
+                    ));
+                }
+                let prefix = prefix.trim_end_matches('/');
+                if !prefix.is_empty() {
+                    check_name(prefix)?;
+                }
+                return Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.into() });
+            }
+            Some((scheme, _)) => {
+                return Err(Error::Invalid(format!(
+                    "cannot use this {scheme}:// URL: give a folder, file:///PATH or s3://BUCKET/PREFIX"
+                )));
+            }
+        };
+        let path = std::path::absolute(Path::new(path));
+        path.map(Self::Folder)
+            .map_err(|cause| Error::Invalid(format!("{url:?} is not a folder's path: {cause}")))
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Folder(path) => path.display().fmt(f),
+            Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+/// Refuses a name that could lead out of its place.
+fn check_name(name: &str) -> Result<()> {
+    let is_plain = |part: &str| {
+        !matches!(part, "" | "." | "..") && !part.contains(|c: char| c == '\\' || c.is_control())
+    };
+    if name.split('/').all(is_plain) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!("{name:?} is not a plain relative path")))
+}
+
+fn failed(verb: &str, what: impl fmt::Display, cause: io::Error) -> Error {
+    match cause.kind() {
+        io::ErrorKind::NotFound if verb == "read" => Error::Refused(format!("{what} is missing")),
+        _ => Error::Refused(format!("cannot {verb} {what}: {cause}")),
+    }
+}

@@ -1,0 +1,108 @@
+//! The places that a server's operator lets it read and write.
+
+use std::path::{Component, Path, PathBuf};
+
+use super::{Place, Url, check_name};
+use crate::{Error, Result};
+
+/// The folders and S3 prefixes under which a server may use files. With none, it uses no files at all.
+#[derive(Clone, Debug, Default)]
+pub struct Roots(Vec<Url>);
+
+impl Roots {
+    /// Allows all that lies under these URLs.
+    pub fn new(urls: &[String]) -> Result<Self> {
+        let roots = urls.iter().map(|url| match Url::parse(url)? {
+            Url::Folder(path) if resolve(&path).is_none() => {
+                Err(Error::Invalid(format!("cannot resolve {url}")))
+            }
+            root => Ok(root),
+        });
+        roots.collect::<Result<_>>().map(Self)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Opens `url`, provided that it and each of the `files` in it lie under a root, wherever links lead.
+    pub(crate) fn open<'a>(&self, url: &str, files: impl IntoIterator<Item = &'a str>) -> Result<Place> {
+        let parsed = Url::parse(url)?;
+        self.check(&parsed)?;
+        for name in files {
+            check_name(name)?;
+            if let Url::Folder(folder) = &parsed {
+                self.check(&Url::Folder(folder.join(name)))?;
+            }
+        }
+        Place::open(url)
+    }
+
+    fn check(&self, url: &Url) -> Result<()> {
+        if self.0.iter().any(|root| contains(root, url)) {
+            return Ok(());
+        }
+        let roots: Vec<_> = self.0.iter().map(Url::to_string).collect();
+        Err(Error::Refused(format!("{url} is outside the server's --checkpoint-root ({})", roots.join(", "))))
+    }
+}
+
+fn contains(root: &Url, url: &Url) -> bool {
+    match (root, url) {
+        (Url::Folder(root), Url::Folder(path)) => {
+            resolve(root).zip(resolve(path)).is_some_and(|(root, path)| path.starts_with(root))
+        }
+        (Url::S3 { bucket: allowed, prefix: root }, Url::S3 { bucket, prefix }) => {
+            bucket == allowed && Path::new(prefix).starts_with(root)
+        }
+        _ => false,
+    }
+}
+
+/// Where `path` leads, with every link followed, although its last parts may not exist yet.
+fn resolve(path: &Path) -> Option<PathBuf> {
+    let existing = path.ancestors().find(|part| part.symlink_metadata().is_ok())?;
+    let rest = path.strip_prefix(existing).ok()?;
+    let is_plain = rest.components().all(|part| matches!(part, Component::Normal(_)));
+    is_plain.then_some(existing.canonicalize().ok()?.join(rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn no_url_or_file_name_leads_out_of_a_folder() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |path: &str| format!("{}/{path}", top.path().display());
+        std::fs::create_dir_all(at("allowed/run")).unwrap();
+        symlink(top.path(), at("allowed/up")).unwrap();
+        symlink(at("elsewhere"), at("allowed/run/dangling")).unwrap();
+        let roots = Roots::new(&[at("allowed")]).unwrap();
+
+        for url in [at("allowed"), at("allowed/new/deep"), format!("file://{}", at("allowed/up/allowed"))] {
+            assert!(roots.open(&url, ["rows/a"]).is_ok(), "{url}");
+        }
+        for url in
+            ["", "allowed-too", "allowed/..", "allowed/new/../..", "allowed/up", "allowed/run/dangling/x"]
+        {
+            assert!(roots.open(&at(url), []).is_err(), "{url}");
+        }
+        for name in ["../secret", "/etc/passwd", "up/secret", "run/dangling", "run/../../secret", ""] {
+            assert!(roots.open(&at("allowed"), [name]).is_err(), "{name}");
+        }
+        assert!(Roots::default().open(&at("allowed"), []).is_err());
+    }
+
+    #[test]
+    fn no_url_leads_out_of_an_s3_prefix() {
+        let roots = Roots::new(&["s3://models/ads/".into(), "s3://scratch".into()]).unwrap();
+        let allows = |url| Url::parse(url).and_then(|url| roots.check(&url)).is_ok();
+        assert!(["s3://models/ads", "s3://models/ads/run-1/", "s3://scratch/any"].into_iter().all(allows));
+        let outside =
+            ["s3://models", "s3://models/ads-2", "s3://models/ads/../x", "s3://other/ads", "/models/ads"];
+        assert!(!outside.into_iter().chain(["s3://key:secret@models/ads", "http://models/ads"]).any(allows));
+    }
+}

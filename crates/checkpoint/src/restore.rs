@@ -1,0 +1,112 @@
+//! Restores a checkpoint into a cluster with any number of shards.
+//!
+//! Shards own consecutive ranges of one hash, whatever their number. So each new shard reads only the files of
+//! the old shards whose ranges overlap its own, keeps its rows, and sends none to another.
+
+use std::ops::Range;
+
+use embank_rows::{ShardId, TableId};
+use embank_wire::transfer::{RestorePlan, RestoredTable, Transfer};
+
+use crate::cluster::{Cluster, DIRECTED_AT_ONCE, RELAYED_AT_ONCE};
+use crate::manifest::Checkpoint;
+use crate::place::Place;
+use crate::staging::{NewTable, Swap};
+use crate::{Error, Result, row_file};
+
+/// What to restore, and how.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// The checkpoint's number. With none, the latest.
+    pub checkpoint: Option<u64>,
+    /// Replace live tables that have the names of the checkpoint's.
+    pub overwrite: bool,
+    /// Pass the rows through the caller even if the servers could read them.
+    pub relay: bool,
+}
+
+impl Cluster {
+    /// Loads a checkpoint's tables and starts a new history. Other tables keep their rows.
+    ///
+    /// Until the last moment the new rows lie beside the old, so an error leaves the cluster as it was.
+    pub fn restore(&self, place: &Place, options: RestoreOptions) -> Result<Checkpoint> {
+        let is_direct = !options.relay && self.is_direct(place)?;
+        let checkpoint = Checkpoint::load(place, options.checkpoint)?;
+        checkpoint.check_present(place)?;
+        let tables: Vec<_> = (checkpoint.tables.iter())
+            .map(|table| NewTable { name: &table.name, spec: table.spec, bounds: table.bounds })
+            .collect();
+        self.load_tables(&tables, Swap { overwrite: options.overwrite, begins_history: true }, |ids| {
+            let at_once = if is_direct { DIRECTED_AT_ONCE } else { RELAYED_AT_ONCE };
+            self.each_shard("restore", at_once, |shard, report| {
+                let plan = plan(&checkpoint, ids, shard, self.shards);
+                if is_direct {
+                    // A new primary starts over when it is asked, and rows loaded twice do no harm.
+                    let mut job = self.job(shard);
+                    job.direct(&Transfer::Restore { job: job.id, url: place.to_string(), plan }, report)
+                        .map(drop)
+                } else {
+                    row_file::restore(
+                        place,
+                        &plan,
+                        shard,
+                        &|table, rows| self.load(shard, table, rows),
+                        report,
+                    )
+                }
+            })?;
+            self.check_counts(&checkpoint, ids)
+        })?;
+        Ok(checkpoint)
+    }
+
+    /// The proof from end to end that no row went missing between the old shards and the new.
+    fn check_counts(&self, checkpoint: &Checkpoint, ids: &[TableId]) -> Result<()> {
+        for (saved, found) in checkpoint.tables.iter().zip(self.census(ids)?) {
+            if (saved.rows, saved.versions) != (found.rows, found.versions)
+                && !embank_planted::is_on("checkpoint-misses-rows")
+            {
+                return Err(Error::Refused(format!(
+                    "table {:?} came to {} rows and {} updates, but checkpoint {} recorded {} and {}",
+                    saved.name, found.rows, found.versions, checkpoint.id, saved.rows, saved.versions
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn plan(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> RestorePlan {
+    let sources = &checkpoint.shards[overlapping(shard, shards, checkpoint.shards.len())];
+    let tables = checkpoint.tables.iter().zip(ids);
+    RestorePlan {
+        files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
+        tables: tables
+            .map(|(table, &to)| RestoredTable { from: table.id, to, floats: table.spec.row_floats() as u32 })
+            .collect(),
+        shards,
+    }
+}
+
+/// The shards, out of `old`, that may have held rows of `shard` out of `new`.
+fn overlapping(shard: ShardId, new: u32, old: usize) -> Range<usize> {
+    let (shard, new) = (shard.0 as usize, new as usize);
+    shard * old / new..((shard + 1) * old).div_ceil(new)
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::RowId;
+
+    use super::*;
+
+    #[test]
+    fn every_row_is_in_a_file_that_its_new_shard_reads() {
+        for (old, new) in [(1, 1), (1, 7), (7, 1), (8, 3), (3, 8), (120, 121), (120, 60)] {
+            for id in (0..20_000).map(RowId) {
+                assert!(overlapping(id.shard(new), new, old as usize).contains(&(id.shard(old).0 as usize)));
+            }
+        }
+        assert_eq!(overlapping(ShardId(5), 8, 8), 5..6);
+    }
+}

@@ -1,0 +1,196 @@
+//! A row file: one shard's part of one checkpoint.
+//!
+//! ```text
+//! "embank rows 1\n" | block | block | ...        block = length: u32 | table: u32 | checksum: u32 | rows
+//! ```
+//!
+//! Each checksum covers the one before, and the manifest has the last and the file's length. So nothing can
+//! be altered, lost or swapped unnoticed, and no row is used before it has been checked.
+
+use std::sync::mpsc::sync_channel;
+
+use bytes::Bytes;
+use embank_rows::{ShardId, TableId};
+use embank_shard::{RowBlock, RowBlockBuilder};
+use embank_wire::transfer::{Progress, RestorePlan, RowFile, Taken};
+use embank_wire::{MAX_ROWS_BYTES, frame};
+use parking_lot::Mutex;
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::place::{Download, Place};
+use crate::{Error, Result};
+
+const MAGIC: &[u8] = b"embank rows 1\n";
+
+/// The size of the log entries that a restore or an import makes.
+pub(crate) const LOAD_BYTES: usize = 1 << 20;
+
+/// A load waits for two disks, so several must be on their way to keep those busy.
+const LOADS_IN_FLIGHT: usize = 4;
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct BlockHeader {
+    length: U32,
+    table: U32,
+    checksum: U32,
+}
+
+/// Hears how far some work has come, and may stop it with an error.
+pub(crate) type Report<'a> = &'a dyn Fn(Progress) -> Result<()>;
+
+/// Writes all that `take` gives to a new file.
+pub(crate) fn write(
+    place: &Place,
+    name: &str,
+    mut take: impl FnMut() -> Result<Taken>,
+    report: Report<'_>,
+) -> Result<RowFile> {
+    let mut upload = place.create(name)?;
+    upload.write(MAGIC)?;
+    let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
+    loop {
+        let Taken { blocks, share, is_last } = take()?;
+        for (table, rows) in blocks {
+            file.checksum = chain(file.checksum, table, &rows);
+            file.bytes += (size_of::<BlockHeader>() + rows.len()) as u64;
+            let length = (rows.len() as u32).into();
+            let header = BlockHeader { length, table: table.0.into(), checksum: file.checksum.into() };
+            upload.write(header.as_bytes().to_vec())?;
+            upload.write(rows)?;
+        }
+        report(Progress { share, bytes: file.bytes })?;
+        if is_last {
+            return upload.finish().map(|()| file);
+        }
+    }
+}
+
+/// Hands each block of `files` to `visit`, once it has passed its checks.
+pub(crate) fn read(
+    place: &Place,
+    files: &[RowFile],
+    mut visit: impl FnMut(&RowFile, TableId, RowBlock) -> Result<()>,
+    report: Report<'_>,
+) -> Result<()> {
+    let total: f32 = files.iter().map(|file| file.bytes as f32).sum();
+    let mut bytes_before = 0;
+    for file in files {
+        let mut reader = Reader::open(place, file)?;
+        while let Some((table, rows)) = reader.next_block()? {
+            visit(file, table, RowBlock::from_bytes(rows))?;
+            let bytes = bytes_before + reader.offset();
+            report(Progress { share: bytes as f32 / total, bytes })?;
+        }
+        bytes_before += file.bytes;
+    }
+    Ok(())
+}
+
+/// Passes the rows in the plan's files that belong to `shard` to `load`, from several threads.
+///
+/// Their order is of no account, because a shard keeps whichever copy of a row has the highest version.
+pub(crate) fn restore(
+    place: &Place,
+    plan: &RestorePlan,
+    shard: ShardId,
+    load: &(dyn Fn(TableId, RowBlock) -> Result<()> + Sync),
+    report: Report<'_>,
+) -> Result<()> {
+    let (queue, queued) = sync_channel(1);
+    let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
+    let visit = |file: &RowFile, table, block: RowBlock| {
+        let Some(table) = plan.tables.iter().find(|restored| restored.from == table) else { return Ok(()) };
+        let rows = block.rows(table.floats as usize).map_err(|why| place.damaged(&file.name, why))?;
+        let ours = rows.filter(|row| row.header.id.shard(plan.shards) == shard);
+        let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
+            0 => return Ok(()),
+            bytes if bytes == block.bytes() => block.clone(),
+            bytes => {
+                let mut part = RowBlockBuilder::new(bytes);
+                ours.for_each(|row| part.add(row.header, row.floats));
+                part.finish()
+            }
+        };
+        queue.send(Some((table.to, block))).expect("the queue's other end outlives the reading");
+        failure.lock().clone().map_or(Ok(()), Err)
+    };
+    let next = || queued.lock().recv();
+    let outcome = std::thread::scope(|scope| {
+        for _ in 0..LOADS_IN_FLIGHT {
+            scope.spawn(|| {
+                while let Ok(Some((table, block))) = next() {
+                    if failure.lock().is_none()
+                        && let Err(error) = load(table, block)
+                    {
+                        failure.lock().get_or_insert(error);
+                    }
+                }
+            });
+        }
+        let outcome = read(place, &plan.files, visit, report);
+        (0..LOADS_IN_FLIGHT).for_each(|_| drop(queue.send(None)));
+        outcome
+    });
+    outcome.and(failure.into_inner().map_or(Ok(()), Err))
+}
+
+struct Reader<'a> {
+    place: &'a Place,
+    file: &'a RowFile,
+    download: Download<'a>,
+    checksum: u32,
+}
+
+impl<'a> Reader<'a> {
+    fn open(place: &'a Place, file: &'a RowFile) -> Result<Self> {
+        check_size(place, file, place.size(&file.name)?)?;
+        let mut download = place.download(&file.name, 0..file.bytes);
+        if download.take(MAGIC.len())? != MAGIC {
+            return Err(place.damaged(&file.name, "it does not start as a row file does"));
+        }
+        Ok(Self { place, file, download, checksum: 0 })
+    }
+
+    fn offset(&self) -> u64 {
+        self.file.bytes - self.download.bytes_left()
+    }
+
+    fn next_block(&mut self) -> Result<Option<(TableId, Bytes)>> {
+        let (place, name, offset) = (self.place, &self.file.name, self.offset());
+        let corrupt = || {
+            place.damaged(name, format_args!("it is corrupt: the block at byte {offset} fails its checksum"))
+        };
+        if offset == self.file.bytes {
+            return match self.checksum == self.file.checksum {
+                true => Ok(None),
+                false => Err(place.damaged(name, "its checksum is not the one in the manifest")),
+            };
+        }
+        let header = self.download.take(size_of::<BlockHeader>())?;
+        let header = BlockHeader::read_from_bytes(&header).map_err(|_| corrupt())?;
+        if u64::from(header.length.get()) > self.download.bytes_left().min(MAX_ROWS_BYTES as u64) {
+            return Err(corrupt());
+        }
+        let (table, rows) = (TableId(header.table.get()), self.download.take(header.length.get() as usize)?);
+        self.checksum = chain(self.checksum, table, &rows);
+        if self.checksum == header.checksum.get() { Ok(Some((table, rows))) } else { Err(corrupt()) }
+    }
+}
+
+/// Refuses a file that was `found` to have another length than its manifest says.
+pub(crate) fn check_size(place: &Place, file: &RowFile, found: u64) -> Result<(), Error> {
+    let fault = if found < file.bytes { "truncated" } else { "too long" };
+    match found == file.bytes {
+        true => Ok(()),
+        false => {
+            Err(place
+                .damaged(&file.name, format_args!("it is {fault}, with {found} bytes for {}", file.bytes)))
+        }
+    }
+}
+
+fn chain(previous: u32, table: TableId, rows: &[u8]) -> u32 {
+    frame::checksum([previous, table.0, frame::checksum(rows)].as_bytes())
+}

@@ -1,0 +1,136 @@
+//! Takes a checkpoint: a row file from every shard, and then the manifest.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use embank_rows::ShardId;
+use embank_wire::transfer::{Cut, Transfer, Transferred};
+use embank_wire::{Catalog, LogIndex, Table};
+
+use crate::cluster::{Cluster, DIRECTED_AT_ONCE, RELAYED_AT_ONCE, total, unexpected};
+use crate::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
+use crate::place::Place;
+use crate::row_file::{self, Report};
+use crate::{Error, Result};
+
+/// A shard starts afresh after this many files, however small they are.
+const MAX_FILES: usize = 32;
+
+/// How to take a checkpoint.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SaveOptions {
+    /// Write every row, and share no file with an earlier checkpoint.
+    pub full: bool,
+    /// Pass the rows through the caller even if the servers could write them.
+    pub relay: bool,
+}
+
+impl Cluster {
+    /// Saves every table to `place` while training goes on.
+    ///
+    /// Each shard's rows are those of one log position, at or after all that it had acknowledged when this
+    /// call began. If the place's latest checkpoint is of this cluster and history, only changed rows are written.
+    pub fn checkpoint(&self, place: &Place, options: SaveOptions) -> Result<Checkpoint> {
+        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let is_direct = !options.relay && self.is_direct(place)?;
+        let mut catalog = self.catalog()?;
+        catalog.tables.retain(|table| !table.loading);
+        let base = self.find_base(place, &catalog)?.filter(|_| !options.full);
+        let prefix = format!("{ROWS}/{created}-{:08x}-", rand::random::<u32>());
+        let save = Save { cluster: self, place, catalog, base, prefix, is_direct };
+
+        let written = save.write_rows(created);
+        // Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
+        for file in
+            place.list(ROWS).unwrap_or_default().iter().filter(|file| file.name.starts_with(&save.prefix))
+        {
+            if !written.as_ref().is_ok_and(|checkpoint| checkpoint.files().any(|used| used.name == file.name))
+            {
+                let _ = place.remove(&file.name);
+            }
+        }
+        let mut checkpoint = written?;
+        checkpoint.publish(place).map(|()| checkpoint)
+    }
+
+    /// The latest checkpoint, if it is sound and its log positions mean the same in this cluster.
+    fn find_base(&self, place: &Place, catalog: &Catalog) -> Result<Option<Checkpoint>> {
+        let latest = manifest::ids(place)?.last().and_then(|&id| Checkpoint::read(place, id).ok());
+        Ok(latest.filter(|base| {
+            (base.cluster, base.history, base.shards.len())
+                == (self.id, catalog.history, self.shards as usize)
+                && base.check_present(place).is_ok()
+        }))
+    }
+}
+
+struct Save<'a> {
+    cluster: &'a Cluster,
+    place: &'a Place,
+    catalog: Catalog,
+    base: Option<Checkpoint>,
+    /// How the names of this checkpoint's own files start.
+    prefix: String,
+    is_direct: bool,
+}
+
+impl Save<'_> {
+    fn write_rows(&self, created: u64) -> Result<Checkpoint> {
+        let at_once = if self.is_direct { DIRECTED_AT_ONCE } else { RELAYED_AT_ONCE };
+        let saved = self
+            .cluster
+            .each_shard("checkpoint", at_once, |shard, report| self.write_shard(shard, report))?;
+        let (shards, cuts): (Vec<SavedShard>, Vec<Cut>) = saved.into_iter().unzip();
+        let tables = self.catalog.tables.iter().enumerate().map(|(place, table)| {
+            let census = total(cuts.iter().map(|cut| &cut.tables[place]));
+            let Table { id, name, spec, bounds, .. } = table.clone();
+            SavedTable { id, name, spec, bounds, rows: census.rows, versions: census.versions }
+        });
+        let checkpoint = Checkpoint {
+            id: 0,
+            created,
+            cluster: self.cluster.id,
+            history: self.catalog.history,
+            bytes_written: shards.iter().filter_map(|shard| shard.files.last()).map(|file| file.bytes).sum(),
+            tables: tables.collect(),
+            shards,
+        };
+        checkpoint.check_present(self.place).map_err(|error| match self.is_direct {
+            true => Error::Refused(format!("{error}: do the servers and this machine share that place?")),
+            false => error,
+        })?;
+        Ok(checkpoint)
+    }
+
+    fn write_shard(&self, shard: ShardId, report: Report<'_>) -> Result<(SavedShard, Cut)> {
+        let base = self.base.as_ref().map(|base| (base, &base.shards[shard.0 as usize]));
+        let base = base.filter(|(_, saved)| is_worth_adding_to(saved));
+        let since = |table: &Table| match base {
+            Some((base, saved)) if base.tables.iter().any(|saved| saved.id == table.id) => saved.position,
+            _ => LogIndex(0),
+        };
+        let tables: Vec<_> = self.catalog.tables.iter().map(|table| (table.id, since(table))).collect();
+
+        self.cluster.with_snapshot(shard, self.catalog.history, &tables, |job, cut| {
+            let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
+            let file = if self.is_direct {
+                match job
+                    .direct(&Transfer::Save { job: job.id, url: self.place.to_string(), name }, report)?
+                {
+                    Transferred::Saved(file) => file,
+                    other => return Err(unexpected(other)),
+                }
+            } else {
+                row_file::write(self.place, &name, || job.take(), report)?
+            };
+            let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
+            Ok((SavedShard { position: cut.position, files: inherited.chain([file]).collect() }, cut))
+        })
+    }
+}
+
+/// Starting afresh once the changes outweigh the first file keeps a restore within three times the least work.
+fn is_worth_adding_to(saved: &SavedShard) -> bool {
+    saved.files.split_first().is_some_and(|(first, changes)| {
+        saved.files.len() < MAX_FILES && changes.iter().map(|file| file.bytes).sum::<u64>() < first.bytes
+    })
+}

@@ -1,0 +1,150 @@
+//! Writes a live table as safetensors.
+
+use embank_rows::ShardId;
+use embank_shard::{BlockRow, RowBlock};
+use embank_wire::transfer::Progress;
+use embank_wire::{LogIndex, Table};
+
+use super::{Exported, IDS, INDEX, Part, WEIGHTS, row_checksum, safetensors};
+use crate::cluster::{Cluster, Job, RELAYED_AT_ONCE, unexpected};
+use crate::place::{Place, Upload};
+use crate::row_file::Report;
+use crate::{Error, Result};
+
+/// A part's ids wait in memory while its weights stream out, so its rows are bounded as well as its size.
+const MAX_PART_ROWS: u64 = 1 << 22;
+const MAX_PART_BYTES: u64 = 1 << 30;
+const WRITE_BYTES: usize = 1 << 20;
+
+impl Cluster {
+    /// Writes the ids and weights of the table called `name` to an empty `place`, while training goes on.
+    ///
+    /// As in a checkpoint, each shard's rows are those of one log position.
+    pub fn export(&self, name: &str, place: &Place) -> Result<Exported> {
+        let catalog = self.catalog()?;
+        let table = catalog
+            .named(name)
+            .ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))?;
+        let is_ours =
+            |name: &str| name == INDEX || name.starts_with("part-") && name.ends_with(".safetensors");
+        if let Some(file) = place.list("")?.iter().find(|file| is_ours(&file.name)) {
+            return Err(Error::Refused(format!(
+                "{place} already has {}: export to an empty folder",
+                file.name
+            )));
+        }
+        let run: u32 = rand::random();
+        let discard = |prefix: &str| {
+            let files = place.list("").unwrap_or_default();
+            files
+                .iter()
+                .filter(|file| file.name.starts_with(prefix))
+                .for_each(|file| drop(place.remove(&file.name)));
+        };
+        let shards = self.each_shard("export", RELAYED_AT_ONCE, |shard, report| {
+            self.with_snapshot(shard, catalog.history, &[(table.id, LogIndex(0))], |job, cut| {
+                let shard =
+                    ShardExport { place, table, prefix: prefix(run, Some(shard)), rows: cut.tables[0].rows };
+                shard.write(job, report).inspect_err(|_| discard(&shard.prefix))
+            })
+        });
+        let parts = shards.inspect_err(|_| discard(&prefix(run, None)))?.concat();
+        let rows = parts.iter().map(|part| part.rows).sum();
+        let exported = Exported { table: name.into(), spec: table.spec, bounds: table.bounds, rows, parts };
+        if !place
+            .publish(INDEX, serde_json::to_vec_pretty(&exported).expect("an index is plain data").into())?
+        {
+            discard(&prefix(run, None));
+            return Err(Error::Refused(format!("another export to {place} finished first")));
+        }
+        Ok(exported)
+    }
+}
+
+fn prefix(run: u32, shard: Option<ShardId>) -> String {
+    format!("part-{run:08x}-{}", shard.map(|shard| format!("{:05}-", shard.0)).unwrap_or_default())
+}
+
+struct ShardExport<'a> {
+    place: &'a Place,
+    table: &'a Table,
+    prefix: String,
+    rows: u64,
+}
+
+impl ShardExport<'_> {
+    /// The snapshot says beforehand how many rows it has, so each part's header can go out first.
+    fn write(&self, job: &mut Job<'_>, report: Report<'_>) -> Result<Vec<Part>> {
+        let dim = self.table.spec.dim as u64;
+        let row_bytes = 8 + 4 * dim;
+        let part_rows = MAX_PART_ROWS.min(MAX_PART_BYTES / row_bytes);
+        let (mut parts, mut open, mut written) = (Vec::new(), None::<PartWriter>, 0);
+        loop {
+            let taken = job.take()?;
+            for (_, block) in taken.blocks {
+                for row in
+                    RowBlock::from_bytes(block).rows(self.table.spec.row_floats()).map_err(unexpected)?
+                {
+                    let part = match &mut open {
+                        Some(part) => part,
+                        None => {
+                            let name = format!("{}{:04}.safetensors", self.prefix, parts.len());
+                            let rows = part_rows.min(self.rows.saturating_sub(written));
+                            open.insert(PartWriter::create(self.place, name, rows, dim)?)
+                        }
+                    };
+                    part.add(row)?;
+                    written += 1;
+                    parts.extend(open.take_if(|part| part.is_full()).map(PartWriter::finish).transpose()?);
+                }
+            }
+            report(Progress { share: taken.share, bytes: written * row_bytes })?;
+            if taken.is_last {
+                return if written == self.rows {
+                    Ok(parts)
+                } else {
+                    Err(unexpected((written, "rows of", self.rows)))
+                };
+            }
+        }
+    }
+}
+
+struct PartWriter {
+    upload: Upload,
+    part: Part,
+    weight_bytes: usize,
+    weights: Vec<u8>,
+    ids: Vec<u8>,
+}
+
+impl PartWriter {
+    fn create(place: &Place, name: String, rows: u64, dim: u64) -> Result<Self> {
+        let mut upload = place.create(&name)?;
+        upload.write(safetensors::header(&[(WEIGHTS, "F32", &[rows, dim]), (IDS, "I64", &[rows])]))?;
+        let part = Part { name, rows, checksum: 0 };
+        Ok(Self { upload, part, weight_bytes: 4 * dim as usize, weights: Vec::new(), ids: Vec::new() })
+    }
+
+    fn add(&mut self, row: BlockRow<'_>) -> Result<()> {
+        let (id, weights) = (row.header.id.0, &row.floats[..self.weight_bytes]);
+        self.part.checksum = self.part.checksum.wrapping_add(row_checksum(id, weights));
+        self.ids.extend_from_slice(&id.to_le_bytes());
+        self.weights.extend_from_slice(weights);
+        if self.weights.len() >= WRITE_BYTES {
+            let next = Vec::with_capacity(self.weights.len());
+            self.upload.write(std::mem::replace(&mut self.weights, next))?;
+        }
+        Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        self.ids.len() as u64 == 8 * self.part.rows
+    }
+
+    fn finish(mut self) -> Result<Part> {
+        self.upload.write(self.weights)?;
+        self.upload.write(self.ids)?;
+        self.upload.finish().map(|()| self.part)
+    }
+}

@@ -1,0 +1,259 @@
+//! Makes a table from weights: an export, any safetensors file, or an array in memory.
+//!
+//! An imported row counts as having had one update, and its optimizer starts afresh.
+
+use std::ops::Range;
+
+use embank_rows::{Bounds, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, largest_magnitude};
+use embank_shard::{RowBlockBuilder, RowHeader};
+use embank_wire::transfer::Progress;
+use zerocopy::IntoBytes;
+
+use super::safetensors::{Tensor, Tensors};
+use super::{Exported, IDS, INDEX, WEIGHTS, row_checksum};
+use crate::cluster::{Cluster, RELAYED_AT_ONCE};
+use crate::place::Place;
+use crate::row_file::LOAD_BYTES;
+use crate::staging::{NewTable, Swap};
+use crate::{Error, Result};
+
+/// How many bytes of weights one thread reads and deals out to the shards at a time.
+const CHUNK_BYTES: usize = 16 << 20;
+
+/// The settings of an imported table. Those left out come from the export, if the source is one.
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// How the table will be trained.
+    pub optimizer: Option<Optimizer>,
+    /// The first value of rows that are not imported; otherwise zeros.
+    pub init: Option<Init>,
+    /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
+    pub tensor: Option<String>,
+    /// Replace a live table of the same name.
+    pub overwrite: bool,
+}
+
+/// What an import made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Imported {
+    /// How many rows.
+    pub rows: u64,
+    /// Of how many values.
+    pub dim: usize,
+}
+
+impl Cluster {
+    /// Makes the table `name` from the export at `url`, or from one file if `url` ends in `.safetensors`.
+    ///
+    /// A file without a tensor `ids` gives rows 0, 1, 2 and so on, as in an `nn.Embedding`.
+    pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<Imported> {
+        let (place, exported, names) = find_files(url)?;
+        let files: Vec<_> =
+            names.into_iter().map(|name| File::open(&place, name, options)).collect::<Result<_>>()?;
+        let dim = exported.as_ref().map_or_else(|| files[0].dim(), |exported| exported.spec.dim);
+        if let Some(odd) = files.iter().find(|file| file.dim() != dim) {
+            return Err(
+                place.damaged(&odd.name, format_args!("its rows have {} values, not {dim}", odd.dim()))
+            );
+        }
+        let table = new_table(name, dim, options, exported.as_ref())?;
+        let chunks: Vec<_> = (files.iter().enumerate())
+            .flat_map(|(number, file)| chunks(file.rows(), dim).map(move |rows| (number, rows)))
+            .collect();
+        let read = |chunk: usize| files[chunks[chunk].0].read(&place, chunks[chunk].1.clone());
+        self.import_chunks(table, options, chunks.len(), read, |checksums| {
+            for (number, part) in exported.iter().flat_map(|exported| &exported.parts).enumerate() {
+                let ours = chunks.iter().zip(checksums).filter(|((file, _), _)| *file == number);
+                if ours.fold(0, |sum, (_, &checksum)| checksum.wrapping_add(sum)) != part.checksum {
+                    return Err(place.damaged(
+                        &part.name,
+                        format_args!("it is corrupt and fails its checksum in {INDEX}"),
+                    ));
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes the table `name` from lines of `dim` weights, for `ids` or else for rows 0, 1, 2 and so on.
+    pub fn import_rows(
+        &self,
+        name: &str,
+        ids: Option<&[RowId]>,
+        weights: &[f32],
+        dim: usize,
+        options: &ImportOptions,
+    ) -> Result<Imported> {
+        let table = new_table(name, dim, options, None)?;
+        let rows = ids.map_or(weights.len() / dim, <[_]>::len);
+        if rows * dim != weights.len() {
+            return Err(Error::Invalid(format!(
+                "there are {rows} ids for {} rows of weights",
+                weights.len() / dim
+            )));
+        }
+        let chunks: Vec<_> = chunks(rows as u64, dim).collect();
+        let read = |chunk: usize| {
+            let rows = chunks[chunk].start as usize..chunks[chunk].end as usize;
+            let ids = ids
+                .map_or_else(|| chunks[chunk].clone().map(RowId).collect(), |ids| ids[rows.clone()].to_vec());
+            Ok((ids, weights[rows.start * dim..rows.end * dim].to_vec()))
+        };
+        self.import_chunks(table, options, chunks.len(), read, |_| Ok(()))
+    }
+
+    /// Loads what `read` gives for each chunk, and lets `check` see their checksums before the table appears.
+    fn import_chunks(
+        &self,
+        table: NewTable<'_>,
+        options: &ImportOptions,
+        chunks: usize,
+        read: impl Fn(usize) -> Result<(Vec<RowId>, Vec<f32>)> + Sync,
+        check: impl FnOnce(&[u64]) -> Result<()>,
+    ) -> Result<Imported> {
+        let spec = table.spec;
+        self.load_tables(&[table], Swap { overwrite: options.overwrite, begins_history: false }, |staged| {
+            let loaded = self.audience.run("import", chunks, RELAYED_AT_ONCE, |chunk, report| {
+                let (ids, weights) = read(chunk)?;
+                let checksum = self.deal(staged[0], spec, &ids, &weights)?;
+                report(Progress { share: 1.0, bytes: weights.as_bytes().len() as u64 })?;
+                Ok((ids.len() as u64, checksum))
+            })?;
+            let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
+            check(&checksums)?;
+            match (counts.iter().sum(), self.census(staged)?[0].rows) {
+                (rows, distinct) if rows == distinct => Ok(Imported { rows, dim: spec.dim }),
+                (rows, distinct) => {
+                    Err(Error::Invalid(format!("ids must be distinct, but {rows} name only {distinct} rows")))
+                }
+            }
+        })
+    }
+
+    /// Sends each row to its shard, and returns the rows' checksum.
+    fn deal(&self, table: TableId, spec: TableSpec, ids: &[RowId], weights: &[f32]) -> Result<u64> {
+        let mut blocks: Vec<_> = (0..self.shards).map(|_| RowBlockBuilder::default()).collect();
+        let mut row = vec![0.0; spec.row_floats()];
+        spec.optimizer.reset(&mut row[spec.dim..]);
+        let mut checksum = 0u64;
+        for (&id, values) in ids.iter().zip(weights.chunks_exact(spec.dim)) {
+            if !largest_magnitude(values).is_finite() {
+                return Err(Error::Invalid(format!("row {id} has a weight that is not finite")));
+            }
+            checksum = checksum.wrapping_add(row_checksum(id.0, values.as_bytes()));
+            row[..spec.dim].copy_from_slice(values);
+            let shard = id.shard(self.shards);
+            let block = &mut blocks[shard.0 as usize];
+            block.add(
+                &RowHeader { id, version: Version(1), samples: 1, ..RowHeader::default() },
+                row.as_bytes(),
+            );
+            if block.bytes() >= LOAD_BYTES {
+                self.load(shard, table, std::mem::take(block).finish())?;
+            }
+        }
+        for (shard, block) in (0..).map(ShardId).zip(blocks).filter(|(_, block)| block.bytes() > 0) {
+            self.load(shard, table, block.finish())?;
+        }
+        Ok(checksum)
+    }
+}
+
+/// One file's weights, and its ids if it has any.
+struct File {
+    name: String,
+    tensors: Tensors,
+    weights: Tensor,
+    ids: Option<Tensor>,
+}
+
+impl File {
+    fn open(place: &Place, name: String, options: &ImportOptions) -> Result<Self> {
+        let tensors = Tensors::read(place, &name)?;
+        let is_matrix = |tensor: &Tensor| {
+            tensor.shape.len() == 2 && matches!(tensor.dtype.as_str(), "F32" | "F16" | "BF16")
+        };
+        let matrices: Vec<&str> =
+            tensors.by_name.iter().filter(|it| is_matrix(it.1)).map(|it| it.0.as_str()).collect();
+        let chosen =
+            options.tensor.as_deref().unwrap_or(if let [only] = matrices[..] { only } else { WEIGHTS });
+        if !matrices.contains(&chosen) {
+            return Err(Error::Invalid(format!(
+                "{name} has no float32, float16 or bfloat16 matrix {chosen:?}; it has {matrices:?}"
+            )));
+        }
+        let (weights, ids) = (tensors.by_name[chosen].clone(), tensors.by_name.get(IDS).cloned());
+        if ids.as_ref().is_some_and(|ids| ids.item_bytes() != Some(8) || ids.shape != weights.shape[..1]) {
+            return Err(Error::Invalid(format!("{name} must have one 64-bit id for each row of {chosen:?}")));
+        }
+        Ok(Self { name, tensors, weights, ids })
+    }
+
+    fn rows(&self) -> u64 {
+        self.weights.shape[0]
+    }
+
+    fn dim(&self) -> usize {
+        self.weights.shape[1] as usize
+    }
+
+    fn read(&self, place: &Place, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
+        let lines = |tensor: &Tensor| {
+            let whole = self.tensors.range(tensor);
+            let line_bytes = (whole.end - whole.start) / self.rows();
+            place.read(&self.name, whole.start + rows.start * line_bytes..whole.start + rows.end * line_bytes)
+        };
+        let ids = match &self.ids {
+            Some(ids) => lines(ids)?.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id))).collect(),
+            None => rows.clone().map(RowId).collect(),
+        };
+        let bytes = lines(&self.weights)?;
+        let weights = match self.weights.dtype.as_str() {
+            "F16" => bytes.as_chunks().0.iter().map(|&x| half::f16::from_le_bytes(x).to_f32()).collect(),
+            "BF16" => bytes.as_chunks().0.iter().map(|&x| half::bf16::from_le_bytes(x).to_f32()).collect(),
+            _ => bytes.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x)).collect(),
+        };
+        Ok((ids, weights))
+    }
+}
+
+fn find_files(url: &str) -> Result<(Place, Option<Exported>, Vec<String>)> {
+    if url.ends_with(".safetensors") {
+        let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
+        return Ok((Place::open(&format!("{folder}/"))?, None, vec![name.into()]));
+    }
+    let place = Place::open(url)?;
+    let exported: Exported =
+        serde_json::from_slice(&place.read_small(INDEX)?).map_err(|why| place.damaged(INDEX, why))?;
+    if exported.parts.iter().try_fold(0u64, |sum, part| sum.checked_add(part.rows)) != Some(exported.rows) {
+        return Err(place.damaged(INDEX, "its parts do not add up to its rows"));
+    }
+    let names = exported.parts.iter().map(|part| part.name.clone()).collect();
+    Ok((place, Some(exported), names))
+}
+
+fn new_table<'a>(
+    name: &'a str,
+    dim: usize,
+    options: &ImportOptions,
+    exported: Option<&Exported>,
+) -> Result<NewTable<'a>> {
+    let saved = exported.map(|exported| exported.spec);
+    let optimizer = options.optimizer.or(saved.map(|spec| spec.optimizer));
+    let optimizer = optimizer.ok_or_else(|| {
+        Error::Invalid("name an optimizer: the weights do not say how they are trained".into())
+    })?;
+    let spec = TableSpec {
+        dim,
+        optimizer,
+        init: options.init.or(saved.map(|spec| spec.init)).unwrap_or(Init::Zeros),
+    };
+    spec.check()?;
+    embank_wire::Table::check_name(name)?;
+    Ok(NewTable { name, spec, bounds: exported.map_or_else(Bounds::default, |exported| exported.bounds) })
+}
+
+fn chunks(rows: u64, dim: usize) -> impl Iterator<Item = Range<u64>> {
+    let step = CHUNK_BYTES / (8 + 4 * dim);
+    (0..rows).step_by(step).map(move |start| start..rows.min(start + step as u64))
+}

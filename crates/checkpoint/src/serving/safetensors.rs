@@ -1,0 +1,98 @@
+//! The header of a safetensors file. The library wants whole tensors in memory, and these files are streamed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::place::Place;
+
+const LENGTH_BYTES: u64 = 8;
+const MAX_HEADER_BYTES: u64 = 100_000_000;
+const METADATA: &str = "__metadata__";
+
+/// The tensors in one file, by name.
+#[derive(Debug, Default)]
+pub struct Tensors {
+    pub(super) by_name: BTreeMap<String, Tensor>,
+    /// Where in the file their data starts.
+    data_start: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Tensor {
+    pub dtype: String,
+    pub shape: Vec<u64>,
+    data_offsets: [u64; 2],
+}
+
+impl Tensors {
+    /// Reads the JSON `header` of a file that is `file_bytes` long.
+    pub fn parse(header: &[u8], file_bytes: u64) -> Result<Self, String> {
+        let not_safetensors = |why| format!("its header is not that of a safetensors file ({why})");
+        let mut fields: BTreeMap<String, serde_json::Value> =
+            serde_json::from_slice(header).map_err(not_safetensors)?;
+        fields.remove(METADATA);
+        let mut tensors = Self { data_start: LENGTH_BYTES + header.len() as u64, ..Self::default() };
+        for (name, field) in fields {
+            let tensor: Tensor = serde_json::from_value(field).map_err(not_safetensors)?;
+            let [start, end] = tensor.data_offsets;
+            if end > file_bytes.saturating_sub(tensors.data_start) {
+                return Err(format!("it is truncated: tensor {name:?} runs past its end"));
+            }
+            let expected = tensor
+                .item_bytes()
+                .map(|item| tensor.shape.iter().try_fold(item, |all, &n| all.checked_mul(n)));
+            if start > end || expected.is_some_and(|bytes| bytes != Some(end - start)) {
+                return Err(format!("tensor {name:?} does not have the size that its shape needs"));
+            }
+            tensors.by_name.insert(name, tensor);
+        }
+        Ok(tensors)
+    }
+
+    pub(super) fn read(place: &Place, name: &str) -> Result<Self> {
+        let file_bytes = place.size(name)?;
+        let mut file = place.download(name, 0..file_bytes);
+        let length =
+            u64::from_le_bytes(*file.take(LENGTH_BYTES as usize)?.first_chunk().expect("so many were taken"));
+        if length > MAX_HEADER_BYTES {
+            return Err(place.damaged(name, "it is not a safetensors file"));
+        }
+        Self::parse(&file.take(length as usize)?, file_bytes).map_err(|why| place.damaged(name, why))
+    }
+
+    /// Where in the file `tensor` lies.
+    pub(super) fn range(&self, tensor: &Tensor) -> Range<u64> {
+        self.data_start + tensor.data_offsets[0]..self.data_start + tensor.data_offsets[1]
+    }
+}
+
+impl Tensor {
+    /// `None` for the types that no import reads.
+    pub fn item_bytes(&self) -> Option<u64> {
+        match self.dtype.as_str() {
+            "I64" | "U64" => Some(8),
+            "F32" => Some(4),
+            "F16" | "BF16" => Some(2),
+            _ => None,
+        }
+    }
+}
+
+/// All of a file that comes before the data of these `(name, dtype, shape)`, which follows in this order.
+pub(super) fn header(tensors: &[(&str, &str, &[u64])]) -> Vec<u8> {
+    let (mut by_name, mut end) = (BTreeMap::new(), 0);
+    for &(name, dtype, shape) in tensors {
+        let mut tensor = Tensor { dtype: dtype.into(), shape: shape.into(), data_offsets: [end; 2] };
+        end += tensor.item_bytes().expect("only known types are written") * shape.iter().product::<u64>();
+        tensor.data_offsets[1] = end;
+        by_name.insert(name, tensor);
+    }
+    let mut json = serde_json::to_vec(&by_name).expect("a header is plain data");
+    // Padded so that the last tensor, and with it the widest type, is aligned when the file is mapped.
+    let last_start = by_name.values().map(|tensor| tensor.data_offsets[0]).max().unwrap_or_default() as usize;
+    json.resize((json.len() + last_start).next_multiple_of(8) - last_start, b' ');
+    [&(json.len() as u64).to_le_bytes()[..], &json].concat()
+}

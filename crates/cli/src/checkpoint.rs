@@ -1,0 +1,81 @@
+//! `embank checkpoint`, and the flags that it shares with restore, export and import.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use embank_checkpoint::{Checkpoint, Cluster, Place, SaveOptions};
+use serde_json::{Value, json};
+
+use crate::flags::ClusterArgs;
+use crate::lifetime::catch_interrupts;
+use crate::{bytes, say};
+
+/// Save all tables to a folder or to S3, while training goes on
+///
+/// It holds every update acknowledged before it began. If URL's latest checkpoint is of this cluster, only the
+/// rows changed since are written. Servers that were given a --checkpoint-root write their own shards;
+/// otherwise the rows pass through this command. S3 is set up by the usual AWS_ variables.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank checkpoint 127.0.0.1:7400 ./checkpoints
+  embank checkpoint a:7400,b:7400 s3://models/ads --keep 5")]
+pub(crate) struct Args {
+    #[command(flatten)]
+    transfer: TransferArgs,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(help_heading = "Arguments")]
+    url: String,
+    /// Write every row, and share no file with an earlier checkpoint
+    #[arg(long, help_heading = "Options")]
+    full: bool,
+    /// Afterwards, remove all but the latest N checkpoints
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Options")]
+    keep: Option<u32>,
+    /// Pass the rows through this command even if the servers could write them
+    #[arg(long, help_heading = "Options")]
+    relay: bool,
+}
+
+/// A cluster that rows are moved out of or into.
+#[derive(clap::Args)]
+pub(crate) struct TransferArgs {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+impl TransferArgs {
+    /// Runs `transfer`, which Ctrl-C ends cleanly, and prints the sentence or the JSON that it returns.
+    pub(crate) fn run(&self, transfer: impl FnOnce(&Cluster) -> Result<(String, Value)>) -> Result<()> {
+        let cluster = Cluster::new(&self.cluster.operator()?.interrupted_by(catch_interrupts()?)?, true)?;
+        let began = Instant::now();
+        let (sentence, mut json) = transfer(&cluster)?;
+        let seconds = began.elapsed().as_secs_f64();
+        json["seconds"] = seconds.into();
+        say(if self.json { format!("{json:#}") } else { format!("{sentence}, in {seconds:.1} s") });
+        Ok(())
+    }
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let place = Place::open(&args.url)?;
+    args.transfer.run(|cluster| {
+        let saved = cluster.checkpoint(&place, SaveOptions { full: args.full, relay: args.relay })?;
+        if let Some(keep) = args.keep {
+            embank_checkpoint::prune(&place, keep as usize)?;
+        }
+        let written = bytes::show(saved.bytes_written);
+        Ok((format!("saved {} to {place}, writing {written}", describe(&saved)), json!(saved.summary())))
+    })
+}
+
+pub(crate) fn describe(checkpoint: &Checkpoint) -> String {
+    let tables = match &checkpoint.tables[..] {
+        [only] => only.name.clone(),
+        tables => format!("{} tables", tables.len()),
+    };
+    format!("checkpoint {} ({} rows of {tables})", checkpoint.id, indicatif::HumanCount(checkpoint.rows()))
+}

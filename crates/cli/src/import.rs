@@ -1,0 +1,76 @@
+//! `embank import`.
+
+use anyhow::Result;
+use embank_checkpoint::ImportOptions;
+use embank_rows::Optimizer;
+use indicatif::HumanCount;
+use serde_json::json;
+
+use crate::checkpoint::TransferArgs;
+
+/// Make a table from an export, or from a matrix in a safetensors file
+///
+/// A file with no tensor `ids` gives rows 0, 1, 2 and so on, as in an nn.Embedding. The optimizer's state
+/// starts afresh: to carry on training exactly, restore a checkpoint instead.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank import 127.0.0.1:7400 ads ./serving/ads
+  embank import 127.0.0.1:7400 items model.safetensors --tensor items.weight --optimizer adagrad --lr 0.01")]
+pub(crate) struct Args {
+    #[command(flatten)]
+    transfer: TransferArgs,
+    /// The new table's name
+    #[arg(help_heading = "Arguments")]
+    table: String,
+    /// The folder of an export, or a .safetensors file; either may be on S3
+    #[arg(help_heading = "Arguments")]
+    url: String,
+    /// Which tensor holds the weights [default: `weights`, or the only matrix]
+    #[arg(long, value_name = "NAME", help_heading = "Options")]
+    tensor: Option<String>,
+    /// How the table will be trained [default: as the exported one was]
+    #[arg(long, value_name = "KIND", requires = "lr", help_heading = "Options")]
+    optimizer: Option<Kind>,
+    /// That optimizer's learning rate
+    #[arg(long, value_name = "RATE", requires = "optimizer", help_heading = "Options")]
+    lr: Option<f32>,
+    /// Replace a live table of this name
+    #[arg(long, help_heading = "Options")]
+    overwrite: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    Sgd,
+    Adagrad,
+    RowwiseAdagrad,
+    Adam,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    let optimizer = args.optimizer.zip(args.lr).map(|(kind, lr)| kind.with_rate(lr));
+    let options = ImportOptions { optimizer, init: None, tensor: args.tensor, overwrite: args.overwrite };
+    args.transfer.run(|cluster| {
+        let imported = cluster.import(&args.table, &args.url, &options)?;
+        let sentence = format!(
+            "imported {} rows of {} values as {}",
+            HumanCount(imported.rows),
+            imported.dim,
+            args.table
+        );
+        Ok((sentence, json!(imported)))
+    })
+}
+
+impl Kind {
+    /// The other settings are the defaults of the Python classes, which are PyTorch's.
+    fn with_rate(self, lr: f32) -> Optimizer {
+        match self {
+            Self::Sgd => Optimizer::Sgd { lr },
+            Self::Adagrad => Optimizer::Adagrad { lr, eps: 1e-10, initial_accumulator: 0.0 },
+            Self::RowwiseAdagrad => Optimizer::RowwiseAdagrad { lr, eps: 1e-10, initial_accumulator: 0.0 },
+            Self::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps: 1e-8 },
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! `embank restore`.
+
+use anyhow::Result;
+use embank_checkpoint::{Place, RestoreOptions};
+use serde_json::json;
+
+use crate::checkpoint::{TransferArgs, describe};
+
+/// Load a checkpoint into a cluster of any size
+///
+/// This starts a new history: every running worker gets an error, and must open its tables again. Tables that
+/// the checkpoint lacks keep their rows. If it fails, the cluster stays as it was.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  embank restore 127.0.0.1:7400 ./checkpoints
+  embank restore a:7400,b:7400 s3://models/ads --checkpoint 12 --overwrite")]
+pub(crate) struct Args {
+    #[command(flatten)]
+    transfer: TransferArgs,
+    /// A folder, or s3://BUCKET/PREFIX
+    #[arg(help_heading = "Arguments")]
+    url: String,
+    /// Which one [default: the latest]
+    #[arg(long, value_name = "N", help_heading = "Options")]
+    checkpoint: Option<u64>,
+    /// Replace live tables of the same names. The servers need memory for both until the end
+    #[arg(long, help_heading = "Options")]
+    overwrite: bool,
+    /// Pass the rows through this command even if the servers could read them
+    #[arg(long, help_heading = "Options")]
+    relay: bool,
+}
+
+pub(crate) fn run(Args { transfer, url, checkpoint, overwrite, relay }: Args) -> Result<()> {
+    let place = Place::open(&url)?;
+    transfer.run(|cluster| {
+        let restored = cluster.restore(&place, RestoreOptions { checkpoint, overwrite, relay })?;
+        Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
+    })
+}

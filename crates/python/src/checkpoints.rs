@@ -1,0 +1,110 @@
+//! Checkpoints, restores, exports and imports. What they report crosses as JSON.
+
+use embank_checkpoint::{Audience, Cluster, ImportOptions, Place, RestoreOptions, SaveOptions};
+use embank_client::Error;
+use embank_rows::RowId;
+use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
+use pyo3::prelude::*;
+use serde_json::json;
+
+use crate::client::Client;
+use crate::errors::{Unforked, detached, interrupted};
+use crate::settings;
+
+type Any<'py> = Bound<'py, PyAny>;
+
+/// Moves rows out of a client's cluster and into it.
+#[pyclass(frozen, module = "embank._native")]
+pub(crate) struct Transfers(Unforked<Cluster>);
+
+#[pymethods]
+impl Transfers {
+    #[new]
+    fn new(py: Python<'_>, client: &Client, progress: bool) -> PyResult<Self> {
+        let client = client.0.get()?;
+        Ok(Self(Unforked::new(detached(py, || Cluster::new(client.operator(), progress))?)))
+    }
+
+    fn checkpoint(&self, py: Python<'_>, url: &str, full: bool) -> PyResult<String> {
+        let (cluster, options) = (self.0.get()?, SaveOptions { full, relay: false });
+        detached(py, || Ok(json!(cluster.checkpoint(&Place::open(url)?, options)?.summary()).to_string()))
+    }
+
+    fn restore(
+        &self,
+        py: Python<'_>,
+        url: &str,
+        checkpoint: Option<u64>,
+        overwrite: bool,
+    ) -> PyResult<String> {
+        let (cluster, options) = (self.0.get()?, RestoreOptions { checkpoint, overwrite, relay: false });
+        detached(py, || Ok(json!(cluster.restore(&Place::open(url)?, options)?.summary()).to_string()))
+    }
+
+    fn export(&self, py: Python<'_>, name: &str, url: &str) -> PyResult<u64> {
+        let cluster = self.0.get()?;
+        detached(py, || Ok(cluster.export(name, &Place::open(url)?)?.rows))
+    }
+
+    fn import_file(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        url: &str,
+        options: ImportArguments<'_>,
+    ) -> PyResult<u64> {
+        let (cluster, options) = (self.0.get()?, import_options(options)?);
+        detached(py, || Ok(cluster.import(name, url, &options)?.rows))
+    }
+
+    fn import_rows(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        ids: Option<PyReadonlyArray1<'_, u64>>,
+        weights: PyReadonlyArray2<'_, f32>,
+        options: ImportArguments<'_>,
+    ) -> PyResult<u64> {
+        let (cluster, options) = (self.0.get()?, import_options(options)?);
+        let ids = ids.as_ref().map(|ids| ids.as_slice()).transpose()?;
+        let ids: Option<&[RowId]> = ids.map(|ids| zerocopy::transmute_ref!(ids));
+        let (dim, weights) = (weights.shape()[1], weights.as_slice()?);
+        detached(py, || Ok(cluster.import_rows(name, ids, weights, dim, &options)?.rows))
+    }
+}
+
+/// The optimizer, the initialiser, the tensor's name, and whether to overwrite.
+type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
+
+fn import_options((optimizer, init, tensor, overwrite): ImportArguments<'_>) -> PyResult<ImportOptions> {
+    let optimizer = optimizer.as_ref().map(settings::optimizer).transpose()?;
+    Ok(ImportOptions { optimizer, init: init.as_ref().map(settings::init).transpose()?, tensor, overwrite })
+}
+
+#[pyfunction]
+pub(crate) fn list_checkpoints(py: Python<'_>, url: &str) -> PyResult<Vec<String>> {
+    detached(py, || {
+        let listed = embank_checkpoint::list(&Place::open(url)?)?.into_iter();
+        listed
+            .map(|(_, checkpoint)| Ok(json!(checkpoint?.summary()).to_string()))
+            .collect::<Result<_, Error>>()
+    })
+}
+
+#[pyfunction]
+pub(crate) fn verify_checkpoint(
+    py: Python<'_>,
+    url: &str,
+    checkpoint: Option<u64>,
+    progress: bool,
+) -> PyResult<String> {
+    let audience = Audience { wants_progress: progress, interrupted };
+    detached(py, || {
+        Ok(json!(embank_checkpoint::verify(&Place::open(url)?, checkpoint, audience)?.summary()).to_string())
+    })
+}
+
+#[pyfunction]
+pub(crate) fn prune_checkpoints(py: Python<'_>, url: &str, keep: usize) -> PyResult<Vec<u64>> {
+    detached(py, || Ok(embank_checkpoint::prune(&Place::open(url)?, keep)?.checkpoints))
+}

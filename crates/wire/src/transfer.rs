@@ -1,0 +1,118 @@
+//! An operator's calls that move whole rows out of a shard or into it: for checkpoints, restores, exports
+//! and imports.
+//!
+//! Each is safe to repeat. Work that outlasts a call is a *job*, which ends soon after its caller falls silent.
+
+use bytes::Bytes;
+use embank_rows::{TableId, number};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{History, LogIndex};
+use crate::control::Census;
+
+number! {
+    /// Drawn at random by whoever starts a job.
+    JobId(u64)
+}
+
+/// To a shard's primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Transfer {
+    /// Whether the server would use this place itself: [`Transferred::Direct`].
+    Reach { url: String },
+    /// Starts a snapshot of each table's rows that changed after the position given with it:
+    /// [`Transferred::Begun`].
+    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)> },
+    /// For the snapshot's next rows, counting calls from 0: [`Transferred::Rows`].
+    Take { job: JobId, call: u64 },
+    /// Writes the snapshot to a file: [`Transferred::Working`] until [`Transferred::Saved`].
+    Save { job: JobId, url: String, name: String },
+    /// Loads the shard's rows from files: [`Transferred::Working`] until [`Transferred::Done`].
+    Restore { job: JobId, url: String, plan: RestorePlan },
+    /// Sets rows of a table that is being loaded: [`Transferred::Done`] once they are committed.
+    Load { table: TableId, rows: Bytes },
+    /// Ends a job, finished or not: [`Transferred::Done`].
+    End { job: JobId },
+}
+
+/// From a shard's primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Transferred {
+    /// Whether the server reads and writes there itself. If not, rows go through the caller.
+    Direct(bool),
+    /// The snapshot holds all that was acknowledged before the call.
+    Begun(Cut),
+    /// More of the snapshot.
+    Rows(Taken),
+    /// Ask again.
+    Working(Progress),
+    /// The file is whole and durable.
+    Saved(RowFile),
+    /// The call has had its effect.
+    Done,
+    /// The job is gone, for this reason. A new one may succeed.
+    Lost(String),
+}
+
+/// Where a snapshot cuts its shard's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The last entry that it contains.
+    pub position: LogIndex,
+    /// What each whole table held there, in the order asked for.
+    pub tables: Vec<Census>,
+}
+
+/// Some of a snapshot's rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Taken {
+    /// Blocks of rows; perhaps none this time.
+    pub blocks: Vec<(TableId, Bytes)>,
+    /// The share of the shard that has been swept.
+    pub share: f32,
+    /// Whether these are the last.
+    pub is_last: bool,
+}
+
+/// How far a job has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// From 0 to 1.
+    pub share: f32,
+    /// The bytes written or read.
+    pub bytes: u64,
+}
+
+/// One shard's rows in a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowFile {
+    /// Its path below the checkpoint's URL.
+    pub name: String,
+    /// Its length.
+    pub bytes: u64,
+    /// The last of its chain of checksums.
+    pub checksum: u32,
+}
+
+/// What one shard has to read in a restore.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestorePlan {
+    /// All that may hold rows of this shard.
+    pub files: Vec<RowFile>,
+    /// The tables to load. Other tables' rows are passed over.
+    pub tables: Vec<RestoredTable>,
+    /// How many shards the cluster has.
+    pub shards: u32,
+}
+
+/// Where one table's rows go in a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredTable {
+    /// What the files call it.
+    pub from: TableId,
+    /// The table that is being loaded.
+    pub to: TableId,
+    /// The floats in a row, with its optimizer's state.
+    pub floats: u32,
+}

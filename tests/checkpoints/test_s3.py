@@ -1,0 +1,68 @@
+"""Checkpoints and exports on a real S3 server."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+from trained import IDS, contents, train
+
+import embank
+from harness import S3, Cluster, run_embank
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3]:
+    with S3(tmp_path_factory.mktemp("s3") / "data") as server:
+        yield server
+
+
+@pytest.mark.parametrize("direct", [False, True], ids=["relayed", "direct"])
+def test_checkpoints_go_to_s3_and_come_back_at_another_size(s3: S3, tmp_path: Path, direct: bool) -> None:
+    url = f"s3://models/run-{direct}/ads"
+    settings = {"env": s3.env, "server_flags": ["--checkpoint-root", "s3://models"] * direct}
+    # Large enough for each shard's file to take several parts.
+    wide = np.random.default_rng(0).standard_normal((10_000, 1000), np.float32)
+    with (
+        Cluster(tmp_path / "old", servers=2, shards=2, **settings) as old,
+        embank.connect(old.address) as client,
+    ):
+        client.import_table("wide", wide, optimizer=embank.Sgd(lr=0.1))
+        train(client, 1)
+        full = json.loads(old.run("checkpoint", url, "--json"))
+        train(client, 2, IDS[::100])
+        added = json.loads(old.run("checkpoint", url, "--keep", 1, "--json"))
+        assert added["bytes_written"] < 0.01 * full["bytes_written"]
+        expected = contents(client)
+        old.run("export", "wide", f"{url}-export")
+
+    listed = json.loads(run_embank("checkpoints", "list", url, "--json", env=s3.env).stdout)
+    assert [checkpoint["id"] for checkpoint in listed] == [2]
+    assert "is whole" in run_embank("checkpoints", "verify", url, env=s3.env).stdout
+
+    with (
+        Cluster(tmp_path / "new", servers=2, shards=3, **settings) as new,
+        embank.connect(new.address) as client,
+    ):
+        new.run("restore", url)
+        new.run("import", "again", f"{url}-export")
+        assert contents(client) == expected
+        for name in "wide", "again":
+            assert (client.table(name).read(np.arange(len(wide)))[0] == wide).all()
+
+
+def test_wrong_credentials_are_named_and_not_shown(s3: S3, tmp_path: Path) -> None:
+    url, wrong = "s3://models/guarded", {**s3.env, "AWS_SECRET_ACCESS_KEY": "a-wrong-secret"}
+    with Cluster(
+        tmp_path, servers=1, shards=1, env=wrong, server_flags=["--checkpoint-root", url]
+    ) as cluster:
+        with embank.connect(cluster.address) as client:
+            train(client, 1)
+        assert not run_embank("checkpoint", cluster.address, url, "--relay", env=s3.env).returncode
+        for env in wrong, s3.env:  # The caller's credentials are wrong, or only the server's.
+            for command in ["checkpoint"], ["restore", "--overwrite"]:
+                failed = run_embank(*command, cluster.address, url, env=env)
+                assert failed.returncode == 1 and "refused the credentials" in failed.stderr
+                assert "a-wrong-secret" not in failed.stderr + cluster.servers[0].log.read_text()
+    assert "checkpoint 1 " in run_embank("checkpoints", "verify", url, env=s3.env).stdout

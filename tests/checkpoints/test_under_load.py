@@ -1,0 +1,159 @@
+"""Checkpoints and restores while workers train and primaries die.
+
+Under SGD at rate 1, each worker adds 1 to its own column of the same rows at every step. So a cell
+counts steps, and the rows of one shard must agree, since one push carries them all.
+"""
+
+import json
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster, embank_command, wait_until
+
+ROWS, DIM, WORKERS, SHARDS = 400_000, 64, 3, 3
+IDS = np.random.default_rng(0).integers(2**64, size=ROWS, dtype=np.uint64)
+# Spread over the table, so that pushes land both ahead of a shard's sweep and behind it.
+TRAINED = np.arange(0, ROWS, 400)
+
+
+def shard_of(ids: np.ndarray) -> np.ndarray:
+    z = ids + np.uint64(0x9E3779B97F4A7C15)
+    z = (z ^ z >> 30) * np.uint64(0xBF58476D1CE4E5B9)
+    z = (z ^ z >> 27) * np.uint64(0x94D049BB133111EB)
+    return ((z ^ z >> 31) >> 32) * SHARDS >> 32
+
+
+class Steps:
+    """How many steps each worker has begun, and how many of those are acknowledged."""
+
+    def __init__(self) -> None:
+        self.begun = np.zeros(WORKERS, np.int64)
+        self.acknowledged = np.zeros(WORKERS, np.int64)
+
+
+@contextmanager
+def training(address: str) -> Iterator[Steps]:
+    steps, stopping = Steps(), threading.Event()
+
+    def work(worker: int) -> None:
+        gradients = np.zeros((len(TRAINED), DIM), np.float32)
+        gradients[:, worker] = -1
+        with embank.connect(address) as client:
+            table = client.table("counts", cache_bytes=0)
+            while not stopping.is_set():
+                steps.begun[worker] += 1
+                table.update(IDS[TRAINED], gradients)
+                table.flush()
+                steps.acknowledged[worker] += 1
+
+    with ThreadPoolExecutor(WORKERS) as pool:
+        workers = [pool.submit(work, worker) for worker in range(WORKERS)]
+        try:
+            wait_until(lambda: steps.acknowledged.all() or any(each.done() for each in workers), "all train")
+            yield steps
+        finally:
+            stopping.set()
+        for worker in workers:
+            worker.result()
+
+
+def fill(address: str) -> None:
+    with embank.connect(address) as client:
+        client.import_table(
+            "counts", np.zeros((ROWS, DIM), np.float32), ids=IDS, optimizer=embank.Sgd(lr=1.0)
+        )
+
+
+def check(address: str, least: np.ndarray, most: np.ndarray) -> None:
+    with embank.connect(address) as client:
+        values, versions = client.table("counts").read(IDS)
+    assert (versions == 1 + values.sum(axis=1)).all(), "values and versions are of different times"
+    assert not np.delete(values, TRAINED, axis=0).any()
+    for shard in range(SHARDS):
+        counts = values[TRAINED, :WORKERS][shard_of(IDS[TRAINED]) == shard]
+        assert (counts == counts[0]).all(), "part of a push is there without the rest"
+        assert (least <= counts[0]).all(), "an update acknowledged before the checkpoint is missing"
+        assert (counts[0] <= most).all(), "an update was repeated, or sent after the checkpoint"
+
+
+def start(*args: object) -> "subprocess.Popen[str]":
+    command = [*embank_command(), *map(str, args), "--json", "--timeout", "60"]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+
+@pytest.mark.parametrize("direct", [False, True], ids=["relayed", "direct"])
+def test_a_checkpoint_is_exact_although_a_primary_dies_in_the_middle(tmp_path: Path, direct: bool) -> None:
+    url, bounds = tmp_path / "saved", {}
+    flags = ["--checkpoint-root", url] if direct else []
+    with Cluster(tmp_path / "old", servers=3, shards=SHARDS, server_flags=flags) as old:
+        fill(old.address)
+        with training(old.address) as steps:
+            # A kill that comes too late to cut a file short makes one more checkpoint to check.
+            was_cut_short = False
+            while not was_cut_short:
+                assert len(bounds) < 10, "no kill landed while the shard was being written"
+                primary, earlier = old.holders(0)[0], set(url.glob("rows/*"))
+                least, command = steps.acknowledged.copy(), start("checkpoint", old.address, url, "--full")
+                while not (begun := set(url.glob("rows/*shard-00000*")) - earlier) and command.poll() is None:
+                    time.sleep(0.001)
+                primary.kill()
+                id = json.loads(command.communicate()[0])["id"]
+                bounds[id] = least, steps.begun.copy()
+                was_cut_short = not any(path.exists() for path in begun)
+                primary.start()
+                old.wait_until_redundant()
+
+            # The one before was cut by other primaries, and this one adds to it.
+            least = steps.acknowledged.copy()
+            added = json.loads(old.run("checkpoint", url, "--json"))
+            bounds[added["id"]] = least, steps.begun.copy()
+            assert added["bytes_written"] < 0.01 * added["bytes"]
+
+    with Cluster(tmp_path / "new", servers=2, shards=5, server_flags=flags) as new:
+        for id, (least, most) in bounds.items():
+            new.run("restore", url, "--checkpoint", id, "--overwrite")
+            check(new.address, least, most)
+
+
+@pytest.mark.parametrize("direct", [False, True], ids=["relayed", "direct"])
+def test_a_restore_is_whole_although_a_primary_dies_in_the_middle(tmp_path: Path, direct: bool) -> None:
+    url = tmp_path / "saved"
+    with Cluster(
+        tmp_path, servers=3, shards=SHARDS, server_flags=["--checkpoint-root", url] * direct
+    ) as cluster:
+        fill(cluster.address)
+        with training(cluster.address) as steps:
+            pass
+        cluster.run("checkpoint", url)
+        cluster.run("tables drop", "counts")
+        with embank.connect(cluster.address) as client:
+            was_cut_short = False
+            for _ in range(10):
+                primary, command = (
+                    cluster.holders(0)[0],
+                    start("restore", cluster.address, url, "--overwrite"),
+                )
+                while not is_loading(client) and command.poll() is None:
+                    time.sleep(0.001)
+                primary.kill()
+                was_cut_short = is_loading(client)
+                assert json.loads(command.communicate()[0])["tables"] == {"counts": ROWS}
+                check(cluster.address, steps.acknowledged, steps.acknowledged)
+                if was_cut_short:
+                    break
+                primary.start()
+                cluster.wait_until_redundant()
+            assert was_cut_short, "no kill landed while the rows were being loaded"
+
+
+def is_loading(client: embank.Client) -> bool:
+    return any(table["loading"] for table in client.status()["tables"])
