@@ -1,25 +1,23 @@
 """`embank bench` on real processes: that its figures are true, and that its check can fail."""
 
 import json
-import os
 import socket
 import subprocess
-import sys
-import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+import embank
 from embank.workloads import Stream
+from harness import Cluster, embank_command, free_port, run_embank, wait_until
 
-BENCH = [sys.executable, "-m", "embank", "bench"]
 SMALL = "--servers 2 --workers 3 --batch 64 --dim 8"
 
 
 def run(flags, **environment):
-    command = [*BENCH, *flags.split()]
-    return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment, check=False)
+    return run_embank("bench", *flags.split(), env=environment)
 
 
 def report(flags):
@@ -92,7 +90,9 @@ def test_a_barrier_makes_everyone_wait_for_a_paused_worker():
 
 def test_the_check_catches_a_shard_that_drops_updates():
     planted = {"PYTHONPATH": str(Path(__file__).parents[1] / "target/planted")}
-    result = run(f"--workload standin {SMALL} --steps 100", EMBANK_PLANTED="half-applied-push", **planted)
+    result = run(
+        f"--workload standin {SMALL} --steps 100", EMBANK_PLANTED="acknowledged-but-dropped", **planted
+    )
     assert result.returncode != 0
     assert "the version check failed" in result.stderr
 
@@ -109,16 +109,20 @@ def test_a_run_that_cannot_fit_in_memory_is_refused_beforehand():
 
 
 def test_workers_join_from_elsewhere_and_the_table_is_dropped(tmp_path):
-    up = [sys.executable, "-m", "embank", "up", "--servers=2", f"--data={tmp_path}", "--until-stdin-closes"]
-    with subprocess.Popen(up, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as cluster:
-        address = cluster.stdout.readline().split()[1]
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            collector = f"127.0.0.1:{probe.getsockname()[1]}"
-        hosts = [subprocess.Popen([*BENCH, "--join", collector, "--workers", n]) for n in "12"]
-        figures = report(f"--workload storm --cluster {address} --listen {collector} --workers 3 --steps 5")
-        assert [host.wait() for host in hosts] == [0, 0]
-        assert figures["samples"] == sum(second["samples"] for second in figures["timeline"]) == 3 * 5 * 512
-        assert "bench" not in subprocess.check_output([*BENCH[:-1], "tables", "list", address], text=True)
+    def listens():
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    with Cluster(tmp_path, servers=2) as cluster, ThreadPoolExecutor() as pool:
+        port = free_port()
+        flags = f"--workload storm --cluster {cluster.address} --workers 3 --steps 5"
+        collector = pool.submit(report, f"{flags} --listen 127.0.0.1:{port}")
+        wait_until(listens, "the collector listens")
+        hosts = pool.map(run, [f"--join 127.0.0.1:{port} --workers {workers}" for workers in (1, 2)])
+        assert [host.returncode for host in hosts] == [0, 0]
+        assert sum(second["samples"] for second in collector.result()["timeline"]) == 3 * 5 * 512
+        with embank.connect(cluster.address) as client:
+            assert not client.tables()
 
 
 def test_a_killed_bench_leaves_no_process_and_no_file(tmp_path):
@@ -129,11 +133,11 @@ def test_a_killed_bench_leaves_no_process_and_no_file(tmp_path):
         return sum(stat[3] == str(bench.pid) and stat[0] != "Z" for stat in stats if stat)
 
     flags = f"--workload standin {SMALL} --seconds 600 --step-ms 50 --data {tmp_path} --no-memory-check"
-    bench = subprocess.Popen([*BENCH, *flags.split()], start_new_session=True)
-    wait_until(lambda: others_in_session() >= 8)
+    bench = subprocess.Popen([*embank_command(), "bench", *flags.split()], start_new_session=True)
+    wait_until(lambda: others_in_session() >= 8, "servers and workers run")
     bench.kill()
     bench.wait()
-    wait_until(lambda: others_in_session() == 0)
+    wait_until(lambda: others_in_session() == 0, "all are gone")
     assert not list(tmp_path.iterdir())
 
 
@@ -142,10 +146,3 @@ def read_or_nothing(path):
         return path.read_text()
     except OSError:
         return ""
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.1)

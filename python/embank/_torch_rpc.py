@@ -145,7 +145,7 @@ def _join(address: str, *, server: int | None = None, worker: int = 0) -> list[s
         init_method=f"tcp://{host}", rpc_timeout=300, _transports=["uv"], _channels=["basic"]
     )
     torch.set_num_threads(1)
-    rpc.init_rpc(
+    rpc.init_rpc(  # type: ignore[no-untyped-call]
         f"rank{rank}", rank=rank, world_size=int(servers) + int(workers), rpc_backend_options=options
     )
     return [f"rank{rank}" for rank in range(int(servers))]

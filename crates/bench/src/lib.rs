@@ -7,6 +7,7 @@
 mod cluster;
 mod collector;
 mod job;
+mod line;
 mod memory;
 mod meter;
 mod model;

@@ -49,6 +49,7 @@ pub struct Options {
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Training")]
+#[command(args_override_self = true)]
 pub(crate) struct Training {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]

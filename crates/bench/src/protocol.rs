@@ -15,8 +15,11 @@ pub type Counters = BTreeMap<String, u64>;
 /// What guards the link to the collector at `address`. One that listens only to its own machine has
 /// no certificate, and tells nothing secret.
 pub(crate) fn security_for(address: &str, cluster: &Security) -> Security {
-    let is_local = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
-    if is_local { Security::default() } else { cluster.clone() }
+    if is_local(address) { Security::default() } else { cluster.clone() }
+}
+
+pub(crate) fn is_local(address: &str) -> bool {
+    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
 /// From the collector.

@@ -6,23 +6,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use embank_link::{Link, Security};
+use embank_link::Security;
 use embank_node::host;
 use embank_rows::{Batch, RowId};
-use embank_wire::Role;
 use rustix::process::{Signal, getpid, kill_process};
-use tokio::runtime::Runtime;
 
 use crate::job::{Fate, Job, Part};
+use crate::line::Line;
 use crate::meter;
 use crate::model::{Input, Model};
-use crate::protocol::{self, Counters, Cpu, Note, Order, Outcome, Progress, Step};
+use crate::protocol::{Counters, Cpu, Note, Order, Outcome, Progress, Step};
 use crate::tally::Tally;
 use crate::workload::{Reader, Samples, Stream};
 
 const NOTE_PERIOD: Duration = Duration::from_millis(100);
-/// Workers on other machines may start before their collector.
-const JOIN_PATIENCE: Duration = Duration::from_secs(60);
 const FILL_BATCH_ROWS: usize = 16_384;
 
 /// A parameter server as a worker uses it. Values and gradients have one line for each distinct row.
@@ -50,7 +47,7 @@ pub fn work<S: Store>(
     security: &Security,
     open: impl Fn(&Job, u32) -> Result<S>,
 ) -> Result<()> {
-    let mut line = Line::connect(address, &protocol::security_for(address, security))?;
+    let mut line = Line::connect(address, security)?;
     let Order::Assign { job, index } = line.receive()? else { bail!("the collector assigned no job") };
     let result = Worker::new(&job, index, &mut line).and_then(|mut worker| {
         if job.table.fill {
@@ -259,43 +256,4 @@ fn stop_for(pause: Duration) -> Result<()> {
     let script = format!("kill -STOP $PPID; sleep {}; kill -CONT $PPID", pause.as_secs_f64());
     Command::new("sh").args(["-c", &script]).status()?;
     Ok(())
-}
-
-/// A blocking link to the collector.
-struct Line {
-    link: Link,
-    runtime: Runtime,
-}
-
-impl Line {
-    fn connect(address: &str, security: &Security) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let started = Instant::now();
-        loop {
-            match runtime.block_on(embank_link::connect(address, security, Role::Worker)) {
-                Ok(link) => return Ok(Self { link, runtime }),
-                Err(error)
-                    if matches!(error, embank_link::Error::Denied(_))
-                        || started.elapsed() > JOIN_PATIENCE =>
-                {
-                    return Err(error).with_context(|| format!("cannot join the run at {address}"));
-                }
-                Err(_) => std::thread::sleep(Duration::from_millis(250)),
-            }
-        }
-    }
-
-    fn send(&mut self, note: &Note) -> Result<()> {
-        self.runtime.block_on(self.link.sender.send(note)).context("the collector has gone")
-    }
-
-    fn receive(&mut self) -> Result<Order> {
-        self.runtime.block_on(self.link.receiver.receive()).context("the collector has gone")
-    }
-
-    /// Sends a note, and waits until the collector says to go on.
-    fn ask(&mut self, note: &Note) -> Result<()> {
-        self.send(note)?;
-        self.receive().map(drop)
-    }
 }

@@ -70,6 +70,9 @@ impl Table {
         let staleness = self.staleness();
         // A replay skips rows, so it cannot tell which marks they passed.
         let has_feed = staleness.has_feed() && !at.is_replay;
+        if embank_planted::is_on("acknowledged-but-dropped") && at.index.0.is_multiple_of(64) {
+            return Default::default();
+        }
         let probe = self.rows.probe(push.rows.ids());
         let done = self.done_already(at, &probe, push.rows.ids());
         let mut gradient = vec![0.0; self.spec.dim];
