@@ -1,0 +1,106 @@
+"""python -m audit: see audit/README.md."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+from audit import chaos, clocks, oracle, remote, workers
+from audit.episodes import STORIES
+from audit.record import Recorder
+
+
+def main() -> bool:
+    options = _parser().parse_args()
+    match options.command:
+        case "sandbox":
+            chaos.run(options.out, options.seed, options.stories, options.haste)
+            return True
+        case "work":
+            recorder = Recorder(options.out, options.name, options.beacon)
+            role = workers.ROLES[options.role]
+            worker = workers.Worker(recorder, role, options.writer, options.seed, options.haste)
+            worker.run(options.address, options.bounds)
+            return True
+        case "attend":
+            remote.attend(options.out, options.address, options.beacon, options.servers, options.bounds)
+            return True
+    return _judge(options)
+
+
+def _judge(options: argparse.Namespace) -> bool:
+    from audit import campaign  # Workers start faster without matplotlib.
+
+    match options.command:
+        case "chaos":
+            plans = [
+                campaign.Plan(
+                    options.out / f"seed-{seed}",
+                    seed,
+                    options.story or chaos.stories_for(seed, options.episodes),
+                    options.haste,
+                )
+                for seed in range(options.seed, options.seed + options.runs)
+            ]
+            return campaign.chaos(plans, options.jobs)
+        case "planted":
+            bugs = options.bugs or list(campaign.PLANTED)
+            return campaign.planted(options.out, bugs, options.jobs)
+    outcome = campaign.judge(options.out)
+    print(outcome.report)
+    return not outcome.broken.total()
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def command(name: str, summary: str, loaded: bool = True) -> argparse.ArgumentParser:
+        added = commands.add_parser(name, help=summary, description=summary)
+        added.add_argument("out", type=Path, help="the folder for records, logs and verdicts")
+        if loaded:
+            added.add_argument("--seed", type=int, default=0)
+            added.add_argument("--haste", type=float, default=1.0, help="multiplies the load")
+        return added
+
+    runs = command("chaos", "inject faults under load, and judge every promise")
+    runs.add_argument("--runs", type=int, default=1, help="with one seed after another")
+    runs.add_argument("--jobs", type=int, default=1, help="runs side by side")
+    runs.add_argument("--episodes", type=int, default=len(STORIES), help="in each run")
+    runs.add_argument("--story", action="append", choices=STORIES, help="tell only these")
+
+    planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
+    planted.add_argument("bugs", nargs="*")
+    planted.add_argument("--jobs", type=int, default=1, help="runs side by side")
+
+    command("check", "judge records made earlier, or on other machines", loaded=False)
+
+    work = command("work", "be one recording worker, until SIGTERM")
+    work.add_argument("role", choices=workers.ROLES)
+    work.add_argument("--name", required=True, help="unique in the run")
+    work.add_argument("--writer", type=int, help="a trainer's columns, unique in the run")
+
+    attend = command("attend", "be the beacon and watch redundancy, until SIGTERM", loaded=False)
+    attend.add_argument("--servers", type=int, required=True, help="in the whole cluster")
+
+    for each in (work, attend):
+        each.add_argument("--address", required=True, help="of the coordinators")
+        each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
+        each.add_argument("--bounds", type=_bounds, default=chaos.bounds_for(0), help="as JSON")
+
+    sandbox = command("sandbox", "what `chaos` runs inside its namespaces")
+    sandbox.add_argument("stories", nargs="*")
+    return parser
+
+
+def _bounds(text: str) -> oracle.Bounds:
+    return oracle.Bounds(**json.loads(text))
+
+
+def _address(text: str) -> clocks.Address:
+    host, _, port = text.rpartition(":")
+    return host, int(port)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

@@ -1,0 +1,148 @@
+"""Runs sandboxes, side by side if asked, and judges their records."""
+
+import os
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from audit import hosts, liveness, record, remote, safety, timeline
+from audit.history import History
+from audit.verdict import PROMISES, Verdict, headline
+
+PLANTED = {
+    "no-wait-for-backup": ("1", ["strand_primary_with_all_workers", "wipe_disk"]),
+    "no-fencing": ("1", ["strand_primary", "depose_primary_in_secret", "wake_deposed_primary"]),
+    "no-dedup": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    "half-applied-push": ("3", ["kill_server", "wipe_disk"]),
+    "skipped-announcement": ("4", ["pause_worker"]),
+    "stale-after-freshness": ("4", ["strand_primary", "isolate_worker"]),
+    "in-flight-uncounted": ("5", ["isolate_worker"]),
+    "default-row-on-timeout": ("6", ["outage"]),
+    "own-gradient-twice": ("7", ["lose_acknowledgements"]),
+    "version-falls": ("7", ["lose_acknowledgements", "kill_server"]),
+    "checkpoint-misses-rows": ("8", []),
+    "waits-for-slow-worker": ("9", ["pause_worker"]),
+}
+"""Each deliberate bug of a `planted` build, the promise that it breaks, and stories that show it."""
+
+_SECONDS_A_STORY = 200
+
+
+@dataclass(frozen=True)
+class Plan:
+    out: Path
+    seed: int
+    stories: Sequence[str]
+    haste: float = 1.0
+    planted: str | None = None
+
+
+@dataclass
+class Outcome:
+    """What is left of a verdict once its history has been let go."""
+
+    report: str = ""
+    checked: Counter[str] = field(default_factory=Counter)
+    broken: Counter[str] = field(default_factory=Counter)
+    faults: Counter[str] = field(default_factory=Counter)
+    recoveries_s: list[float] = field(default_factory=list)
+    losses_reported: int = 0
+
+    def add(self, other: "Outcome") -> None:
+        self.checked += other.checked
+        self.broken += other.broken
+        self.faults += other.faults
+        self.recoveries_s += other.recoveries_s
+        self.losses_reported += other.losses_reported
+
+    def summary(self) -> str:
+        kinds = ", ".join(f"{count} {kind}" for kind, count in self.faults.most_common())
+        waits = self.recoveries_s or [0.0]
+        return (
+            f"  {self.faults.total()} faults: {kinds}\n"
+            f"  full redundancy {np.median(waits):.1f} s after healing, {max(waits):.1f} s at worst; "
+            f"{self.losses_reported} workers reported lost updates"
+        )
+
+
+def judge(directory: Path) -> Outcome:
+    """Checks the records under `directory`, and leaves the verdict and a timeline beside them."""
+    history = History(remote.with_listed_faults(record.load(directory), directory))
+    verdict = Verdict(history)
+    safety.check(history, verdict)
+    liveness.check(history, verdict)
+    outcome = Outcome(
+        faults=Counter(call.data["fault"] for call in history.of("fault")),
+        recoveries_s=[call.seconds for call in history.of("recovery") if call.error is None],
+        losses_reported=len({call.who for call in history.calls if call.error == "UpdatesLost"}),
+    )
+    for promise in PROMISES:
+        outcome.checked[promise], outcome.broken[promise] = verdict.total(promise)
+    outcome.report = f"{directory}\n{verdict}\n{outcome.summary()}"
+    (directory / "verdict.txt").write_text(outcome.report + "\n")
+    events = [call for call in history.calls if call.who == "operator"]
+    (directory / "events.txt").write_text("".join(f"{call}\n" for call in events))
+    timeline.draw(history, directory.name, directory / "timeline.png")
+    return outcome
+
+
+def carry_out(plan: Plan) -> Outcome:
+    """Runs and judges one plan. Records are kept only if they hold a surprise."""
+    shutil.rmtree(plan.out, ignore_errors=True)
+    plan.out.mkdir(parents=True)
+    command = [sys.executable, "-m", "audit", "sandbox", str(plan.out.resolve()), *plan.stories]
+    command += ["--seed", str(plan.seed), "--haste", str(plan.haste)]
+    environment = os.environ | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
+    with (plan.out / "operator.log").open("w") as log:
+        subprocess.run(
+            hosts.sandboxed(command),
+            cwd=Path(__file__).parent.parent,
+            env=environment,
+            stdout=log,
+            stderr=log,
+            timeout=_SECONDS_A_STORY * (len(plan.stories) + 3),
+            check=False,  # The record tells how it ended.
+        )
+    if not any(plan.out.glob("*.record")):
+        raise RuntimeError(f"the run did not start:\n{(plan.out / 'operator.log').read_text()}")
+    outcome = judge(plan.out)
+    if bool(outcome.broken.total()) == bool(plan.planted):
+        for path in plan.out.glob("*.record"):
+            path.unlink()
+    return outcome
+
+
+def chaos(plans: Sequence[Plan], jobs: int) -> bool:
+    """Whether every promise held in every run."""
+    total = Outcome()
+    with ProcessPoolExecutor(jobs) as pool:
+        for outcome in pool.map(carry_out, plans):
+            print(outcome.report, flush=True)
+            total.add(outcome)
+    if len(plans) > 1:
+        print(f"all {len(plans)} runs")
+        for promise in PROMISES:
+            print(headline(promise, total.checked[promise], total.broken[promise]))
+        print(total.summary())
+    return not total.broken.total()
+
+
+def planted(out: Path, bugs: Sequence[str], jobs: int) -> bool:
+    """Whether each bug was caught as a violation of the promise that it breaks."""
+    plans = [Plan(out / bug, 0, PLANTED[bug][1], planted=bug) for bug in bugs]
+    caught = []
+    with ProcessPoolExecutor(jobs) as pool:
+        for bug, outcome in zip(bugs, pool.map(carry_out, plans), strict=True):
+            promise = PLANTED[bug][0]
+            caught.append(outcome.broken[promise] > 0)
+            refuted = " ".join(each for each in PROMISES if outcome.broken[each]) or "nothing"
+            word = "caught" if caught[-1] else "MISSED"
+            print(f"{bug:<24} breaks {promise}  {word}; refuted: {refuted}", flush=True)
+    return all(caught)

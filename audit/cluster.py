@@ -1,0 +1,148 @@
+"""A production-shaped cluster on private hosts: etcd, coordinators, servers and their workers."""
+
+import json
+import signal
+import sys
+import time
+from dataclasses import asdict
+from pathlib import Path
+
+from audit import oracle, workers
+from audit.hosts import OPERATOR, Disk, Host, Network, Process
+from audit.operations import EMBANK, Operator
+from audit.record import Recorder
+
+SERVERS = 4
+SHARDS = 8
+BEACON = (OPERATOR, 7100)
+
+_PORT = 7000
+_START_S = 120.0
+
+
+class Cluster:
+    """Owns every process of a run. Nothing is started until `start`."""
+
+    def __init__(
+        self, out: Path, network: Network, recorder: Recorder, bounds: oracle.Bounds, seed: int, haste: float
+    ) -> None:
+        self._out, self._logs, self._network = out, out / "logs", network
+        self._logs.mkdir()
+        self._workload = ["--bounds", json.dumps(asdict(bounds)), "--haste", str(haste)]
+        self._seed = seed
+        self._writers = 0
+        self._lives = 0
+        self.recorder = recorder
+        self.scratch = Disk(out / "disks" / "scratch").data
+        """Memory for etcd, checkpoints and copies of disks."""
+        self.scratch.mkdir()
+        self.disks: dict[str, Disk] = {}
+        self.etcd = self._add_etcd(self._hosts("etcd", 3))
+        self.coordinators = [self._coordinator(host) for host in self._hosts("coordinator", 2)]
+        address = ",".join(f"{each.host.address}:{_PORT}" for each in self.coordinators)
+        checkpoints = f"file://{self.scratch}/checkpoints"
+        # Servers with a root write checkpoints themselves; others relay them through the caller.
+        self._checkpoint_flags = ["--checkpoint-root", checkpoints] if seed % 3 else []
+        self.operator = Operator(recorder, address, SERVERS, checkpoints)
+        self.servers = [self._server(host) for host in self._hosts("server", SERVERS)]
+        self.workers: dict[str, Process] = {}
+        """The living worker in each role."""
+        self._worker_hosts = {role: self._network.add_host(role) for role in workers.ROLES}
+
+    @property
+    def nodes(self) -> list[Process]:
+        return [*self.etcd, *self.coordinators, *self.servers]
+
+    @property
+    def processes(self) -> list[Process]:
+        return [*self.nodes, *self.workers.values()]
+
+    @property
+    def spare_writers(self) -> int:
+        return oracle.WRITERS - self._writers
+
+    def start(self) -> None:
+        for node in self.nodes:
+            node.start()
+        self.operator.await_redundancy()
+        self.hire(*workers.ROLES)
+
+    def hire(self, *roles: str) -> None:
+        """Starts a new worker in each role, and waits until they have opened their tables."""
+        for role in roles:
+            self._lives += 1
+            name = f"{role}-{self._lives}"
+            command = [sys.executable, "-m", "audit", "work", str(self._out), role, *self._workload]
+            command += ["--name", name, "--seed", str(1000 * self._seed + self._lives)]
+            command += ["--address", self.operator.address, "--beacon", f"{BEACON[0]}:{BEACON[1]}"]
+            if role in workers.TRAINERS:
+                command += ["--writer", str(self._writers)]
+                self._writers += 1
+            self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
+            self.workers[role].start()
+        deadline = time.monotonic() + _START_S
+        for worker in (self.workers[role] for role in roles):
+            while "ready" not in worker.log.read_text():
+                if time.monotonic() > deadline or worker.exit_status() is not None:
+                    raise RuntimeError(f"a worker did not start: see {worker.log}")
+                time.sleep(0.05)
+
+    def dismiss(self, *roles: str) -> None:
+        """Lets workers flush and leave."""
+        leaving = [self.workers.pop(role) for role in roles]
+        for worker in leaving:
+            worker.send(signal.SIGTERM)
+        for worker in leaving:
+            if status := worker.stop(number=0):
+                self._note_exit(worker, status, excused=False)
+
+    def supervise(self, excused: Process | None = None) -> None:
+        """Restarts nodes that have stopped by themselves, as any service manager would."""
+        for node in self.nodes:
+            if node.exit_status() is not None:
+                self._note_exit(node, node.stop(), excused=node is excused)
+                node.start()
+
+    def server_id(self, server: Process) -> object:
+        listed = self.operator.status()["servers"]
+        address = f"{server.host.address}:{_PORT}"
+        return next(s["id"] for s in listed if s["address"] == address and s["state"] == "up")
+
+    def _note_exit(self, process: Process, status: int | None, excused: bool) -> None:
+        last_words = process.log.read_text().strip().rpartition("\n")[2]
+        name = f"{process.name} with status {status}: {last_words}"
+        self.recorder.note("exit", name=name, excused=excused)
+
+    def _hosts(self, kind: str, count: int) -> list[Host]:
+        return [self._network.add_host(f"{kind}-{index}") for index in range(count)]
+
+    def _add_etcd(self, hosts: list[Host]) -> list[Process]:
+        members = ",".join(f"{host.name}=http://{host.address}:2380" for host in hosts)
+        processes = []
+        for host in hosts:
+            peer, client = f"http://{host.address}:2380", f"http://{host.address}:2379"
+            command = ["etcd", "--name", host.name, "--data-dir", str(self.scratch / host.name)]
+            command += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
+            command += ["--listen-client-urls", client, "--advertise-client-urls", client]
+            command += ["--initial-cluster", members]
+            processes.append(Process(host.name, host, command, self._logs))
+        return processes
+
+    def _coordinator(self, host: Host) -> Process:
+        urls = ",".join(f"http://{member.host.address}:2379" for member in self.etcd)
+        shape = ["--shards", str(SHARDS), "--servers", str(SERVERS)]
+        return self._node(host, "coordinator", "--etcd", urls, *shape)
+
+    def _server(self, host: Host) -> Process:
+        disk = self.disks[host.name] = Disk(self._out / "disks" / host.name)
+        return self._node(
+            host,
+            "server",
+            *("--data", str(disk.data), "--coordinator", self.operator.address),
+            *("--machine", host.name, "--threads", "2", "--memory", "1GiB"),
+            *("--disk-reserve", "16MiB", *self._checkpoint_flags),
+        )
+
+    def _node(self, host: Host, verb: str, *flags: str) -> Process:
+        command = [*EMBANK, verb, "--listen", f"{host.address}:{_PORT}", "--insecure", *flags]
+        return Process(host.name, host, command, self._logs)

@@ -1,0 +1,242 @@
+"""The stories that a run tells with `faults`, each ending with all of them healed.
+
+Within an episode at most one machine loses data, which is as much as promise 1 covers. Any number
+may lose power or network. Faults last from a moment to several seconds, so they fall on both sides
+of the cluster's failure timeout.
+"""
+
+import random
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
+
+from audit import workers
+from audit.cluster import Cluster
+from audit.faults import Faults
+from audit.hosts import Process
+from audit.liveness import SLACK_S
+
+_LONG_S = 3.0
+"""Long enough for a failover to finish."""
+
+
+class Episode:
+    """Every public method but `play` is a story. `draw` makes all its choices."""
+
+    def __init__(self, cluster: Cluster, draw: random.Random) -> None:
+        self._cluster, self._draw, self._faults = cluster, draw, Faults(cluster)
+        self._server, self._second, *_ = draw.sample(cluster.servers, len(cluster.servers))
+        self._role = draw.choice(workers.TRAINERS)
+        self._workers = list(cluster.workers.values())
+        self._control = [*cluster.coordinators, *cluster.etcd]
+        self._may_exit: Process | None = None
+
+    def play(self, name: str) -> None:
+        """Tells the story, then waits for full redundancy."""
+        cluster = self._cluster
+        alone = {"worker": cluster.workers[self._role].name} if name.endswith("_worker") else {}
+        with cluster.recorder.call("episode", name=name, **alone):
+            getattr(self, name)()
+            cluster.operator.await_redundancy(partial(cluster.supervise, self._may_exit))
+
+    # Servers.
+
+    def kill_server(self) -> None:
+        self._hold(self._faults.kill(self._server))
+
+    def terminate_server(self) -> None:
+        self._hold(self._faults.terminate(self._server))
+
+    def pause_server(self) -> None:
+        self._hold(self._faults.pause(self._server))
+
+    def kill_two_servers(self) -> None:
+        with self._faults.kill(self._server):
+            self._wait()
+            self._hold(self._faults.kill(self._second))
+            self._wait(1.0)
+
+    def kill_every_node(self) -> None:
+        self._hold(self._faults.kill(*self._cluster.nodes), 1.0)
+
+    def fail_over_twice(self) -> None:
+        """The second server may be the first one's heir, and fail before it has a backup."""
+        self._hold_long(self._stumble(self._server))
+        self._hold(self._stumble(self._second))
+
+    def pause_one_kill_another(self) -> None:
+        with self._faults.pause(self._server):
+            time.sleep(self._draw.uniform(1.0, _LONG_S))
+            with ExitStack() as second:
+                second.enter_context(self._faults.kill(self._second))
+                still_down = second.pop_all()
+        self._hold(still_down)
+
+    # The network.
+
+    def isolate_server(self) -> None:
+        self._hold(self._faults.partition([self._server]))
+
+    def strand_primary(self) -> None:
+        """Some workers stay with a primary that is being deposed, and hear nothing else."""
+        stranded = [self._cluster.workers[role] for role in (self._role, "reader", "observer")]
+        self._hold_long(self._faults.partition([self._server, *stranded]))
+
+    def strand_primary_with_all_workers(self) -> None:
+        rest = [node for node in self._cluster.nodes if node is not self._server]
+        self._hold_long(self._faults.partition([self._server], rest))
+
+    def depose_primary_in_secret(self) -> None:
+        """Neither it nor some workers hear of the failover, and only its backups can stop it."""
+        uninformed = [self._cluster.workers[role] for role in (self._role, "cached", "observer")]
+        self._hold_long(self._faults.partition([self._server, *uninformed], self._control))
+
+    def wake_deposed_primary(self) -> None:
+        """It wakes, still uninformed, to the requests that waited in its sockets."""
+        with self._faults.partition([self._server, self._cluster.workers[self._role]], self._control):
+            self._hold_long(self._faults.pause(self._server))
+            time.sleep(1.0)
+
+    def split_servers(self) -> None:
+        self._hold(self._faults.partition([self._server], [self._second]))
+
+    def hide_server_from_coordinators(self) -> None:
+        self._hold_long(self._faults.partition([self._server], self._control))
+
+    def hide_server_from_workers(self) -> None:
+        self._hold(self._faults.partition([self._server], self._workers))
+
+    def cut_one_way(self) -> None:
+        peers = [server for server in self._cluster.servers if server is not self._server]
+        everyone = [*peers, *self._workers, *self._control]
+        sides = [[self._server], self._draw.choice([peers, self._workers, self._control, everyone])]
+        self._draw.shuffle(sides)
+        self._hold(self._faults.one_way(*sides))
+
+    def lose_acknowledgements(self) -> None:
+        self._hold(self._faults.lose_replies(self._cluster.servers, self._workers))
+
+    def lose_acknowledgements_then_fail_over(self) -> None:
+        """Pushes commit unacknowledged, so their retries reach another primary."""
+        with self._faults.one_way([self._server], self._workers):
+            self._wait(0.5)
+            self._hold_long(self._faults.kill(self._server))
+
+    def lose_replication_replies(self) -> None:
+        self._hold(self._faults.lose_replies(self._cluster.servers, self._cluster.servers))
+
+    def lose_packets(self) -> None:
+        self._hold(self._faults.lose_packets(self._server, self._draw.choice([2, 10, 30])))
+
+    # Disks.
+
+    def wipe_disk(self) -> None:
+        self._hold(self._faults.wipe(self._server))
+
+    def roll_back_disk(self) -> None:
+        copy = self._faults.copy_disk(self._server)
+        self._wait(2.0)
+        self._hold(self._faults.roll_back(self._server, copy))
+
+    def roll_back_disk_while_all_are_down(self) -> None:
+        """The server with the old disk comes back first, and must not pass it off as current."""
+        copy = self._faults.copy_disk(self._server)
+        self._wait(2.0)
+        with self._faults.kill(*(s for s in self._cluster.servers if s is not self._server)):
+            self._hold(self._faults.roll_back(self._server, copy), 0.0)
+            self._wait()
+
+    def corrupt_disk(self) -> None:
+        self._hold(self._faults.corrupt(self._server, self._draw))
+
+    def fill_disk(self) -> None:
+        self._may_exit = self._server
+        self._hold(self._faults.fill_disk(self._server))
+
+    # Coordinators and etcd.
+
+    def fail_coordinator(self) -> None:
+        with self._stumble(self._draw.choice(self._cluster.coordinators)):
+            self._hold(self._stumble(self._server))
+
+    def fail_etcd(self) -> None:
+        with ExitStack() as failed:
+            for member in self._draw.sample(self._cluster.etcd, self._draw.randint(1, 3)):
+                failed.enter_context(self._stumble(member))
+            self._hold(self._stumble(self._server))
+
+    def lose_etcd_replies(self) -> None:
+        with self._faults.lose_replies(self._cluster.etcd, self._cluster.coordinators):
+            self._hold_long(self._stumble(self._server))
+
+    def outage(self) -> None:
+        """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
+        cluster, kill = self._cluster, self._faults.kill
+        with kill(*cluster.coordinators), kill(self._server), cluster.recorder.call("outage"):
+            time.sleep(_LONG_S + 2)
+
+    # Workers. Their trouble lasts long enough for a wait on them to show.
+
+    def pause_worker(self) -> None:
+        with self._faults.pause(self._cluster.workers[self._role]):
+            time.sleep(SLACK_S + 2)
+
+    def isolate_worker(self) -> None:
+        with self._faults.partition([self._cluster.workers[self._role]]):
+            time.sleep(SLACK_S + 2)
+
+    def kill_worker(self) -> None:
+        if self._cluster.spare_writers <= 1:  # The last is for the restore.
+            return self.pause_worker()
+        with self._faults.kill_worker(self._role):
+            time.sleep(SLACK_S + 2)
+
+    # Faults in the middle of something else.
+
+    def fault_during_catch_up(self) -> None:
+        self._hold(self._faults.wipe(self._server), 0.0)
+        self._wait(2.5)
+        self._hold(self._stumble(self._draw.choice([self._server, self._second])))
+
+    def fault_during_checkpoint(self) -> None:
+        with ThreadPoolExecutor(1) as background:
+            saving = background.submit(self._cluster.operator.checkpoint)
+            self._wait(0.6)
+            self._hold(self._stumble(self._server))
+            saving.result()
+
+    def fault_during_shard_moves(self) -> None:
+        """A server is drained; then it returns to service, and shards move back."""
+        drained = self._cluster.server_id(self._server)
+        with ThreadPoolExecutor(1) as background:
+            draining = background.submit(self._cluster.operator.drain, drained)
+            self._wait(1.0)
+            victim = self._draw.choice([self._server, self._second, *self._cluster.coordinators])
+            self._hold(self._stumble(victim))
+            draining.result()
+        self._cluster.operator.undo_drain(drained)
+        self._wait(1.0)
+        self._hold(self._stumble(self._draw.choice([self._server, self._second])))
+
+    @contextmanager
+    def _stumble(self, node: Process) -> Iterator[None]:
+        """A fault that loses no data."""
+        faults = self._faults
+        with self._draw.choice([faults.kill(node), faults.pause(node), faults.partition([node])]):
+            yield
+
+    def _hold(self, fault: AbstractContextManager[object], longest_s: float = _LONG_S) -> None:
+        with fault:
+            self._wait(longest_s)
+
+    def _hold_long(self, fault: AbstractContextManager[object]) -> None:
+        with fault:
+            time.sleep(_LONG_S)
+
+    def _wait(self, longest_s: float = _LONG_S) -> None:
+        time.sleep(self._draw.uniform(0, longest_s))
+
+
+STORIES = [name for name in vars(Episode) if not name.startswith("_") and name != "play"]

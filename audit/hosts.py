@@ -1,0 +1,162 @@
+"""Private hosts on one Linux machine: each with its own network stack, clock and disk.
+
+A run first moves into namespaces of its own (`sandboxed`), so it needs no free port, touches none
+of the machine's interfaces or mounts, and takes all its processes with it when it ends.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+OPERATOR = "10.213.0.1"
+"""The address of the run itself, which no partition cuts off."""
+
+_DISK_BYTES = 2 << 30
+
+
+def sandboxed(command: Sequence[str]) -> list[str]:
+    """`command`, as the first process of new network, mount and process namespaces."""
+    for tool, package in {"ip": "iproute2", "nft": "nftables", "etcd": "etcd-server"}.items():
+        if not shutil.which(tool):
+            raise SystemExit(f"the audit needs `{tool}`: install {package}")
+    as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
+    own = ["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+    return ["unshare", *as_root, *own, *command]
+
+
+class Network:
+    """A switch that joins the hosts, and the rules that make it misbehave."""
+
+    def __init__(self) -> None:
+        assert os.getpid() == 1, "a network is built only inside the sandbox"
+        self._hosts: list[Host] = []
+        _run("mount -t tmpfs none /run")
+        _batch(
+            "ip -batch -",
+            "link set lo up",
+            "link add switch type bridge",
+            f"address add {OPERATOR}/24 dev switch",
+            "link set switch address 02:00:00:00:00:01 up",
+        )
+
+    def add_host(self, name: str) -> "Host":
+        host = Host(name, len(self._hosts) + 2)
+        self._hosts.append(host)
+        return host
+
+
+class Host:
+    """A network namespace on the switch, whose monotonic clock agrees with no other's."""
+
+    def __init__(self, name: str, number: int) -> None:
+        self.name = name
+        self.address = f"{OPERATOR.rpartition('.')[0]}.{number}"
+        self._clock_offset_s = 1000 * number
+        self._rules: list[str] = []
+        _batch(
+            "ip -batch -",
+            f"netns add {name}",
+            f"link add port{number} type veth peer name eth0 netns {name}",
+            f"link set port{number} master switch up",
+        )
+        _batch(
+            f"ip -netns {name} -batch -",
+            "link set lo up",
+            f"address add {self.address}/24 dev eth0",
+            "link set eth0 up",
+        )
+
+    def command(self, command: Sequence[str]) -> list[str]:
+        """`command`, run on this host."""
+        clock = ["unshare", "--time", f"--monotonic={self._clock_offset_s}"]
+        return ["nsenter", f"--net=/run/netns/{self.name}", *clock, *command]
+
+    def filter(self, senders: Iterable["Host"], action: str) -> str:
+        """Applies an nftables `action` to what arrives from `senders`, until `unfilter`."""
+        rule = f"ip saddr {{ {', '.join(host.address for host in senders)} }} {action}"
+        self._rules.append(rule)
+        self._load_rules()
+        return rule
+
+    def unfilter(self, rule: str) -> None:
+        self._rules.remove(rule)
+        self._load_rules()
+
+    def _load_rules(self) -> None:
+        _batch(
+            f"nsenter --net=/run/netns/{self.name} nft -f -",
+            "flush ruleset",
+            "add table ip faults",
+            "add chain ip faults arriving { type filter hook input priority 0; }",
+            *(f"add rule ip faults arriving {rule}" for rule in self._rules),
+        )
+
+
+class Process:
+    """A program on a host that can be started again and again, with one log for all its lives."""
+
+    def __init__(self, name: str, host: Host, command: Sequence[str], logs: Path) -> None:
+        self.name, self.host, self.log = name, host, logs / f"{name}.log"
+        self._command = host.command(command)
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        assert self._child is None
+        with self.log.open("ab") as log:
+            self._child = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def send(self, number: int) -> None:
+        if self._child:
+            self._child.send_signal(number)
+
+    def await_pause(self) -> None:
+        assert self._child
+        os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def stop(self, number: int = signal.SIGKILL, patience_s: float = 100.0) -> int | None:
+        """Signals the process and waits for its exit status. One that lingers is killed."""
+        child, self._child = self._child, None
+        if child is None:
+            return None
+        child.send_signal(number)
+        try:
+            return child.wait(patience_s)
+        except subprocess.TimeoutExpired:
+            child.kill()
+            return child.wait()
+
+    def exit_status(self) -> int | None:
+        """Not None if the process has stopped of its own accord."""
+        return self._child.poll() if self._child else None
+
+
+class Disk:
+    """A small file system in memory."""
+
+    def __init__(self, path: Path) -> None:
+        self._mount, self.data = path, path / "data"
+        path.mkdir(parents=True)
+        _run(f"mount -t tmpfs -o size={_DISK_BYTES} none {path}")
+
+    def fill(self) -> None:
+        """Shrinks the disk to what it holds. It cannot shrink further, so growth means a retry."""
+        for spare in (0, 1 << 16, 1 << 20, 1 << 24):
+            size = shutil.disk_usage(self._mount).used + spare + 4096
+            command = ["mount", "-o", f"remount,size={size}", str(self._mount)]
+            if subprocess.run(command, capture_output=True, check=False).returncode == 0:
+                return
+        raise RuntimeError(f"could not shrink {self._mount}")
+
+    def make_room(self) -> None:
+        _run(f"mount -o remount,size={_DISK_BYTES} {self._mount}")
+
+
+def _run(command: str) -> None:
+    subprocess.run(command.split(), check=True)
+
+
+def _batch(command: str, *lines: str) -> None:
+    subprocess.run(command.split(), input="\n".join(lines) + "\n", text=True, check=True)

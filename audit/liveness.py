@@ -1,0 +1,119 @@
+"""Tries to refute the promises about waiting and failing: `max_age`, 6, 9, restores and recovery.
+
+These depend on what was broken when, which the operator's record tells. An *episode* runs from its
+first fault until full redundancy is back; outside episodes the cluster is calm.
+"""
+
+import numpy as np
+
+from audit.history import Array, History, Updates
+from audit.record import NEVER, OPEN, Call
+from audit.safety import holds_at_least
+from audit.verdict import Verdict
+
+SLACK_S = 2.5
+"""How late a timer may fire, or a healthy call return, on a busy machine."""
+
+_CLIENT_CALLS = (
+    *("lookup", "prefetch", "update", "flush", "read"),
+    *("bulk lookup", "bulk update", "bulk read"),
+)
+
+
+def check(history: History, verdict: Verdict) -> None:
+    calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
+    for writer in history.writers:
+        _updates_leave_within_max_age(history, verdict, writer)
+    _calls_end_at_their_timeout(history, verdict, calls)
+    _other_shards_serve(history, verdict, calls)
+    _nobody_waits_for_a_worker(history, verdict, calls)
+    _old_workers_get_an_error(history, verdict, calls)
+    for call in history.of("run", "recovery", "restore", "final read"):
+        verdict.calls("R", f"every {call.kind} succeeds", call.error is not None, call)
+    for call in history.of("exit"):
+        verdict.calls("R", "no process stops without cause", not call.data["excused"], call)
+
+
+def _updates_leave_within_max_age(history: History, verdict: Verdict, writer: Updates) -> None:
+    episodes = [call for call in history.of("episode") if _disturbs(call, writer.who)]
+    allowed = history.settings[writer.who]["max_age"] + SLACK_S
+    deadline: Array = writer.accepted + allowed
+    for episode in episodes:  # In order, so each can put off a deadline that the last put off.
+        overlaps = (deadline - allowed < episode.latest) & (deadline > episode.earliest)
+        deadline = np.where(overlaps, episode.latest + allowed, deadline)
+    for death in history.of("death"):  # What a dead worker still held died with it.
+        if death.data["name"] == writer.who:
+            deadline = np.where(deadline > death.earliest, NEVER, deadline)
+    reads = history.reads
+    due = writer.counts_by(deadline).before(reads.row, reads.earliest)
+    holds_at_least(verdict, "5", "an update is sent within max_age", writer, reads, due)
+
+
+def _disturbs(episode: Call, who: str) -> bool:
+    return bool(episode.data.get("worker", who) == who)
+
+
+def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[Call]) -> None:
+    pauses = [call for call in history.of("fault") if "paused" in call.data]
+    for call in calls:
+        timeout = history.settings[call.who]["timeout"]
+        if call.error != OPEN:
+            late = call.seconds > timeout + SLACK_S and not any(
+                pause.data["paused"] == call.who and _overlap(pause, call) > 0 for pause in pauses
+            )
+            verdict.calls("6", "a call returns or raises by its timeout", late, call)
+        if call.error == "Unavailable":
+            early = call.seconds < 0.95 * timeout
+            verdict.calls("6", "a call waits out its timeout before it raises", early, call)
+        elif call.error not in (None, OPEN):
+            expected = (
+                call.error == "UpdatesLost"
+                or (call.error == "ValueError" and call.data.get("spoiled", False))
+                or (call.error == "HistoryChanged" and call.latest >= history.ends)
+            )
+            verdict.calls("6", "an error is of the documented kind", not expected, call)
+
+
+def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -> None:
+    """In an outage one server is down and nothing fails over. The sentry must still get rows."""
+    patrols = [call for call in calls if history.settings[call.who]["job"] == "patrol"]
+    for outage in history.of("outage"):
+        during = [c for c in patrols if outage.earliest < c.earliest and c.latest < outage.latest]
+        failed = next((call for call in during if call.error), None)
+        if failed:
+            served = any(call.error is None and call.begin > failed.begin for call in during)
+            why = "from then on, no lookup of a single row succeeded"
+            verdict.calls("6", "other shards go on serving", not served, outage, failed, why=why)
+
+
+def _nobody_waits_for_a_worker(history: History, verdict: Verdict, calls: list[Call]) -> None:
+    """While only one worker is in trouble, no other goes long without a call that succeeds."""
+    for episode in history.of("episode"):
+        if "worker" not in episode.data:
+            continue
+        stuck_since: dict[str, Call] = {}
+        for call in calls:
+            if _disturbs(episode, call.who) or _overlap(episode, call) <= 0:
+                continue
+            key = f"{call.who} {call.kind}"
+            first = stuck_since.pop(key, call)
+            if call.error == "Unavailable":
+                stuck_since[key] = first
+            waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
+            claim, why = "a worker's trouble delays no other", f"it waited {waited:.1f} s"
+            verdict.calls("9", claim, waited > SLACK_S, episode, call, why=why)
+
+
+def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Call]) -> None:
+    """Within D of a restore an old copy may still be served. After that, nothing may succeed."""
+    for restore in history.of("restore")[:1]:
+        told = {call.who for call in calls if call.error == "HistoryChanged"}
+        for call in calls:
+            since = restore.latest + 1.01 * history.settings[call.who]["freshness"]
+            if call.kind == "lookup" and call.earliest > since:
+                broken = call.error is None or call.who not in told
+                verdict.calls("8", "workers of the old history get an error", broken, restore, call)
+
+
+def _overlap(one: Call, other: Call) -> float:
+    return min(one.latest, other.latest) - max(one.earliest, other.earliest)

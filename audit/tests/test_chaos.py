@@ -1,0 +1,19 @@
+"""A short run of the real thing: see `make chaos` for the long one."""
+
+from pathlib import Path
+
+from audit import campaign
+from audit.verdict import PROMISES
+
+
+def test_every_promise_holds_through_a_few_faults(tmp_path: Path) -> None:
+    stories = [
+        "lose_acknowledgements_then_fail_over",
+        "strand_primary",
+        "wipe_disk",
+        "outage",
+        "pause_worker",
+    ]
+    outcome = campaign.carry_out(campaign.Plan(tmp_path / "run", seed=0, stories=stories))
+    assert not outcome.broken.total(), outcome.report
+    assert all(outcome.checked[promise] for promise in PROMISES), outcome.report

@@ -1,0 +1,200 @@
+"""The recording workers: real clients that use the `oracle` tables and judge nothing themselves.
+
+SIGUSR1 makes a worker fall idle without flushing, which puts `max_age` to the test. SIGTERM makes
+it flush and leave.
+"""
+
+import signal
+import time
+from contextlib import suppress
+from dataclasses import asdict, dataclass
+from typing import Any
+
+import embank
+import numpy as np
+from numpy.typing import NDArray
+
+from audit import oracle
+from audit.record import Recorder
+
+Rows = NDArray[np.int64]
+
+_BATCH = 24
+_BULK_BATCH = 512
+_PATIENCE_S = 90.0
+
+
+@dataclass(frozen=True)
+class Role:
+    """What a worker does (a method of `Worker`), and the settings that are its own."""
+
+    job: str
+    pause_s: float = 0.02
+    timeout: float = 1.5
+    freshness: float = 0.3
+    max_age: float = 1.0
+    cache_bytes: int = 1 << 24
+
+
+ROLES = {
+    "cached": Role("train"),
+    "cramped": Role("train", cache_bytes=1 << 14, freshness=1.0, timeout=20.0),
+    "strict": Role("train", freshness=0.0),
+    "uncached": Role("train", cache_bytes=0),
+    "reader": Role("browse", timeout=1.0),
+    "observer": Role("observe", pause_s=0.04),
+    "sentry": Role("patrol", timeout=0.2, freshness=0.0),
+    "bulk": Role("haul", pause_s=0.05, cache_bytes=0),
+}
+TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
+
+
+def open_tally(client: embank.Client, bounds: oracle.Bounds, **own: Any) -> embank.Table:
+    optimizer, dim = embank.Sgd(lr=1.0), 2 * oracle.WRITERS
+    return client.table("tally", dim=dim, optimizer=optimizer, init=embank.Zeros(), **asdict(bounds), **own)
+
+
+def open_bulk(client: embank.Client, **own: Any) -> embank.Table:
+    optimizer = embank.Adagrad(lr=1.0, eps=1e-10, initial_accumulator=0.0)
+    return client.table("bulk", dim=oracle.BULK_DIM, optimizer=optimizer, init=embank.Zeros(), **own)
+
+
+def read_everything(recorder: Recorder, address: str, bounds: oracle.Bounds, **facts: Any) -> None:
+    """Records both tables whole, as a new client finds them."""
+    with embank.connect(address, timeout=_PATIENCE_S) as client:
+        _fetch(recorder, "read", open_tally(client, bounds), np.arange(oracle.TALLY_ROWS), **facts)
+        _fetch(recorder, "bulk read", open_bulk(client), np.arange(oracle.BULK_ROWS), **facts)
+
+
+class Worker:
+    """One client in one role. `writer` picks a trainer's columns; `haste` divides its pauses."""
+
+    def __init__(self, recorder: Recorder, role: Role, writer: int | None, seed: int, haste: float) -> None:
+        self._recorder, self._role, self._writer, self._haste = recorder, role, writer, haste
+        self._random = np.random.default_rng(seed)
+        self._idle = self._leaving = False
+        self._steps = 0
+        self._next_rows = self._draw()
+
+    def run(self, address: str, bounds: oracle.Bounds) -> None:
+        signal.signal(signal.SIGUSR1, lambda *_: setattr(self, "_idle", True))
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_leaving", True))
+        self._table = self._open(address, bounds)
+        self._recorder.note("start", writer=self._writer, **asdict(self._role), **asdict(bounds))
+        print("ready", flush=True)
+        # After a reported loss the worker's columns prove nothing more, so it stops.
+        with suppress(embank.UpdatesLost):
+            while not self._leaving:
+                if not self._idle:
+                    self._steps += 1
+                    with suppress(embank.Unavailable, embank.HistoryChanged):
+                        getattr(self, self._role.job)()
+                time.sleep(self._random.uniform(0, 2 * self._role.pause_s / self._haste))
+            with suppress(embank.HistoryChanged):
+                self._flush_patiently()
+
+    def train(self) -> None:
+        """A training step, often with the next one's rows prefetched."""
+        rows, self._next_rows = self._next_rows, self._draw()
+        _fetch(self._recorder, "lookup", self._table, rows)
+        if self._random.random() < 0.5:
+            with self._recorder.call("prefetch"):
+                self._table.prefetch(oracle.ids(self._next_rows))
+        # A run of updates with no lookup between them meets the write bound before the read bound.
+        for _ in range(8 if self._random.random() < 0.05 else 1):
+            self._update(rows[: self._random.integers(1, len(rows) + 1)])
+        chance = self._random.random()
+        if chance < 0.05:
+            self._flush()
+        elif chance < 0.06:
+            with suppress(ValueError):
+                self._update(rows, spoiled=True)
+        elif chance < 0.08:
+            _fetch(self._recorder, "read", self._table, self._next_rows)
+
+    def browse(self) -> None:
+        """Never writes, so no acknowledgement refreshes its copies; and naps on a prefetch."""
+        rows = self._draw()
+        if self._random.random() < 0.01:
+            with self._recorder.call("prefetch"):
+                self._table.prefetch(oracle.ids(rows))
+            time.sleep(self._random.uniform(0, 5 * self._role.freshness))
+        elif self._random.random() < 0.05:
+            _fetch(self._recorder, "read", self._table, rows)
+        _fetch(self._recorder, "lookup", self._table, rows)
+
+    def observe(self) -> None:
+        """Reads the hot rows, and the rest in turn, from the shards."""
+        turn = (self._steps * 48 + np.arange(48)) % oracle.TALLY_ROWS
+        _fetch(self._recorder, "read", self._table, np.union1d(np.arange(oracle.HOT_ROWS), turn))
+
+    def patrol(self) -> None:
+        """Asks for one row at a time, so that each call needs just one shard."""
+        _fetch(self._recorder, "lookup", self._table, np.array([self._steps % oracle.TALLY_ROWS]))
+
+    def haul(self) -> None:
+        """Makes one Adagrad step on many rows of the bulk table, and samples the result."""
+        rows = self._random.choice(oracle.BULK_ROWS, _BULK_BATCH, replace=False)
+        with self._recorder.call("bulk lookup"):
+            self._table.lookup(oracle.ids(rows))
+        with self._recorder.call("bulk update", rows=rows.astype(np.int32)):
+            gradients = np.full((len(rows), oracle.BULK_DIM), -1, np.float32)
+            self._table.update(oracle.ids(rows), gradients)
+        self._flush_patiently()
+        _fetch(self._recorder, "bulk read", self._table, rows[:32])
+
+    def _open(self, address: str, bounds: oracle.Bounds) -> embank.Table:
+        role = self._role
+        own = {"freshness": role.freshness, "max_age": role.max_age, "cache_bytes": role.cache_bytes}
+        deadline = time.monotonic() + _PATIENCE_S
+        while True:
+            try:
+                self._client = embank.connect(address, timeout=role.timeout)
+                if role.job == "haul":
+                    return open_bulk(self._client, **own)
+                return open_tally(self._client, bounds, **own)
+            except embank.Unavailable:
+                if time.monotonic() > deadline:
+                    raise
+
+    def _draw(self) -> Rows:
+        """Hot rows that all workers fight over, warm ones that drift, and cold ones."""
+        third = _BATCH // 3
+        hot = self._random.integers(0, oracle.HOT_ROWS, third)
+        warm = (self._steps // 16 + self._random.integers(0, 64, third)) % oracle.TALLY_ROWS
+        cold = self._random.integers(0, oracle.TALLY_ROWS, third)
+        return np.concatenate([hot, warm, cold])
+
+    def _update(self, rows: Rows, spoiled: bool = False) -> None:
+        assert self._writer is not None
+        tags = self._random.integers(1, 16, len(rows))
+        gradients = oracle.tally_gradients(rows, tags, self._writer)
+        if spoiled:  # The call must raise, and accept none of the good lines before this one.
+            gradients[-1, -1] = np.nan
+        distinct, inverse = np.unique(rows, return_inverse=True)
+        sums = np.bincount(inverse, tags).astype(np.int64)
+        with self._recorder.call("update", rows=distinct, tags=sums, spoiled=spoiled):
+            self._table.update(oracle.ids(rows), gradients)
+
+    def _flush(self) -> None:
+        with self._recorder.call("flush") as got:
+            self._table.flush()
+            got["acknowledged"] = self._table.stats().updates_acknowledged
+
+    def _flush_patiently(self) -> None:
+        deadline = time.monotonic() + _PATIENCE_S
+        while time.monotonic() < deadline:
+            with suppress(embank.Unavailable):
+                return self._flush()
+        raise TimeoutError(f"no flush succeeded in {_PATIENCE_S} s")
+
+
+def _fetch(recorder: Recorder, kind: str, table: embank.Table, rows: Rows, **facts: Any) -> None:
+    with recorder.call(kind, rows=rows, **facts) as got:
+        if kind == "lookup":
+            values, versions = table.lookup(oracle.ids(rows), versions=True)
+        else:
+            values, versions = table.read(oracle.ids(rows))
+        if kind == "bulk read":  # All columns should be equal, so the extremes tell everything.
+            values = np.stack([values.min(axis=1), values.max(axis=1)], axis=1)
+        got.update(values=values, versions=versions.astype(np.int64))
