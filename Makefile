@@ -11,7 +11,7 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
 PY := $(VIRTUAL_ENV)/bin/python
 
-.PHONY: help setup demo test test-rust test-python lint format planted wheel clean
+.PHONY: help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
@@ -47,6 +47,13 @@ planted: .venv/setup.installed ## Build a copy of the package with deliberate bu
 	rm -rf target/planted target/planted-wheel
 	$(PY) -m maturin build --quiet --profile dev --features planted --compatibility linux --out target/planted-wheel
 	$(PY) -m zipfile -e target/planted-wheel/*.whl target/planted
+
+# For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 10". See audit/README.md.
+chaos: setup .tools/bin/etcd ## Inject faults under load, and judge every promise
+	$(PY) -m audit chaos target/chaos $(CHAOS)
+
+chaos-planted: setup planted .tools/bin/etcd ## See that the audit catches each deliberate bug
+	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m audit planted target/chaos --jobs $(TEST_JOBS)
 
 wheel: .venv/setup.installed ## Build the wheel into dist/
 	$(PY) -m maturin build --release --out dist

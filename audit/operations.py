@@ -7,9 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-import embank
 import numpy as np
 
+import embank
 from audit import oracle, workers
 from audit.record import Recorder
 

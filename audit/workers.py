@@ -10,10 +10,10 @@ from contextlib import suppress
 from dataclasses import asdict, dataclass
 from typing import Any
 
-import embank
 import numpy as np
 from numpy.typing import NDArray
 
+import embank
 from audit import oracle
 from audit.record import Recorder
 
