@@ -234,8 +234,8 @@ impl Cache {
 
     /// Asks about every copy that is not known to keep the read bound, and says whether there is one.
     fn ask_for_unvouched(&mut self, step: &mut Step, began: Time) -> bool {
-        // The worker's clock may run a little slow.
-        let freshness = u64::try_from(self.settings.freshness.as_nanos()).unwrap_or(u64::MAX) / 64 * 63;
+        // The worker's clock may run slow, by as much as leases allow for.
+        let freshness = u64::try_from(self.settings.freshness.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
         let horizon = if embank_planted::is_on("stale-after-freshness") {
             0
         } else {

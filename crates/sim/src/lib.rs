@@ -13,6 +13,7 @@ mod fault;
 mod nemesis;
 mod oracle;
 mod plan;
+mod promises;
 mod server;
 mod verdict;
 mod worker;

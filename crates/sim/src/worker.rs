@@ -12,6 +12,7 @@ use embank_wire::{Answer, Ask, Found, Read, Refusal, Reply, Request, RequestId, 
 use rand::Rng;
 
 use crate::env::{Clock, Env, Host, Input, Message};
+use crate::promises::{Promises, Served};
 use crate::server::host_of;
 
 pub(crate) struct Worker {
@@ -20,6 +21,7 @@ pub(crate) struct Worker {
     map: Arc<ClusterMap>,
     pub table: Table,
     cache: Cache,
+    promises: Promises,
     /// Counts the caches that it has had, so that answers to an earlier one are dropped.
     handle: u32,
     step: Step,
@@ -63,6 +65,7 @@ impl Worker {
             clock: Clock::new(env),
             map,
             cache: new_cache(&table, env),
+            promises: Promises::new(number, &table),
             table,
             handle: 0,
             step: Step::Thinking(env.now),
@@ -86,6 +89,7 @@ impl Worker {
             self.note(&lost, env);
         }
         self.cache = new_cache(&self.table, env);
+        self.promises = Promises::new(self.number, &self.table);
         self.handle += 1;
         (self.step, self.prefetched) = (Step::Thinking(env.now), None);
         self.reads.clear();
@@ -136,7 +140,10 @@ impl Worker {
         while let Some((shard, ask)) = self.cache.poll_request(now) {
             let target = Target { shard, table: self.table.id, handle: self.handle };
             match &ask {
-                Ask::Push(push) => env.oracle.send(self.number, target, push, self.table.spec.dim),
+                Ask::Push(push) => {
+                    env.oracle.send(self.number, target, push, self.table.spec.dim);
+                    self.promises.note_push(shard, push);
+                }
                 Ask::Read(read) => {
                     self.reads.entry((shard, read.id)).or_insert((env.now, read.clone()));
                 }
@@ -152,8 +159,14 @@ impl Worker {
 
     /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
     fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
+        if let Answer::Acknowledged { writer, applied } | Answer::Closed { writer, applied } = reply.answer {
+            self.promises.note_applied(reply.target.shard, writer, applied);
+        }
         let Answer::Rows(rows) = &reply.answer else { return };
         let Some((asked, read)) = self.reads.remove(&(reply.target.shard, rows.id)) else { return };
+        if let Some(writer) = read.writer {
+            self.promises.note_applied(reply.target.shard, writer, rows.applied);
+        }
         let (table, dim) = (self.table.id, self.table.spec.dim);
         env.count("reads checked", 1);
         for (id, found) in read.rows.ids().zip(rows.rows.iter(read.rows.format(), dim)) {
@@ -193,13 +206,18 @@ impl Worker {
             }
             Step::Lookup(batch, lookup) => {
                 let (mut values, mut versions) = outputs(batch);
-                self.cache.poll_lookup(now, lookup, &mut values, Some(&mut versions))
+                self.cache.poll_lookup(now, lookup, &mut values, Some(&mut versions)).map_ok(|()| {
+                    let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
+                    let lost = self.lost.refused + self.lost.unknown + written_off(&self.cache);
+                    self.promises.check_lookup(&served, self.began, lost, env);
+                })
             }
             Step::Update(batch, gradients) => self.cache.poll_update(now, batch, gradients, None),
             Step::Flush { flush, .. } => self.cache.poll_flush(flush),
             Step::Read(batch, read) => {
                 let (mut values, mut versions) = outputs(batch);
-                self.cache.poll_read(read, &mut values, &mut versions)
+                let polled = self.cache.poll_read(read, &mut values, &mut versions);
+                polled.map_ok(|()| self.promises.check_rising(batch.distinct(), &versions, env))
             }
         };
         let Poll::Ready(result) = polled else { return false };
@@ -212,6 +230,7 @@ impl Worker {
             }
             (Step::Update(batch, _), Ok(())) => {
                 self.steps += 1;
+                self.promises.check_update(batch.distinct(), written_off(&self.cache));
                 env.oracle.accept(self.number, self.table.id, batch.distinct());
             }
             (Step::Flush { is_last: true, .. }, Ok(())) => self.step = Step::Done,
@@ -266,6 +285,12 @@ fn new_cache(table: &Table, env: &mut Env) -> Cache {
         settings.wire = Format::Int8;
     }
     Cache::new(table, env.plan.settings.shards, settings, env.rng.random()).expect("the plan is valid")
+}
+
+/// How many updates a cache has given up on, whether or not it has reported them yet.
+fn written_off(cache: &Cache) -> u64 {
+    let stats = cache.stats();
+    stats.updates_refused + stats.updates_unknown
 }
 
 /// A few rows, the low-numbered ones far more often.

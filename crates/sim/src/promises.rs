@@ -1,0 +1,105 @@
+//! The read bound, the write bound and rising versions, checked at every call of one cache.
+
+use std::collections::BTreeMap;
+
+use embank_rows::{RowId, ShardId, Version};
+use embank_wire::{Push, Sequence, Table, Time, WriterId};
+
+use crate::env::Env;
+
+pub(crate) struct Promises {
+    worker: usize,
+    table: Table,
+    /// The version of each row that a lookup or a read last showed.
+    shown: BTreeMap<RowId, Version>,
+    /// Each row's updates that were accepted, less those that the worker has heard are applied.
+    unacknowledged: BTreeMap<RowId, u64>,
+    sent: BTreeMap<(ShardId, WriterId), Stream>,
+}
+
+#[derive(Default)]
+struct Stream {
+    heard: Sequence,
+    /// The rows of each push after that, with their counts of updates.
+    pushes: BTreeMap<Sequence, Vec<(RowId, u64)>>,
+}
+
+/// What a lookup returned.
+pub(crate) struct Served<'a> {
+    pub ids: &'a [RowId],
+    pub values: &'a [f32],
+    pub versions: &'a [Version],
+}
+
+impl Promises {
+    pub fn new(worker: usize, table: &Table) -> Self {
+        let (shown, unacknowledged, sent) = Default::default();
+        Self { worker, table: table.clone(), shown, unacknowledged, sent }
+    }
+
+    pub fn note_push(&mut self, shard: ShardId, push: &Push) {
+        let stream = self.sent.entry((shard, push.writer)).or_default();
+        if push.sequence > stream.heard {
+            let rows = push.rows.iter(self.table.spec.dim).map(|(row, _)| (row.id, row.updates.into()));
+            stream.pushes.insert(push.sequence, rows.collect());
+        }
+    }
+
+    /// Notes that the worker has heard, in whatever answer, how far a writer's pushes are applied.
+    pub fn note_applied(&mut self, shard: ShardId, writer: WriterId, applied: Sequence) {
+        let Some(stream) = self.sent.get_mut(&(shard, writer)) else { return };
+        stream.heard = stream.heard.max(applied);
+        let later = stream.pushes.split_off(&applied.next());
+        for (id, updates) in std::mem::replace(&mut stream.pushes, later).into_values().flatten() {
+            self.unacknowledged.entry(id).and_modify(|count| *count = count.saturating_sub(updates));
+        }
+    }
+
+    /// Checks an update that was accepted. The cache has so far written off `lost` updates of any rows.
+    pub fn check_update(&mut self, ids: &[RowId], lost: u64) {
+        for &id in ids {
+            let count = self.unacknowledged.entry(id).or_default();
+            *count += 1;
+            let is_within = *count <= u64::from(self.table.bounds.write_bound) + lost;
+            assert!(is_within, "write bound: worker {} has {count} updates of row {id} pending", self.worker);
+        }
+    }
+
+    /// Checks a lookup that began at the true time `began`. The worker has `lost` so many updates in all.
+    pub fn check_lookup(&mut self, served: &Served, began: Time, lost: u64, env: &mut Env) {
+        env.count("lookups checked", 1);
+        self.check_rising(served.ids, served.versions, env);
+        if env.oracle.expects_loss {
+            return;
+        }
+        let (worker, Table { id: table, spec, bounds, .. }) = (self.worker, &self.table);
+        let horizon = Time(began.0.saturating_sub(env.plan.cache.freshness.as_nanos() as u64));
+        for ((&id, version), cells) in
+            served.ids.iter().zip(served.versions).zip(served.values.chunks(spec.dim))
+        {
+            let saved = env.oracle.acknowledged(*table, id, None, horizon);
+            let is_within = version.0 + u64::from(bounds.read_bound) >= saved;
+            assert!(is_within, "read bound: worker {worker} got row {id} at {version}, long after {saved}");
+            if spec.optimizer.is_linear() {
+                let (own, accepted) = (cells[worker] as u64, env.oracle.accepted(*table, id, Some(worker)));
+                let is_each_once = (own..=own + lost).contains(&accepted);
+                assert!(
+                    is_each_once,
+                    "own updates: worker {worker} sees {own} of its {accepted} in row {id}"
+                );
+                let others = cells.iter().sum::<f32>() as u64 - own;
+                let fits = (others..=others + own).contains(&version.0);
+                assert!(fits, "wrong row: {cells:?} cannot be version {version} of row {id}");
+            }
+        }
+    }
+
+    /// Checks the versions that a lookup or an exact read showed.
+    pub fn check_rising(&mut self, ids: &[RowId], versions: &[Version], env: &Env) {
+        for (&id, &version) in ids.iter().zip(versions) {
+            let before = self.shown.insert(id, version).unwrap_or_default();
+            let rises = version >= before || env.oracle.expects_loss;
+            assert!(rises, "version fell: worker {} got row {id} at {version} after {before}", self.worker);
+        }
+    }
+}

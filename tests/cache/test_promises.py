@@ -1,0 +1,186 @@
+"""The read bound, the write bound and rising versions, at every call, while servers fail.
+
+The table counts: SGD at rate 1 from zeros, and each worker pushes -1 in a column of its own. What the
+shards have saved is learnt from exact reads by other clients, never from the cache under test.
+"""
+
+import bisect
+import contextlib
+import itertools
+import os
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+import pytest
+
+import embank
+from harness import Cluster, wait_until
+from harness.process import PATIENCE_S
+
+WORKERS = 4
+IDS = np.random.default_rng(0).integers(2**64, size=64, dtype=np.uint64)
+TIGHT = {"read_bound": 0, "write_bound": 1, "freshness": 0.0}
+WATCHED = {"read_bound": 24, "write_bound": 4, "freshness": 0.02, "adaptive": False}
+LOOSE = {"read_bound": 500, "write_bound": 64, "freshness": 0.5, "safety": 10.0}
+PLANTED = Path(__file__).parents[2] / "target" / "planted"
+
+
+def open_table(client: embank.Client, **settings: Any) -> embank.Table:
+    return client.table("tally", dim=WORKERS, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), **settings)
+
+
+class Job:
+    """Workers that check their own calls against what a witness has seen on the shards."""
+
+    def __init__(self, address: str, settings: dict[str, Any]) -> None:
+        self.address, self.settings = address, settings
+        self.steps = [0] * WORKERS
+        self.accepted = np.zeros((len(IDS), WORKERS), np.int64)
+        self.stopping = threading.Event()
+        # The versions that the shards had by each time.
+        self.saved: list[tuple[float, npt.NDArray[np.uint64]]] = [(0.0, np.zeros(len(IDS), np.uint64))]
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        with embank.connect(self.address, timeout=PATIENCE_S) as client, ThreadPoolExecutor(8) as pool:
+            table = open_table(client, **self.settings)
+            self.tasks = [pool.submit(self.train, worker) for worker in range(WORKERS)]
+            self.tasks.append(pool.submit(self.witness, table))
+            try:
+                yield
+            finally:
+                self.stopping.set()
+            for task in self.tasks:
+                task.result()
+            assert (table.read(IDS)[0] == self.accepted).all(), "updates were lost or repeated"
+
+    def advance(self) -> None:
+        goals = [steps + 150 for steps in self.steps]
+
+        def there() -> bool:
+            for task in self.tasks:
+                if task.done():
+                    task.result()
+            return all(steps >= goal for steps, goal in zip(self.steps, goals, strict=True))
+
+        wait_until(there, "training goes on")
+
+    def witness(self, table: embank.Table) -> None:
+        while not self.stopping.wait(0.002):
+            versions = table.read(IDS)[1]
+            self.saved.append((time.monotonic(), versions))
+
+    def train(self, worker: int) -> None:
+        random = np.random.default_rng(worker)
+        batches = (np.unique((len(IDS) * random.random(12) ** 3).astype(int)) for _ in itertools.count())
+        shown = np.zeros(len(IDS), np.uint64)
+        with (
+            embank.connect(self.address, timeout=PATIENCE_S) as client,
+            embank.connect(self.address, timeout=PATIENCE_S) as bystander,
+        ):
+            # One worker has no cache and one a cache that keeps evicting. The odd ones prefetch.
+            table = open_table(client, cache_bytes=[0, 4096, 1 << 20, 1 << 20][worker], **self.settings)
+            shards = open_table(bystander, **self.settings)
+            for rows, next_rows in itertools.pairwise(batches):
+                if self.stopping.is_set():
+                    return
+                if random.random() < 0.03:
+                    # Long enough for the others to move the rows on, and for the news to get old.
+                    time.sleep(0.1)
+                began = time.monotonic()
+                values, versions = table.lookup(IDS[rows], versions=True)
+                assert (versions >= shown[rows]).all(), "a version fell"
+                shown[rows] = versions
+                self.check_lookup(worker, rows, began, values, versions)
+                if worker % 2:
+                    table.prefetch(IDS[next_rows])
+                table.update(IDS[rows], -np.eye(WORKERS, dtype=np.float32)[[worker] * len(rows)])
+                self.accepted[rows, worker] += 1
+                unsaved = self.accepted[rows, worker] - shards.read(IDS[rows])[0][:, worker]
+                assert (unsaved <= self.settings["write_bound"]).all(), "the write bound is broken"
+                self.steps[worker] += 1
+
+    def check_lookup(self, worker: int, rows: Any, began: float, values: Any, versions: Any) -> None:
+        horizon = began - self.settings["freshness"]
+        _, saved = self.saved[bisect.bisect(self.saved, horizon, key=lambda seen: seen[0]) - 1]
+        assert (versions + self.settings["read_bound"] >= saved[rows]).all(), "the read bound is broken"
+        assert (values[:, worker] == self.accepted[rows, worker]).all(), "own updates are not read once"
+        everyone = values.sum(axis=1)
+        assert ((everyone - values[:, worker] <= versions) & (versions <= everyone)).all(), "a wrong row"
+
+
+@pytest.mark.parametrize("settings", [TIGHT, WATCHED, LOOSE], ids=["tight", "watched", "loose"])
+def test_every_call_keeps_the_bounds_across_failovers(tmp_path: Path, settings: dict[str, Any]) -> None:
+    with Cluster(tmp_path, servers=3) as cluster, (job := Job(cluster.address, settings)).running():
+        job.advance()
+        killed = cluster.holders()[0]
+        killed.kill()
+        job.advance()
+        killed.start()
+        cluster.wait_until_redundant()
+        paused = cluster.holders()[0]
+        paused.pause()
+        job.advance()
+        paused.resume()
+        job.advance()
+
+
+def test_the_bounds_hold_on_a_calm_cluster() -> None:
+    with embank.local() as client, (job := Job(client.address, WATCHED)).running():
+        for _ in range(3):
+            job.advance()
+
+
+@pytest.mark.parametrize("cache_bytes", [0, 1 << 20])
+def test_calls_block_and_fail_at_the_bounds_while_nothing_answers(tmp_path: Path, cache_bytes: int) -> None:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        with embank.connect(cluster.address, timeout=PATIENCE_S) as client:
+            open_table(client, **WATCHED).read(IDS)
+        ones = np.ones((len(IDS), WORKERS), np.float32)
+        client = embank.connect(cluster.address, timeout=2.0)
+        table = open_table(client, cache_bytes=cache_bytes, **WATCHED)
+        cluster.servers[0].pause()
+        for _ in range(4):
+            table.update(IDS, ones)
+        with pytest.raises(embank.Unavailable):
+            table.update(IDS, ones)
+            pytest.fail("the write bound is broken")
+        with pytest.raises(embank.Unavailable):
+            table.lookup(IDS)
+            pytest.fail("a default row was served")
+        cluster.servers[0].resume()
+
+        def flushed() -> bool:
+            with contextlib.suppress(embank.Unavailable):
+                table.flush()
+                return bool((table.lookup(IDS) == -4).all())
+            return False
+
+        wait_until(flushed, "the four accepted updates are saved")
+        client.close()
+
+
+@pytest.mark.parametrize(
+    ("bug", "test", "complaint"),
+    [
+        ("skipped-announcement", "calm_cluster", "the read bound is broken"),
+        ("stale-after-freshness", "calm_cluster", "the read bound is broken"),
+        ("own-gradient-twice", "calm_cluster", "own updates are not read once"),
+        ("in-flight-uncounted", "block_and_fail", "the write bound is broken"),
+        ("default-row-on-timeout", "block_and_fail", "a default row was served"),
+    ],
+)
+def test_these_tests_catch_a_planted_bug(bug: str, test: str, complaint: str) -> None:
+    assert PLANTED.exists(), "run `make planted` first"
+    command = [sys.executable, "-m", "pytest", "-x", "--tb=line", __file__, "-k", f"{test} and not planted"]
+    environment = {**os.environ, "PYTHONPATH": str(PLANTED), "EMBANK_PLANTED": bug}
+    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+    assert done.returncode == 1 and complaint in done.stdout, done.stdout + done.stderr
