@@ -1,4 +1,4 @@
-//! When to send again what a shard has refused, or not answered.
+//! When to send again what a shard has refused or not answered, and how much at once.
 
 use std::time::Duration;
 
@@ -61,5 +61,38 @@ impl Pace {
 
     fn overdue_at(&self) -> Option<Time> {
         self.silent_since.map(|since| since + FIRST_PATIENCE * (1 << self.silences.min(8)))
+    }
+}
+
+/// How many pushes may be on their way to a shard.
+///
+/// A refused push takes all those behind it along. If they were all sent again at once, an overloaded
+/// shard would spend its time refusing them. So, as in TCP, the limit falls to one, doubles with each
+/// round trip up to half of what was too much, and then creeps.
+pub(crate) struct Window {
+    pushes: f32,
+    creeps_from: f32,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { pushes: f32::INFINITY, creeps_from: 0.0 }
+    }
+}
+
+impl Window {
+    pub fn has_room(&self, on_their_way: usize) -> bool {
+        on_their_way as f32 + 1.0 <= self.pushes
+    }
+
+    pub fn acknowledged(&mut self, pushes: usize) {
+        let growth = if self.pushes < self.creeps_from { 1.0 } else { 0.25 / self.pushes };
+        self.pushes += growth * pushes as f32;
+    }
+
+    pub fn lost(&mut self, on_their_way: usize) {
+        if on_their_way > 0 {
+            *self = Self { pushes: 1.0, creeps_from: on_their_way as f32 / 2.0 };
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use embank_wire::{Ask, Push, PushedRows, Refusal, RequestId, Sequence, Subject, Time, WriterId};
 
 use crate::entry::{Entry, Slot};
-use crate::pace::Pace;
+use crate::pace::{Pace, Window};
 use crate::stats::Stats;
 
 /// How long a full server is given to make room before its pushes are reported as refused.
@@ -63,6 +63,7 @@ pub(crate) struct Writer {
     /// A writer to close, without waiting for the answer.
     farewell: Option<WriterId>,
     pace: Pace,
+    window: Window,
     full_since: Option<Time>,
     last_answer: Time,
 }
@@ -165,6 +166,7 @@ impl Writer {
             return Some(Ask::Close(id));
         }
         if self.pace.gives_up(now) {
+            self.window.lost(self.sent);
             self.rewind();
         }
         if !self.pace.may_send(now) {
@@ -175,7 +177,7 @@ impl Writer {
                 self.state = State::Opening;
                 Ask::Open(RequestId(self.ended))
             }
-            State::Open(id) => {
+            State::Open(id) if self.window.has_room(self.sent) => {
                 let Unacknowledged { rate, rows, .. } = self.pushes.get(self.sent)?;
                 stats.retries += u64::from(self.sent < self.ever_sent);
                 self.sent += 1;
@@ -187,7 +189,7 @@ impl Writer {
                 *is_sent = true;
                 Ask::Close(*id)
             }
-            State::Absent | State::Opening | State::Closing { .. } => return None,
+            _ => return None,
         };
         self.pace.sent(now);
         Some(ask)
@@ -208,6 +210,7 @@ impl Writer {
         let count = self.ever_sent.min((applied.0 - self.acknowledged.0) as usize);
         self.acknowledged.0 += count as u64;
         self.settle(count, &Outcome::Acknowledged);
+        self.window.acknowledged(count);
         self.full_since = None;
         self.made_progress(now);
     }
@@ -240,6 +243,7 @@ impl Writer {
             Refusal::Invalid(_) => true,
             _ => false,
         };
+        self.window.lost(self.sent);
         self.rewind();
         self.pace.refused(now);
         let reason = refusal.to_string();
@@ -259,7 +263,7 @@ impl Writer {
 
     pub fn handle_reset(&mut self) {
         self.rewind();
-        self.pace = Pace::default();
+        (self.pace, self.window) = Default::default();
     }
 
     /// Stops trying, and settles every push as far as can be known without the shard.

@@ -107,6 +107,19 @@ fn a_full_server_has_its_refusals_reported_once_and_taken_out_of_the_copies() {
 }
 
 #[test]
+fn a_busy_shard_is_sent_one_push_at_a_time() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+    rig.holds_pushes = true;
+    (0..20).for_each(|_| rig.update(0, &batch([1])));
+    (rig.holds_pushes, rig.refusal) = (false, Some(Refusal::Busy));
+    rig.wait(Duration::from_secs(1));
+    assert!(rig.workers[0].stats().retries < 25);
+    rig.refusal = None;
+    rig.wait(Duration::from_secs(1));
+    assert_eq!(applied(&rig, 1..2), 20);
+}
+
+#[test]
 fn closing_sends_everything_and_frees_the_writers() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
     (0..50).for_each(|step| drop(rig.step(0, &batch(step * 1000..(step + 1) * 1000))));
