@@ -25,6 +25,9 @@ const PATIENCE_WITH_PATH: Duration = Duration::from_millis(1_500);
 pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
 /// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
 const KEEPALIVE: Duration = Duration::from_secs(60);
+/// A node's link breaks once bytes go unacknowledged for this long. TCP's own retries get minutes
+/// apart during a partition, so a new link is the quicker way back after it.
+const NODE_UNACKNOWLEDGED: Duration = Duration::from_secs(4);
 /// rustls asks its socket for one record or less at a time, which is too many system calls.
 const TLS_READ_BYTES: usize = 128 << 10;
 
@@ -61,7 +64,7 @@ async fn call(address: &str, security: &Security, role: Role) -> Result<Link, Er
     sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
         Welcome::Accepted => {
-            tune(&socket, KEEPALIVE, None)?;
+            tune(&socket, KEEPALIVE, (role == Role::Node).then_some(NODE_UNACKNOWLEDGED))?;
             Ok(Link { sender, receiver, role, peer })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),

@@ -13,7 +13,9 @@ const MAX_OPEN_FILES: usize = 4;
 /// Freeing a file of this size takes long enough to delay the log's next sync noticeably.
 const SLOW_TO_FREE_BYTES: u64 = 16 << 20;
 
-/// A folder on a real disk.
+const BETWEEN_TRIES_WHEN_FULL: std::time::Duration = std::time::Duration::from_millis(100);
+
+/// A folder on a real disk. A write that finds the disk full waits for room.
 #[derive(Debug)]
 pub struct RealFs {
     folder: PathBuf,
@@ -96,6 +98,12 @@ impl Fs for RealFs {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => IoSlice::advance_slices(&mut parts, written),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                // Unlike a failed sync, this leaves no doubt about the file, so it is safe to try again.
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+                {
+                    std::thread::sleep(BETWEEN_TRIES_WHEN_FULL);
+                }
                 Err(error) => return Err(error),
             }
         }
