@@ -15,6 +15,7 @@ mod import;
 mod lifetime;
 mod logs;
 mod restore;
+mod rewrite_map;
 mod server;
 mod status;
 mod tables;
@@ -68,6 +69,7 @@ enum Command {
     Import(import::Args),
     Drain(drain::Args),
     AcceptLoss(accept_loss::Args),
+    RewriteMap(rewrite_map::Args),
     Bench(Box<embank_bench::Options>),
 }
 
@@ -96,6 +98,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Import(args) => import::run(args),
         Command::Drain(args) => drain::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
+        Command::RewriteMap(args) => rewrite_map::run(args),
         Command::Bench(options) => bench::run(&options, respawn, &line[1..]),
     };
     outcome.inspect_err(|error| logs.report(error)).is_err().into()

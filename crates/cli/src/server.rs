@@ -53,12 +53,15 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Resources of a server")]
 pub(crate) struct ResourceArgs {
-    /// Refuse new rows beyond this much memory [default: 80% of the machine's or its container's, shared out]
+    /// Refuse writes once rows take this much memory [default: 80% of the machine's or its container's, shared out]
     #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = bytes::parse)]
     memory: Option<u64>,
     /// Refuse writes while the disk has less than this free
     #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = bytes::parse)]
     pub disk_reserve: u64,
+    /// How much of one shard to copy to another server each second, when it moves or is rebuilt
+    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "200MiB", value_name = "SIZE", value_parser = bytes::parse)]
+    pub copy_rate: u64,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -89,6 +92,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         memory_budget_bytes: args.resources.memory(1),
         disk_reserve_bytes: args.resources.disk_reserve,
         checkpoint_roots: Roots::new(&args.resources.checkpoint_root)?,
+        copy_bytes_per_s: args.resources.copy_rate,
         threads: args.resources.threads(1),
         handover_timeout: args.handover_timeout,
         addresses: args.listen.into(),

@@ -68,6 +68,28 @@ impl Folder {
         }
     }
 
+    /// The contents of a file that [`Self::replace_twice`] wrote, from whichever half is intact.
+    pub(crate) fn read_either(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let Some(bytes) = self.read(name)? else { return Ok(None) };
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let intact = |half: &[u8]| {
+            let contents = half.get(..half.len().checked_sub(sealed(b"").len())?)?;
+            (sealed(contents) == half).then(|| contents.to_vec())
+        };
+        let contents = intact(first).or_else(|| intact(second));
+        contents.map(Some).with_context(|| format!("{} is damaged", self.path.join(name).display()))
+    }
+
+    /// Stores `contents` twice over, each with a checksum, for a file that no peer could make good.
+    pub(crate) fn replace_twice(&self, name: &str, contents: &[u8]) -> Result<()> {
+        self.replace(name, &sealed(contents).repeat(2))
+    }
+
+    /// Whether both halves of such a file are intact, and hold `contents`.
+    pub(crate) fn holds_twice(&self, name: &str, contents: &[u8]) -> Result<bool> {
+        Ok(self.read(name)? == Some(sealed(contents).repeat(2)))
+    }
+
     /// Replaces the file called `name` so that a power cut leaves either the old contents or the new.
     pub fn replace(&self, name: &str, contents: &[u8]) -> Result<()> {
         let draft = self.path.join(draft_of(name));
@@ -86,6 +108,10 @@ impl Folder {
     }
 }
 
+fn sealed(contents: &[u8]) -> Vec<u8> {
+    [contents, format!("\n{:08x}\n", embank_wire::frame::checksum(contents)).as_bytes()].concat()
+}
+
 fn draft_of(name: &str) -> String {
     format!("{name}.new")
 }
@@ -102,6 +128,23 @@ mod tests {
         first.replace("mark", b"kept").unwrap();
         drop(first);
         assert_eq!(Folder::open(place.path(), "mark").unwrap().read("mark").unwrap().unwrap(), b"kept");
+    }
+
+    #[test]
+    fn a_file_stored_twice_survives_any_flipped_bit_and_notices_two() {
+        let place = tempfile::tempdir().unwrap();
+        let folder = Folder::open(place.path(), "mark").unwrap();
+        folder.replace_twice("mark", b"7").unwrap();
+        let whole = folder.read("mark").unwrap().unwrap();
+        for bit in 0..whole.len() * 8 {
+            let mut damaged = whole.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(place.path().join("mark"), &damaged).unwrap();
+            assert_eq!(folder.read_either("mark").unwrap().unwrap(), b"7");
+            damaged[(bit / 8 + whole.len() / 2) % whole.len()] ^= 1;
+            std::fs::write(place.path().join("mark"), &damaged).unwrap();
+            assert!(folder.read_either("mark").is_err());
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! What nodes say to each other, on links that have proved [`embank_wire::Role::Node`].
 //!
-//! A server sends a coordinator one [`Join`] and then [`Heartbeat`]s, and gets [`News`]. It sends a
+//! A server sends a coordinator one [`Join`] and then [`Word`]s, and gets [`News`]. It sends a
 //! peer one [`Introduction`] and then a replica's messages, and gets nothing: replies have their own link.
 
 use std::sync::Arc;
@@ -33,9 +33,10 @@ pub(crate) struct Joined {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    pub report: Report,
-    pub usage: Usage,
+pub(crate) enum Word {
+    Heartbeat(Box<Report>, Usage),
+    /// Answers a map that is older than the server's own.
+    NewerMap(Arc<ClusterMap>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub(crate) enum News {
     Joined(Joined),
     /// Answers a [`Join`] that will never succeed.
     Refused(String),
-    /// Answers a [`Heartbeat`].
+    /// Answers a heartbeat.
     Beacon(Beacon),
     /// Sent after joining, and at every change.
     Map(Arc<ClusterMap>),

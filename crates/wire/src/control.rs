@@ -34,6 +34,8 @@ pub enum Call {
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
     ReplaceCatalog(Catalog),
+    /// Writes the map that the running servers obey into a store that has lost it, or has an older one.
+    RewriteMap,
 }
 
 impl Call {

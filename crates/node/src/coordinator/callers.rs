@@ -69,7 +69,11 @@ async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<An
         return coordinator.jobs.change(planner(call)).await.map(|map| Answer::Catalog(map.catalog.clone()));
     }
     tracing::info!(peer = %link.peer, ?call, "an operator asks");
-    coordinator.jobs.change(planner(call)).await.map(|_| Answer::Done)
+    match call {
+        Call::RewriteMap => coordinator.jobs.rewrite().await?,
+        call => drop(coordinator.jobs.change(planner(call)).await?),
+    }
+    Ok(Answer::Done)
 }
 
 /// While etcd is out of reach, workers can still start on the tables that they left.
@@ -92,6 +96,6 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
         Call::AcceptLoss { shard } => Some(Change::AcceptLoss { shard }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
-        Call::Catalog | Call::Watch | Call::Status | Call::Workers => None,
+        Call::Catalog | Call::Watch | Call::Status | Call::Workers | Call::RewriteMap => None,
     }
 }

@@ -6,7 +6,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig};
@@ -142,7 +142,12 @@ impl Gateway {
         if let Some(token) = &self.token {
             post = post.header("Authorization", token);
         }
-        let unreachable = |error: ureq::Error| Unreachable(url.into(), error.to_string());
+        let unreachable = |error: ureq::Error| match error.to_string() {
+            why if why.contains("certificate") => {
+                anyhow!("cannot trust etcd at {url} ({why}): check --etcd-ca")
+            }
+            why => Unreachable(url.into(), why).into(),
+        };
         let mut response = post.send(request.to_string()).map_err(unreachable)?;
         let body = response.body_mut().read_to_string().map_err(unreachable)?;
         let reply: Value = serde_json::from_str(&body).unwrap_or_default();
@@ -158,6 +163,8 @@ impl Gateway {
     }
 }
 
+/// Unlike our own links, this allows TLS 1.2, which is the newest that older releases of etcd speak.
+#[allow(deprecated, reason = "the other provider is post-quantum, but slow to build")]
 fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
     let read =
         |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
@@ -170,7 +177,7 @@ fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
     };
     let authorities = settings.authority.as_ref().map(certificates).transpose()?.unwrap_or_default();
     let mut config = TlsConfig::builder()
-        .unversioned_rustls_crypto_provider(embank_link::crypto_provider())
+        .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into())
         .root_certs(RootCerts::new_with_certs(&authorities));
     if let Some((chain, key)) = &settings.identity {
         let key =

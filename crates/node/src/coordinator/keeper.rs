@@ -1,13 +1,14 @@
 //! The thread that talks to the register: it follows the map, stores decisions, and makes callers' changes.
 //!
-//! Only a map that was read from the register, or whose swap was confirmed, is ever published.
+//! Only a map that was read from the register, or whose swap was confirmed, is ever published:
+//! by this coordinator, or by another to the server that hands it on.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_placement::{Change, ClusterMap, Refusal};
+use embank_placement::{Change, ClusterMap, Refusal, ServerState};
 use embank_wire::ServerId;
 use tokio::sync::oneshot;
 
@@ -27,8 +28,7 @@ pub(super) enum Failure {
     Unavailable(String),
 }
 
-/// Gets the keeper, or the reason why the register cannot be used.
-type Job = Box<dyn FnOnce(Result<&mut Keeper, Failure>) + Send>;
+type Job = Box<dyn FnOnce(&mut Keeper) + Send>;
 
 /// The way to ask things of the keeper.
 pub(super) struct Jobs(SyncSender<Job>);
@@ -44,12 +44,23 @@ impl Jobs {
         &self,
         plan: impl Fn(&ClusterMap) -> Option<Change> + Send + 'static,
     ) -> Result<Arc<ClusterMap>, Failure> {
-        self.submit(move |keeper| keeper.change(&plan)).await
+        self.submit(move |keeper| keeper.if_usable()?.change(&plan)).await
     }
 
     /// Takes an id for a new server.
     pub async fn enrol(&self) -> Result<ServerId, Failure> {
-        self.submit(|keeper| keeper.with_store(MapStore::enrol)).await
+        self.submit(|keeper| keeper.if_usable()?.with_store(MapStore::enrol)).await
+    }
+
+    /// Writes the newest map known into a store that has lost it.
+    pub async fn rewrite(&self) -> Result<(), Failure> {
+        self.submit(|keeper| keeper.rewrite().map(Some)).await
+    }
+
+    /// Passes on a map that a server had. With it, workers get true routes even while the store is away
+    /// or has gone back in time.
+    pub fn offer(&self, map: Arc<ClusterMap>) {
+        let _ = self.0.try_send(Box::new(|keeper| keeper.adopt(map)));
     }
 
     /// Repeats `attempt` for as long as it loses races with other coordinators.
@@ -64,7 +75,7 @@ impl Jobs {
                 return Ok(value);
             }
         };
-        let job: Job = Box::new(move |keeper| drop(done.send(keeper.and_then(until_settled))));
+        let job: Job = Box::new(move |keeper| drop(done.send(until_settled(keeper))));
         self.0.try_send(job).map_err(|_| busy())?;
         outcome.await.map_err(|_| busy())?
     }
@@ -94,7 +105,7 @@ impl Keeper {
                 last_read = Instant::now();
             }
             for job in jobs {
-                job(self.if_usable());
+                job(&mut self);
             }
             let _ = self.if_usable().and_then(Self::decide);
         }
@@ -119,6 +130,29 @@ impl Keeper {
             .map_err(|Refusal(why)| Failure::Refused(why))?;
         let is_stored = next.map_or(Ok(true), |next| self.with_store(|store| store.replace(next)))?;
         Ok(is_stored.then(|| self.store.map().clone()))
+    }
+
+    fn adopt(&mut self, map: Arc<ClusterMap>) {
+        if self.store.adopt(map) {
+            self.publish();
+        }
+    }
+
+    /// Our map is the newest that anyone acts on if all the runs that it counts on are there to say so.
+    fn rewrite(&mut self) -> Result<(), Failure> {
+        let is_present =
+            |id, run| self.coordinator.seats.lock().get(id).is_some_and(|seat| seat.is_taken_by(run));
+        let mut expected =
+            self.store.map().servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
+        if let Some((id, _)) = expected.find(|(id, entry)| !is_present(*id, entry.incarnation)) {
+            return Err(Failure::Unavailable(format!(
+                "server {id} may have seen a newer map, and is away or restarted"
+            )));
+        }
+        if self.coordinator.placement.lock().is_behind() {
+            return Err(Failure::Unavailable("a newer map is on its way from a server".into()));
+        }
+        self.with_store(MapStore::rewrite)
     }
 
     /// Uses the store, and then publishes either its map or its trouble.

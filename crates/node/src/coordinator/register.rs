@@ -50,9 +50,9 @@ impl Register for FileRegister {
         if known == self.revision && known != 0 {
             return Ok(Found::Unchanged);
         }
-        let Some(value) = self.folder.read(FILE)? else { return Ok(Found::Nothing) };
+        let Some(value) = self.folder.read_either(FILE)? else { return Ok(Found::Nothing) };
         // A swap that failed, or a process that died, may have left the file visible but not durable.
-        self.folder.replace(FILE, &value)?;
+        self.folder.replace_twice(FILE, &value)?;
         Ok(Found::Value(self.revision, value))
     }
 
@@ -61,7 +61,7 @@ impl Register for FileRegister {
             return Ok(None);
         }
         self.revision += 1;
-        self.folder.replace(FILE, value)?;
+        self.folder.replace_twice(FILE, value)?;
         Ok(Some(self.revision))
     }
 }

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Coordinator;
 use super::keeper::Failure;
 use crate::host;
-use crate::messages::{Heartbeat, Identity, Join, Joined, News};
+use crate::messages::{Identity, Join, Joined, News, Word};
 
 /// A connection is closed after this many failure timeouts of silence, which frees its seat.
 const SILENCE_ALLOWED: u32 = 3;
@@ -22,6 +22,12 @@ pub(super) struct Seat {
     /// Alive while that process has a connection open.
     connections: Weak<()>,
     pub usage: Usage,
+}
+
+impl Seat {
+    pub fn is_taken_by(&self, incarnation: Incarnation) -> bool {
+        self.incarnation == incarnation && self.connections.strong_count() > 0
+    }
 }
 
 pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<()> {
@@ -45,8 +51,14 @@ pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<
         let news = tokio::select! {
             biased;
             _ = maps.changed() => News::Map(maps.borrow_and_update().clone()),
-            heartbeat = tokio::time::timeout_at(heard + patience, link.receiver.receive()) => {
-                let Heartbeat { report, usage } = heartbeat??;
+            word = tokio::time::timeout_at(heard + patience, link.receiver.receive()) => {
+                let (report, usage) = match word?? {
+                    Word::Heartbeat(report, usage) => (*report, usage),
+                    Word::NewerMap(map) => {
+                        coordinator.jobs.offer(map);
+                        continue;
+                    }
+                };
                 ensure!(report.member == member, "a server reported under another's name");
                 heard = Instant::now();
                 coordinator.seats.lock().entry(member.server).and_modify(|seat| seat.usage = usage);

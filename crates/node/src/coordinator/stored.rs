@@ -19,6 +19,8 @@ use super::register::{Found, Register, Revision};
 const MAGIC: &[u8] = b"embank map 1\n";
 /// etcd refuses requests of over 1.5 MiB unless told otherwise.
 const MAX_BYTES: usize = 1 << 20;
+/// No register gets this far, so with it no swap succeeds before a read has.
+const UNKNOWN: Revision = i64::MAX as Revision;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
@@ -59,19 +61,45 @@ impl MapStore {
     pub fn refresh(&mut self) -> Result<()> {
         let (revision, stored) = match self.register.read(self.revision)? {
             Found::Unchanged => return Ok(()),
-            Found::Nothing => bail!("the map has vanished from its store"),
+            Found::Nothing => bail!("the map has vanished from its store; see `embank help rewrite-map`"),
             Found::Value(revision, bytes) => (revision, decode(&bytes)?),
         };
         let (ours, found) = (self.map(), &stored.map);
         ensure!(found.cluster == ours.cluster, "the store now holds the map of another cluster");
         ensure!(
             found.revision > ours.revision || found == ours,
-            "the store has gone back in time, from revision {} of the map to {}",
+            "the store has gone back in time, from revision {} of the map to {}; see `embank help rewrite-map`",
             ours.revision,
             found.revision
         );
         (self.revision, self.stored) = (revision, stored);
         Ok(())
+    }
+
+    /// Takes a map from a server if it is newer than ours. Servers have only maps that were once stored.
+    pub fn adopt(&mut self, map: Arc<ClusterMap>) -> bool {
+        let is_newer = map.cluster == self.map().cluster && map.revision > self.map().revision;
+        if is_newer {
+            let last_server = map.servers.keys().copied().fold(self.stored.last_server, ServerId::max);
+            (self.revision, self.stored) = (UNKNOWN, Stored { map, last_server });
+        }
+        is_newer
+    }
+
+    /// Writes our map over an older one, or into a register that has lost it.
+    pub fn rewrite(&mut self) -> Result<()> {
+        let revision = match self.register.read(0)? {
+            Found::Value(revision, bytes) => {
+                let (found, ours) = (decode(&bytes)?.map, self.map());
+                (found.cluster == ours.cluster && found.revision < ours.revision).then_some(revision)
+            }
+            _ => Some(0),
+        };
+        if let Some(revision) = revision {
+            self.register.swap(revision, &encode(&self.stored)?)?;
+        }
+        self.revision = UNKNOWN;
+        self.refresh()
     }
 
     /// Stores the next map. Returns false, having read the winner's, if another change came first.
@@ -209,6 +237,17 @@ mod tests {
         register.0.lock().pop();
         assert!(store.replace(successor(&store)).unwrap_err().to_string().contains("back in time"));
         assert_eq!((store.map().revision, register.0.lock().len()), (2, 1));
+    }
+
+    #[test]
+    fn a_map_from_a_server_exposes_an_old_store_and_can_be_written_back() {
+        let register = Memory::default();
+        let mut store = open(&register);
+        assert!(store.adopt(Arc::new(successor(&store))));
+        assert!(store.replace(successor(&store)).unwrap_err().to_string().contains("back in time"));
+        store.rewrite().unwrap();
+        assert!(store.replace(successor(&store)).unwrap());
+        assert_eq!(open(&register).map().revision, 3);
     }
 
     #[test]

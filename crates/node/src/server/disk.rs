@@ -54,8 +54,8 @@ impl DiskQueue {
 }
 
 impl Synced {
-    pub fn wait(&self) {
-        self.0.recv().expect("a disk that fails ends the process");
+    pub fn ends_by(&self, deadline: Instant) -> bool {
+        self.0.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok()
     }
 }
 

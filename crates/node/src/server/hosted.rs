@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use embank_placement::{ClusterMap, ReplicaReport};
-use embank_replica::{Config, Output, Replica, Stats};
+use embank_replica::{Output, Replica, Stats};
 use embank_rows::ShardId;
 use embank_shard::Entry;
 use embank_store::Recovered;
@@ -51,7 +51,7 @@ impl Hosted {
     /// Starts the replica that `found` describes.
     pub fn start(server: Arc<Server>, shard: ShardId, found: Recovered, disk: DiskQueue) -> Arc<Hosted> {
         let settings = embank_shard::Settings::new(shard, server.shards, rand::random());
-        let replica = Replica::new(settings, server.member, Config::default(), found, host::now());
+        let replica = Replica::new(settings, server.member, server.config.clone(), found, host::now());
         let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();
         maps.mark_changed();

@@ -1,7 +1,7 @@
 //! A server's data folder: whose it is, how its last run ended, and where each replica's files lie.
 //!
 //! ```text
-//! server.json    the cluster, the server's id, its machine, and whether it stopped cleanly
+//! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! shard-7/       one replica's log and segment
 //! ```
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::messages::Identity;
 use crate::{Folder, host};
 
-const FILE: &str = "server.json";
+const FILE: &str = "identity";
 const FORMAT: u32 = 1;
 const REPLICA_PREFIX: &str = "shard-";
 const RETIRED_PREFIX: &str = "retired-";
@@ -28,13 +28,6 @@ struct Record {
     stopped_cleanly: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Checked {
-    #[serde(flatten)]
-    record: Record,
-    checksum: u32,
-}
-
 pub(super) struct Home {
     folder: Folder,
     record: Record,
@@ -44,13 +37,12 @@ impl Home {
     /// Locks the folder and reads it, but changes nothing.
     pub fn open(path: &Path, machine: Option<String>) -> Result<Home> {
         let folder = Folder::open(path, FILE)?;
-        let mut record = match folder.read(FILE)? {
-            None => Record { format: FORMAT, identity: None, machine: host::name(), stopped_cleanly: false },
-            Some(bytes) => parse(&bytes).with_context(|| {
-                let file = folder.path().join(FILE);
-                format!("cannot use {}; if other servers hold its shards, empty the folder", file.display())
-            })?,
-        };
+        let found = folder.read_either(FILE).and_then(|bytes| bytes.map(|bytes| parse(&bytes)).transpose());
+        let found = found.with_context(|| {
+            format!("cannot use {}; if other servers hold its shards, empty it", folder.path().display())
+        })?;
+        let new = || Record { format: FORMAT, identity: None, machine: host::name(), stopped_cleanly: false };
+        let mut record = found.unwrap_or_else(new);
         record.machine = machine.unwrap_or(record.machine);
         Ok(Home { folder, record })
     }
@@ -71,7 +63,7 @@ impl Home {
     pub fn begin_run(&mut self, identity: Identity) -> Result<bool> {
         let was_clean = std::mem::take(&mut self.record.stopped_cleanly);
         self.record.identity = Some(identity);
-        self.save(self.record.clone())?;
+        self.save(&self.record)?;
         for shard in self.numbered(RETIRED_PREFIX)? {
             std::fs::remove_dir_all(self.path().join(format!("{RETIRED_PREFIX}{shard}")))?;
         }
@@ -80,7 +72,7 @@ impl Home {
 
     /// To be called once every log is synced for the last time.
     pub fn end_run(&self) -> Result<()> {
-        self.save(Record { stopped_cleanly: true, ..self.record.clone() })
+        self.save(&Record { stopped_cleanly: true, ..self.record.clone() })
     }
 
     /// The shards that have a folder.
@@ -110,23 +102,17 @@ impl Home {
         Ok(shards)
     }
 
-    fn save(&self, record: Record) -> Result<()> {
-        let checked = Checked { checksum: checksum(&record), record };
-        self.folder.replace(FILE, (serde_json::to_string_pretty(&checked)? + "\n").as_bytes())
+    /// Writes only if it must, so that a server that crashed can come back on a disk with no room at all.
+    fn save(&self, record: &Record) -> Result<()> {
+        let text = serde_json::to_vec(record)?;
+        if self.folder.holds_twice(FILE, &text)? { Ok(()) } else { self.folder.replace_twice(FILE, &text) }
     }
 }
 
 fn parse(bytes: &[u8]) -> Result<Record> {
-    let Checked { record, checksum: stored } = serde_json::from_slice(bytes).context("it is damaged")?;
-    ensure!(stored == checksum(&record), "it fails its checksum");
+    let record: Record = serde_json::from_slice(bytes)?;
     ensure!(record.format == FORMAT, "it has format {}, and this release reads {FORMAT}", record.format);
     Ok(record)
-}
-
-fn checksum(record: &Record) -> u32 {
-    let mut bytes = Vec::new();
-    embank_wire::frame::serialize(record, &mut bytes);
-    embank_wire::frame::checksum(&bytes)
 }
 
 #[cfg(test)]
@@ -153,11 +139,14 @@ mod tests {
     }
 
     #[test]
-    fn a_damaged_id_is_not_taken_for_another_servers() {
+    fn a_damaged_identity_is_mended_at_the_next_start() {
         let place = tempfile::tempdir().unwrap();
         Home::open(place.path(), None).unwrap().begin_run(IDENTITY).unwrap();
-        let text = std::fs::read_to_string(place.path().join(FILE)).unwrap();
-        std::fs::write(place.path().join(FILE), text.replace("\"server\": 3", "\"server\": 2")).unwrap();
-        assert!(format!("{:#}", Home::open(place.path(), None).err().unwrap()).contains("checksum"));
+        let whole = std::fs::read_to_string(place.path().join(FILE)).unwrap();
+        std::fs::write(place.path().join(FILE), whole.replacen("\"server\":3", "\"server\":2", 1)).unwrap();
+        let mut home = Home::open(place.path(), None).unwrap();
+        assert_eq!(home.identity(), Some(IDENTITY));
+        home.begin_run(IDENTITY).unwrap();
+        assert_eq!(std::fs::read_to_string(place.path().join(FILE)).unwrap(), whole);
     }
 }

@@ -26,12 +26,13 @@ mod workers;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use embank_checkpoint::{Roots, Service};
 use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
+use embank_replica::Config;
 use embank_rows::ShardId;
 use embank_wire::Role;
 use parking_lot::RwLock;
@@ -46,6 +47,8 @@ use crate::doors::{Addresses, Doors};
 use crate::messages::{Identity, Join, Joined};
 use crate::{Wish, Wishes, http, wished};
 
+const LAST_SYNC_PATIENCE: Duration = Duration::from_secs(15);
+
 /// How to run a server.
 pub struct ServerSettings {
     /// Its data folder.
@@ -54,12 +57,14 @@ pub struct ServerSettings {
     pub coordinators: Vec<String>,
     /// What fails together with it. By default what it was last time, or else the host's name.
     pub machine: Option<String>,
-    /// It refuses new rows once its replicas take this much.
+    /// It refuses writes once its replicas take this much.
     pub memory_budget_bytes: u64,
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
     /// Where it may write and read checkpoints.
     pub checkpoint_roots: Roots,
+    /// How fast one shard's rows are copied to another server, at most.
+    pub copy_bytes_per_s: u64,
     /// How many data threads.
     pub threads: usize,
     /// How long a handover may take before the server stops regardless.
@@ -75,6 +80,7 @@ struct Server {
     identity: Identity,
     member: Member,
     shards: u32,
+    config: Config,
     home: Home,
     security: Security,
     data_threads: Handle,
@@ -134,6 +140,7 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
         member: Member { server: identity.server, incarnation },
         capacity: Capacity::new(home.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
         shards,
+        config: Config { copy_bytes_per_s: settings.copy_bytes_per_s, ..Config::default() },
         home,
         security: settings.security,
         data_threads: runtime.handle().clone(),
@@ -239,8 +246,12 @@ impl Server {
         // Keeping this lock keeps any further replica from opening.
         let replicas = self.replicas.write();
         let syncs: Vec<_> = replicas.values().flatten().filter_map(|hosted| hosted.stop()).collect();
-        syncs.iter().for_each(disk::Synced::wait);
         std::mem::forget(replicas);
+        let deadline = Instant::now() + LAST_SYNC_PATIENCE;
+        ensure!(
+            syncs.iter().all(|sync| sync.ends_by(deadline)),
+            "stopped while the disk still had logs to sync"
+        );
         tracing::info!("stopped");
         self.home.end_run()
     }

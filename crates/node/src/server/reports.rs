@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
 use super::peers::dial;
-use crate::messages::{Heartbeat, Join, Joined, News};
+use crate::messages::{Join, Joined, News, Word};
 use crate::{Wish, Wishes, host, wished};
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
@@ -60,7 +60,7 @@ pub(super) async fn run(
     loop {
         let replicas = server.all_replicas().iter().map(|hosted| hosted.summary().report).collect();
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
-            heartbeats.send_replace(Some(Arc::new(Heartbeat { report, usage: server.capacity.usage() })));
+            heartbeats.send_replace(Some(Arc::new(Word::Heartbeat(report.into(), server.capacity.usage()))));
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return;
@@ -93,7 +93,7 @@ fn take_news(server: &Arc<Server>, reporter: &mut Reporter, news: News) {
     }
 }
 
-type Heartbeats = watch::Receiver<Option<Arc<Heartbeat>>>;
+type Heartbeats = watch::Receiver<Option<Arc<Word>>>;
 
 /// Even a refusal does not stop a server that has started: its shards work on without coordinators.
 async fn keep_link(
@@ -133,6 +133,9 @@ async fn converse(
                 let news = news.map_err(|_| anyhow!("it has fallen silent"))??;
                 if let News::Map(map) = &news {
                     patience = map.settings.failure_timeout * SILENCE_ALLOWED;
+                    if let Some(ours) = server.map().filter(|ours| ours.revision > map.revision) {
+                        timeout(patience, link.sender.send(&Word::NewerMap(ours))).await??;
+                    }
                 }
                 heard = Instant::now();
                 tell.send(news).await?;
