@@ -25,14 +25,30 @@ class Etcd:
     def start(self) -> "Etcd":
         with self.data.with_suffix(".log").open("ab") as log:
             self.process = subprocess.Popen(self._command, stdout=log, stderr=log)
-        wait_until(lambda: self.ctl("endpoint", "health", check=False).returncode == 0, "etcd answers")
+        try:
+            wait_until(self._answers, "etcd answers")
+        except BaseException:
+            self.kill()
+            raise
         return self
 
-    def ctl(self, *args: str, check: bool = True) -> "subprocess.CompletedProcess[bytes]":
+    def get(self, key: str) -> bytes:
+        return self.ctl("get", key, "--print-value-only").stdout.removesuffix(b"\n")
+
+    def put(self, key: str, value: bytes) -> None:
+        self.ctl("put", key, stdin=value)
+
+    def ctl(self, *args: str, check: bool = True, stdin: bytes = b"") -> "subprocess.CompletedProcess[bytes]":
         """Run etcdctl."""
         command = ["etcdctl", f"--endpoints={self.url}", *self._client_flags, *args]
         environment = {**os.environ, "ETCDCTL_API": "3"}
-        return subprocess.run(command, env=environment, capture_output=True, check=check, timeout=PATIENCE_S)
+        return subprocess.run(
+            command, input=stdin, env=environment, capture_output=True, check=check, timeout=PATIENCE_S
+        )
+
+    def _answers(self) -> bool:
+        reply = self.ctl("get", "any", "--dial-timeout=200ms", check=False)
+        return reply.returncode == 0 or b"user name is empty" in reply.stderr
 
     def kill(self) -> None:
         self.process.kill()

@@ -33,7 +33,7 @@ class Load:
         pause_s: float = 0.002,
         **connect: Any,
     ) -> None:
-        self._connect = lambda: embank.connect(address, timeout=PATIENCE_S, **connect)
+        self.connect = lambda: embank.connect(address, timeout=PATIENCE_S, **connect)
         self._dim, self._batch, self._pause_s = max(dim, workers), batch, pause_s
         edges = np.array([0, 2**63, 2**64 - 1], np.uint64)
         scattered = np.random.default_rng(0).integers(2**64, size=rows - len(edges), dtype=np.uint64)
@@ -54,12 +54,22 @@ class Load:
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:
+        if failure is None and not self._stopping.is_set():
+            self.finish()
         self._stopping.set()
-        if failure is None:
-            for thread in self._threads:
-                thread.join()
-            self._raise_failure()
-            self.check()
+
+    def finish(self) -> None:
+        """Stop the workers, which flush, and check the books."""
+        self._stopping.set()
+        for thread in self._threads:
+            thread.join()
+        self._raise_failure()
+        self.check()
+
+    def advance_for(self, seconds: float) -> None:
+        """Wait for steps that begin at least `seconds` from now, such as after every lease has run out."""
+        time.sleep(seconds)
+        self.advance()
 
     def advance(self, steps: int = 50) -> None:
         """Wait until every worker has made `steps` more steps, which takes every shard."""
@@ -73,21 +83,21 @@ class Load:
 
     def check(self) -> None:
         """With the workers flushed, the shards must hold exactly what they were given."""
-        with self._connect() as client:
-            values, versions = self._table(client, cached=False).read(self.ids)
+        with self.connect() as client:
+            values, versions = self.table(client, cached=False).read(self.ids)
         surplus = values[:, : self.accepted.shape[1]] - self.accepted
         lost, repeated = -surplus[surplus < 0].sum(), surplus[surplus > 0].sum()
         assert not surplus.any(), f"of {self.accepted.sum()} updates, {lost} lost and {repeated} repeated"
         assert (versions == self.accepted.sum(axis=1)).all(), "versions do not count the updates"
 
-    def _table(self, client: embank.Client, cached: bool) -> embank.Table:
+    def table(self, client: embank.Client, cached: bool) -> embank.Table:
         settings = {"optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
         return client.table("oracle", dim=self._dim, cache_bytes=cached << 24, **settings)
 
     def _guarded(self, worker: int, cached: bool) -> None:
         try:
-            with self._connect() as client:
-                self._train(worker, self._table(client, cached))
+            with self.connect() as client:
+                self._train(worker, self.table(client, cached))
         except BaseException as failure:
             self._failures.append(failure)
 

@@ -70,6 +70,12 @@ class Node:
         self.address = ""
         self.process: subprocess.Popen[bytes]
 
+    def __enter__(self) -> "Node":
+        return self.start()
+
+    def __exit__(self, *_: object) -> None:
+        self.stop(signal.SIGINT)
+
     def start(self) -> "Node":
         """Start the process, again if it has ended, and wait until it listens."""
         return self.spawn().wait_until_ready()

@@ -1,0 +1,152 @@
+"""Several coordinators, with the map in a real etcd."""
+
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
+from harness.certificates import Authority
+
+
+@pytest.fixture
+def etcd(tmp_path: Path) -> Iterator[Etcd]:
+    with Etcd(tmp_path / "etcd") as running:
+        yield running
+
+
+def test_any_coordinator_can_die_along_with_a_primary(tmp_path: Path, etcd: Etcd) -> None:
+    with Cluster(tmp_path, etcd=etcd, coordinators=2) as cluster, Load(cluster.address) as load:
+        for coordinator in cluster.coordinators:
+            primary = cluster.holders()[0]
+            coordinator.kill()
+            primary.kill()
+            load.advance()
+            for node in coordinator, primary:
+                node.start()
+            cluster.wait_until_redundant()
+
+
+@pytest.mark.parametrize("outage", ["killed", "paused"])
+def test_training_outlives_etcd_and_failover_waits_for_it(tmp_path: Path, etcd: Etcd, outage: str) -> None:
+    with Cluster(tmp_path, etcd=etcd, coordinators=2) as cluster, Load(cluster.address) as load:
+        primary = cluster.holders()[0]
+        etcd.process.send_signal(signal.SIGKILL if outage == "killed" else signal.SIGSTOP)
+        wait_until(lambda: cluster.status()["trouble"], "the outage is noticed")
+        load.advance_for(seconds=2.5)
+        with load.connect() as newcomer:
+            load.table(newcomer, cached=False).lookup(load.ids)
+
+        primary.kill()
+        if outage == "killed":
+            etcd.kill()
+            etcd.start()
+        else:
+            etcd.process.send_signal(signal.SIGCONT)
+        load.advance()
+        cluster.wait_until_redundant()
+
+
+def test_an_etcd_that_went_back_in_time_is_not_obeyed(tmp_path: Path, etcd: Etcd) -> None:
+    with Cluster(tmp_path, etcd=etcd) as cluster, Load(cluster.address) as load:
+        old_map = etcd.get("/embank/map")
+        cluster.holders()[0].kill()
+        load.advance()
+        cluster.wait_until_redundant()
+        (coordinator,) = cluster.coordinators
+
+        coordinator.pause()
+        etcd.put("/embank/map", old_map)
+        coordinator.resume()
+        wait_until(lambda: "back in time" in (cluster.status()["trouble"] or ""), "it is noticed")
+        # One that never saw the newer map learns of it from the servers.
+        coordinator.kill()
+        coordinator.start()
+        wait_until(lambda: "back in time" in (cluster.status()["trouble"] or ""), "it is noticed again")
+        load.advance_for(seconds=2.5)
+        assert etcd.get("/embank/map") == old_map
+
+
+@pytest.mark.parametrize("mishap", ["restored", "emptied"])
+def test_the_map_can_be_written_back_into_etcd(tmp_path: Path, etcd: Etcd, mishap: str) -> None:
+    with Cluster(tmp_path, 4, etcd=etcd) as cluster, Load(cluster.address) as load:
+        old_map, (coordinator,) = etcd.get("/embank/map"), cluster.coordinators
+        cluster.holders()[0].kill()
+        cluster.wait_until_redundant()
+        if mishap == "restored":
+            coordinator.kill()
+            etcd.put("/embank/map", old_map)
+            coordinator.start()
+        else:
+            etcd.ctl("del", "/embank/map")
+        wait_until(lambda: "rewrite-map" in (cluster.status()["trouble"] or ""), "it is noticed")
+        cluster.run("rewrite-map")
+        cluster.holders()[0].kill()
+        load.advance()
+        cluster.wait_until_redundant()
+
+
+def test_clusters_with_different_prefixes_share_an_etcd(tmp_path: Path, etcd: Etcd) -> None:
+    def up(name: str) -> Node:
+        flags = ["--etcd", etcd.url, "--etcd-prefix", f"/{name}", "--coordinators", 2]
+        return Node(tmp_path / name, ["up", "--data", tmp_path / name, *flags])
+
+    with up("one") as one, up("other") as other:
+        assert len(one.address.split(",")) == 2
+        with Load(one.address), Load(other.address):
+            pass
+
+
+def test_etcd_with_tls_and_a_password(tmp_path: Path) -> None:
+    authority, stranger = Authority(tmp_path / "authority"), Authority(tmp_path / "stranger")
+    certificate, key = authority.issue("etcd")
+    flags = [f"--cert-file={certificate}", f"--key-file={key}"]
+    with Etcd(tmp_path / "etcd", flags, [f"--cacert={authority.certificate}"]) as etcd:
+        for command in (
+            "user add root:root-secret",
+            "user grant-role root root",
+            "user add embank:etcd-secret",
+            "role add embank",
+            "role grant-permission embank --prefix readwrite /embank/",
+            "user grant-role embank embank",
+            "auth enable",
+        ):
+            etcd.ctl(*command.split())
+        right = {
+            "EMBANK_ETCD_CA": str(authority.certificate),
+            "EMBANK_ETCD_USER": "embank",
+            "EMBANK_ETCD_PASSWORD": "etcd-secret",
+        }
+        for wrong, complaint in (
+            ({"EMBANK_ETCD_PASSWORD": "guess"}, "authentication failed"),
+            ({"EMBANK_ETCD_PREFIX": "/another"}, "permission denied"),
+            ({"EMBANK_ETCD_CA": str(stranger.certificate)}, "certificate"),
+        ):
+            refused = run_embank("coordinator", "--etcd", etcd.url, env=right | wrong)
+            assert refused.returncode == 1
+            assert complaint in refused.stderr
+
+        with Cluster(tmp_path, etcd=etcd, env=right) as cluster, Load(cluster.address) as load:
+            # A restart forgets the coordinator's login.
+            etcd.kill()
+            etcd.start()
+            cluster.holders()[0].kill()
+            load.advance()
+        assert "etcd-secret" not in cluster.coordinators[0].log.read_text()
+
+
+def test_etcd_that_demands_a_client_certificate(tmp_path: Path) -> None:
+    authority = Authority(tmp_path / "authority")
+    ca, (certificate, key) = authority.certificate, authority.issue("etcd")
+    flags = [
+        f"--cert-file={certificate}",
+        f"--key-file={key}",
+        f"--trusted-ca-file={ca}",
+        "--client-cert-auth",
+    ]
+    with Etcd(tmp_path / "etcd", flags, [f"--cacert={ca}", f"--cert={certificate}", f"--key={key}"]) as etcd:
+        certificate, key = authority.issue("coordinator")
+        flags = ["--etcd-ca", str(ca), "--etcd-cert", str(certificate), "--etcd-key", str(key)]
+        with Cluster(tmp_path, etcd=etcd, coordinator_flags=flags) as cluster, Load(cluster.address):
+            pass

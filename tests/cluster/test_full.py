@@ -1,0 +1,113 @@
+"""A server that runs out of memory or disk refuses writes, says why, and keeps what it has."""
+
+import contextlib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster, Load, Node, wait_until
+
+ROWS, DIM = 1024, 64
+ONES = np.ones((ROWS, DIM), np.float32)
+
+
+def open_table(client: embank.Client, name: str = "t") -> embank.Table:
+    return client.table(name, dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), cache_bytes=0)
+
+
+def write_until_refused(table: embank.Table, cause: str) -> None:
+    """Write new rows, and then check that exactly those that were not reported as refused are there."""
+    written = 0
+    with pytest.raises(embank.UpdatesLost, match=cause) as lost:
+        while written < 1 << 20:
+            table.update(np.arange(written, written + ROWS), -ONES)
+            written += ROWS
+            table.flush()
+    refused = lost.value.refused
+    assert lost.value.unknown == 0
+    try:
+        table.flush()
+    except embank.UpdatesLost as more:
+        refused += more.refused
+    values, versions = table.read(np.arange(written))
+    assert written > ROWS
+    assert versions[:-ROWS].all()
+    assert versions.sum() == written - refused
+    assert (values == versions[:, None]).all()
+
+
+def wait_until_writable(cluster: Cluster, table: embank.Table) -> None:
+    def takes_a_write() -> bool:
+        with contextlib.suppress(embank.UpdatesLost):
+            table.update(np.arange(ROWS), ONES)
+            table.flush()
+            return True
+        return False
+
+    wait_until(takes_a_write, "writes are taken again")
+    assert all(server.running for server in cluster.servers)
+
+
+def on_a_small_disk(server: Node, size: str) -> None:
+    """Give the server a file system of its own, in a mount namespace that ends with it."""
+    server.data.mkdir()
+    mount = f'mount -t tmpfs -o size={size} small "$0" && exec "$@"'
+    server.launcher = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(server.data)]
+
+
+def disk_of(server: Node) -> Path:
+    return Path(f"/proc/{server.pid}/root{server.data}")
+
+
+def test_the_memory_budget(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2)
+    cluster.servers[0].args += ["--memory", "32MiB"]
+    with cluster, embank.connect(cluster.address) as client:
+        write_until_refused(open_table(client), "memory budget")
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        assert (cluster.describe(cluster.servers[0]) or {})["usage"]["memory_bytes"] < 48 << 20
+        cluster.run("tables drop", "t")
+        wait_until_writable(cluster, open_table(client, "smaller"))
+
+
+def test_a_disk_that_the_log_fills(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2)
+    small = cluster.servers[0]
+    small.args += ["--disk-reserve", "64MiB"]
+    on_a_small_disk(small, "96m")
+    with cluster, embank.connect(cluster.address) as client:
+        clutter = disk_of(small) / "clutter"
+        clutter.write_bytes(bytes(24 << 20))
+        table = open_table(client)
+        write_until_refused(table, "disk of server . is full")
+        clutter.unlink()
+        wait_until_writable(cluster, table)
+
+
+def test_a_disk_that_something_else_fills_to_the_last_byte(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=2, shards=2)
+    small = cluster.servers[0]
+    # With no reserve, the log's own writes are the first to find out.
+    small.args += ["--disk-reserve", "0"]
+    on_a_small_disk(small, "64m")
+    with cluster, embank.connect(cluster.address) as client:
+        with Load(cluster.address) as load:
+            pass
+        table, clutter = open_table(client), disk_of(small) / "clutter"
+        wait_until_writable(cluster, table)
+        with pytest.raises(OSError, match="No space"):
+            clutter.write_bytes(bytes(64 << 20))
+        table.update(np.arange(ROWS) + ROWS, -ONES)
+        wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
+        load.check()
+
+        clutter.unlink()
+        try:
+            table.flush()
+            refused = 0
+        except embank.UpdatesLost as lost:
+            refused = lost.refused
+        assert table.read(np.arange(ROWS) + ROWS)[1].sum() == ROWS - refused
+        wait_until_writable(cluster, table)

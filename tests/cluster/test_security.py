@@ -1,0 +1,126 @@
+"""A cluster with TLS and tokens turns everyone else away, while training carries on."""
+
+import contextlib
+import pickle
+import random
+import resource
+import socket
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+import embank
+from harness import Cluster, Load, Node, run_embank
+from harness.certificates import Authority
+from harness.process import PATIENCE_S
+
+OPERATOR, WORKER = "operator-secret", "worker-secret"
+
+
+@dataclass
+class Secured:
+    cluster: Cluster
+    load: Load
+    authority: Authority
+
+    def node_env(self, **changes: str) -> dict[str, str]:
+        return self.cluster.env | changes
+
+    def as_worker(self) -> dict[str, str]:
+        return {"EMBANK_TOKEN": WORKER, "EMBANK_TLS_CA": str(self.authority.certificate)}
+
+    def doors(self) -> list[tuple[str, int]]:
+        """Every port of the coordinator and of one server."""
+        server = self.cluster.status()["servers"][0]
+        addresses = self.cluster.address, server["address"], server["metrics"].split("/")[2]
+        return [("127.0.0.1", int(address.split(":")[1])) for address in addresses]
+
+
+@pytest.fixture
+def secured(tmp_path: Path) -> Iterator[Secured]:
+    authority = Authority(tmp_path / "authority")
+    certificate, key = authority.issue("node")
+    env = {"EMBANK_TOKEN": OPERATOR, "EMBANK_WORKER_TOKEN": WORKER, "EMBANK_LOG_LEVEL": "debug"}
+    env |= {"EMBANK_TLS_CA": str(authority.certificate), "EMBANK_TLS_CERT": str(certificate)}
+    env |= {"EMBANK_TLS_KEY": str(key)}
+    with (
+        Cluster(tmp_path, env=env) as cluster,
+        Load(cluster.address, token=WORKER, tls_ca=authority.certificate) as load,
+    ):
+        yield Secured(cluster, load, authority)
+        load.advance()
+        assert len(cluster.wait_until_redundant()["servers"]) == 3
+    for log in tmp_path.glob("*.log"):
+        assert "secret" not in log.read_text().replace(str(tmp_path), "")
+
+
+def test_a_wrong_or_missing_token_or_certificate(secured: Secured, tmp_path: Path) -> None:
+    address, ca = secured.cluster.address, secured.authority.certificate
+    stranger = Authority(tmp_path / "stranger")
+    for settings, complaint in (
+        ({"tls_ca": ca}, "needs a token"),
+        ({"tls_ca": ca, "token": "guess"}, "token is wrong"),
+        ({"token": WORKER}, "uses TLS"),
+        ({"token": WORKER, "tls_ca": stranger.certificate}, "certificate"),
+    ):
+        with pytest.raises(embank.Denied, match=complaint):
+            embank.connect(address, **settings)
+
+    # Nor does a token go to an impostor, even one whose certificate is good for another host.
+    for certificate, key in stranger.issue("impostor"), secured.authority.issue("elsewhere", "other.test"):
+        env = secured.node_env(EMBANK_TLS_CERT=str(certificate), EMBANK_TLS_KEY=str(key))
+        with (
+            Node(tmp_path / "impostor", ["coordinator", "--data", tmp_path / "impostor"], env) as impostor,
+            pytest.raises(embank.Denied, match="certificate"),
+        ):
+            embank.connect(impostor.address, token=WORKER, tls_ca=ca)
+
+
+def test_a_workers_token_is_good_only_for_training(secured: Secured, tmp_path: Path) -> None:
+    address = secured.cluster.address
+    assert run_embank("status", address, env=secured.as_worker()).returncode == 0
+    for command in ("tables", "drop", address, "oracle"), ("drain", address, 1), ("accept-loss", address, 0):
+        assert "operator's token" in run_embank(*command, env=secured.as_worker()).stderr
+
+    env = secured.node_env(EMBANK_TOKEN=WORKER, EMBANK_WORKER_TOKEN="another")
+    posing = run_embank("server", "--data", tmp_path / "posing", "--coordinator", address, env=env)
+    assert posing.returncode == 1
+    assert "operator's token" in posing.stderr
+
+    with secured.load.connect() as client:
+        assert WORKER.encode() not in pickle.dumps(client.table("oracle"))
+    for node in secured.cluster.servers + secured.cluster.coordinators:
+        assert OPERATOR not in Path(f"/proc/{node.pid}/cmdline").read_text()
+
+
+def test_random_bytes(secured: Secured) -> None:
+    dice = random.Random(0)
+    # The second looks like the header of a huge frame, and the third like the start of TLS.
+    for start in b"", b"eb\x01\x00\xff\xff\xff\x03", b"\x16\x03\x01":
+        for door in secured.doors():
+            with socket.create_connection(door, PATIENCE_S) as stranger:
+                with contextlib.suppress(ConnectionError):
+                    stranger.sendall(start + dice.randbytes(100_000))
+                wait_until_dropped(stranger)
+
+
+def test_a_thousand_idle_connections(secured: Secured) -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with contextlib.ExitStack() as sockets:
+        doors = secured.doors() * 1000
+        idle = [sockets.enter_context(socket.create_connection(door, PATIENCE_S)) for door in doors]
+        with secured.load.connect() as newcomer:
+            newcomer.table("oracle").lookup(secured.load.ids)
+        assert secured.cluster.get(secured.cluster.servers[0], "/healthz")[0] == 200
+        secured.load.advance()
+        for stranger in idle:
+            wait_until_dropped(stranger)
+
+
+def wait_until_dropped(stranger: socket.socket) -> None:
+    with contextlib.suppress(ConnectionError):
+        while stranger.recv(4096):
+            pass
