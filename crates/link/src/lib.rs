@@ -25,6 +25,7 @@ pub use framed::{Receiver, Sender};
 pub use handshake::connect;
 pub use listener::Listener;
 pub use security::{Security, SecurityArgs};
+pub use tls::crypto_provider;
 
 /// A connection whose handshake has succeeded. Its halves may go to different tasks.
 pub struct Link {

@@ -43,11 +43,16 @@ pub(crate) fn server_name(address: &str) -> Result<ServerName<'static>, Error> {
 }
 
 /// AES-128 first, because encryption is paid for every row and it takes ten rounds, not fourteen.
-#[allow(deprecated, reason = "the other provider is post-quantum, but slow to build")]
 fn provider() -> Arc<CryptoProvider> {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, ..Arc::unwrap_or_clone(crypto_provider()) })
+}
+
+/// The ciphers for other people's services. They include TLS 1.2, the newest that etcd 3.5 speaks.
+#[allow(deprecated, reason = "the other provider is post-quantum, but slow to build")]
+pub fn crypto_provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {

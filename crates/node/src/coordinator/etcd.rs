@@ -163,8 +163,6 @@ impl Gateway {
     }
 }
 
-/// Unlike our own links, this allows TLS 1.2, which is the newest that older releases of etcd speak.
-#[allow(deprecated, reason = "the other provider is post-quantum, but slow to build")]
 fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
     let read =
         |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
@@ -177,7 +175,7 @@ fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
     };
     let authorities = settings.authority.as_ref().map(certificates).transpose()?.unwrap_or_default();
     let mut config = TlsConfig::builder()
-        .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into())
+        .unversioned_rustls_crypto_provider(embank_link::crypto_provider())
         .root_certs(RootCerts::new_with_certs(&authorities));
     if let Some((chain, key)) = &settings.identity {
         let key =
