@@ -1,6 +1,7 @@
 //! A backup or a learner: it takes the log, and the rows if it lacks them, from one epoch's primary.
 
 use embank_placement::RowsHeld;
+use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId};
 
 use crate::Core;
@@ -54,13 +55,17 @@ impl Follow {
             stamp: self.stamp,
             received: core.log.tip(),
             saved: core.log.saved,
+            reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
             room: core.room,
             copy: self.copy,
             chunks: core.state.copy_backlog().map(|backlog| self.chunks.saturating_sub(backlog)),
         };
         // News of entries received is of no use until they are saved, and would double the messages.
-        let is_news = |last: &Ack| ack != Ack { received: ack.received, stamp: ack.stamp, ..last.clone() };
+        let is_news = |last: &Ack| {
+            let reached = if ack.rows == RowsHeld::Loading { last.reached } else { ack.reached };
+            ack != Ack { received: ack.received, stamp: ack.stamp, reached, ..last.clone() }
+        };
         if self.session > 0 && self.last_ack.as_ref().is_none_or(is_news) {
             core.out.send(self.primary, self.epoch, Message::Ack(ack.clone()));
             self.last_ack = Some(ack);

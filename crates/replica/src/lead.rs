@@ -112,8 +112,10 @@ impl Lead {
         self.backup.as_ref().is_none_or(|backup| backup.stamp.is_some_and(|stamp| stamp.reads >= read))
     }
 
+    /// Whether writes must wait for a follower to catch up.
     pub fn is_held_back(&self, core: &Core) -> bool {
-        self.learner.as_ref().is_some_and(|learner| learner.holds_back_writes(core))
+        let mut followers = self.backup.iter().chain(&self.learner);
+        followers.any(|progress| progress.lag.holds_back_writes(core) && !progress.is_stalled(core))
     }
 
     /// Refuses if either holder is short of memory or disk.

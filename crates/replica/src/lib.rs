@@ -12,10 +12,12 @@
 mod copy;
 mod follow;
 mod interface;
+mod lag;
 mod lead;
 mod log;
 mod message;
 mod progress;
+mod queue;
 mod reads;
 mod serve;
 mod shape;
@@ -226,8 +228,8 @@ impl Replica {
             Role::Idle => core.apply(),
             Role::Follow(follow) => {
                 core.flush();
-                follow.advance(core);
                 core.apply();
+                follow.advance(core);
             }
             Role::Lead(lead, service) => {
                 lead.commit(core);

@@ -104,6 +104,8 @@ pub(crate) struct Ack {
     pub received: LogIndex,
     /// As far as the cluster's durability asks.
     pub saved: LogIndex,
+    /// What it has applied, or with no rows in memory, received.
+    pub reached: LogIndex,
     pub rows: RowsHeld,
     pub room: Room,
     /// The latest copy that it has heard of.
@@ -121,6 +123,7 @@ impl Ack {
             session,
             stamp,
             received: saved,
+            reached: saved,
             saved,
             rows: RowsHeld::Ready,
             room: Room::AMPLE,

@@ -8,14 +8,13 @@ use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::copy::Copier;
 use crate::interface::Room;
+use crate::lag::Lag;
 use crate::log::{Cursor, weight};
 use crate::message::{Ack, Append, Message, Probe, Stamp};
 use crate::{Core, DISK_PATIENCE};
 
 /// The follower may get the new map a moment after us, so the first probes come quickly.
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(2);
-/// How many failure timeouts a learner may lag before writes are slowed for it.
-const LAG_PATIENCE: u32 = 5;
 
 pub(crate) struct Progress {
     pub member: Member,
@@ -34,11 +33,7 @@ pub(crate) struct Progress {
     /// Since when it has owed us any answer, and since when a higher `saved`.
     silent_since: Option<Time>,
     unsaved_since: Option<Time>,
-    /// What was committed at the last heartbeat, and since when it has failed to keep up with that.
-    mark: LogIndex,
-    lagging_since: Option<Time>,
-    /// The log's tip and its `saved` when writes were first slowed for it.
-    brake: Option<(LogIndex, LogIndex)>,
+    pub lag: Lag,
     pub cursor: Cursor,
     copier: Copier,
 }
@@ -70,9 +65,7 @@ impl Progress {
             room: Room::AMPLE,
             silent_since: None,
             unsaved_since: None,
-            mark: core.log.committed,
-            lagging_since: Some(core.now),
-            brake: None,
+            lag: Lag::new(core),
             cursor: Cursor::default(),
             copier: Copier::default(),
         }
@@ -112,6 +105,7 @@ impl Progress {
         }
         self.stamp = self.stamp.max(ack.stamp);
         (self.rows, self.room, self.silent_since) = (ack.rows, ack.room, None);
+        self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);
     }
 
@@ -169,28 +163,12 @@ impl Progress {
                 if !std::mem::take(&mut wants_answer) {
                     break;
                 }
-                self.beat(core);
+                (self.reads_covered, self.due) = (core.reads, core.now + core.settings.heartbeat());
             }
             let (committed, has_rows, digest) = (core.log.committed, core.has_rows(), core.state.digest);
             let append = Append { session: self.session, stamp, after, records, committed, has_rows, digest };
             self.send(Message::Append(append), core);
         }
-    }
-
-    fn beat(&mut self, core: &Core) {
-        self.reads_covered = core.reads;
-        if core.now < self.due {
-            return;
-        }
-        self.due = core.now + core.settings.heartbeat();
-        if self.saved >= self.mark {
-            (self.lagging_since, self.brake) = (None, None);
-        } else if core.now
-            >= *self.lagging_since.get_or_insert(core.now) + core.settings.failure_timeout * LAG_PATIENCE
-        {
-            self.brake.get_or_insert((core.log.tip(), self.saved));
-        }
-        self.mark = core.log.committed;
     }
 
     fn send(&mut self, message: Message, core: &mut Core) {
@@ -207,16 +185,7 @@ impl Progress {
 
     /// Whether it has the rows and keeps up with the log.
     pub fn keeps_up(&self) -> bool {
-        self.rows == RowsHeld::Ready && self.lagging_since.is_none()
-    }
-
-    /// Whether writes must wait for it. A learner that would otherwise never catch up gets two
-    /// entries for every new one.
-    pub fn holds_back_writes(&self, core: &Core) -> bool {
-        let is_over = |(tip, saved): (LogIndex, LogIndex)| {
-            2 * (core.log.tip().0 - tip.0) > self.saved.0.saturating_sub(saved.0)
-        };
-        self.brake.is_some_and(is_over) && !self.is_stalled(core)
+        self.rows == RowsHeld::Ready && self.lag.is_small()
     }
 
     pub fn is_stalled(&self, core: &Core) -> bool {

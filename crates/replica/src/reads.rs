@@ -5,36 +5,45 @@ use std::collections::VecDeque;
 
 use embank_planted::is_on;
 use embank_shard::{Shard, WriterState};
-use embank_wire::{Answer, Read, Refusal, Sequence};
+use embank_wire::{Answer, Read, Refusal, Sequence, Time};
 
 use crate::Core;
 use crate::lead::Lead;
-use crate::serve::{Caller, Held};
+use crate::serve::{Caller, HOLD_PATIENCE};
 
 #[derive(Default)]
 pub(crate) struct Reads {
-    /// Each with its number, in order of arrival.
-    held: VecDeque<(u64, Held<Read>)>,
+    /// In order of arrival.
+    held: VecDeque<Held>,
     pub held_bytes: usize,
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
 }
 
+struct Held {
+    number: u64,
+    caller: Caller,
+    read: Read,
+    bytes: usize,
+    until: Time,
+}
+
 impl Reads {
-    pub fn hold(&mut self, read: Held<Read>, core: &mut Core) {
+    pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, core: &mut Core) {
         if self.held_bytes > core.config.held_bytes {
-            return read.caller.refuse(Refusal::Busy, &mut core.out);
+            return caller.refuse(Refusal::Busy, &mut core.out);
         }
         core.reads += 1;
-        self.held_bytes += read.bytes;
-        self.held.push_back((core.reads, read));
+        self.held_bytes += bytes;
+        let until = core.now + core.settings.failure_timeout * HOLD_PATIENCE;
+        self.held.push_back(Held { number: core.reads, caller, read, bytes, until });
     }
 
     /// Answers every read that need not wait. None waits behind another.
     pub fn answer(&mut self, lead: &Lead, core: &mut Core) {
         let has_lease = lead.has_lease(core) || is_on("no-lease");
         let Some(shard) = core.state.shard() else { return };
-        self.held.retain(|(number, Held { caller, what: read, bytes, .. })| {
+        self.held.retain(|Held { number, caller, read, bytes, .. }| {
             let Caller::Worker { target, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !lead.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
@@ -59,14 +68,14 @@ impl Reads {
     }
 
     pub fn give_up_overdue(&mut self, core: &mut Core) {
-        while let Some((_, read)) = self.held.pop_front_if(|(_, read)| read.until <= core.now) {
+        while let Some(read) = self.held.pop_front_if(|read| read.until <= core.now) {
             self.held_bytes -= read.bytes;
             read.caller.refuse(Refusal::Busy, &mut core.out);
         }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.held.iter().map(|(_, read)| read.caller)
+        self.held.iter().map(|read| read.caller)
     }
 }
 

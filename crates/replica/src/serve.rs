@@ -5,18 +5,19 @@
 
 use embank_placement::ClusterMap;
 use embank_shard::Entry;
-use embank_wire::{Answer, Ask, Catalog, ClusterId, History, Refusal, Reply, Request, Subject, Target, Time};
+use embank_wire::{Answer, Ask, Catalog, ClusterId, History, Refusal, Reply, Request, Subject, Target};
 
 use crate::Core;
 use crate::interface::{ConnectionId, Outbox, Output};
 use crate::lead::Lead;
+use crate::queue::Write;
 use crate::reads::Reads;
-use crate::writes::{Write, Writes};
+use crate::writes::Writes;
 
 /// Counted for each held request on top of its rows.
 const REQUEST_OVERHEAD: usize = 256;
 /// How many failure timeouts a request is held for.
-const HOLD_PATIENCE: u32 = 2;
+pub(crate) const HOLD_PATIENCE: u32 = 2;
 
 pub(crate) struct Service {
     cluster: ClusterId,
@@ -34,14 +35,6 @@ pub(crate) enum Caller {
     Operator { ticket: u64 },
 }
 
-/// A request that waits its turn.
-pub(crate) struct Held<T> {
-    pub caller: Caller,
-    pub what: T,
-    pub bytes: usize,
-    pub until: Time,
-}
-
 impl Service {
     pub fn new(map: &ClusterMap) -> Self {
         let (writes, reads) = Default::default();
@@ -57,7 +50,7 @@ impl Service {
     /// Sends everyone who waits to the next primary.
     pub fn resign(self, out: &mut Outbox) {
         self.writes
-            .callers()
+            .into_callers()
             .chain(self.reads.callers())
             .for_each(|caller| caller.refuse(Refusal::NotPrimary, out));
     }
@@ -77,8 +70,7 @@ impl Service {
                 if let Some(writer) = read.writer {
                     self.writes.hear(writer, core.now);
                 }
-                let held = Held::new(caller, read.rows.bytes(), read, core);
-                self.reads.hold(held, core);
+                self.reads.hold(caller, read.rows.bytes() + REQUEST_OVERHEAD, read, core);
             }
         }
     }
@@ -89,7 +81,7 @@ impl Service {
             Entry::Load { rows, .. } => rows.bytes(),
             _ => 0,
         };
-        self.writes.hold(Write::new(caller, bytes, entry, core), core);
+        self.writes.hold(Write { caller, entry, bytes: bytes + REQUEST_OVERHEAD }, core);
     }
 
     /// Answers what has been applied, and takes up what was held.
@@ -106,7 +98,7 @@ impl Service {
                 lead.log(&Entry::Catalog(self.catalog.clone()), core);
             }
         }
-        self.writes.give_up_overdue(core);
+        self.writes.give_up_if_stuck(core);
         self.reads.give_up_overdue(core);
     }
 
@@ -116,14 +108,7 @@ impl Service {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.writes.held_bytes + self.reads.held_bytes
-    }
-}
-
-impl<T> Held<T> {
-    pub fn new(caller: Caller, bytes: usize, what: T, core: &Core) -> Self {
-        let until = core.now + core.settings.failure_timeout * HOLD_PATIENCE;
-        Self { caller, what, bytes: bytes + REQUEST_OVERHEAD, until }
+        self.writes.held.bytes + self.reads.held_bytes
     }
 }
 

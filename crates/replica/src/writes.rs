@@ -13,15 +13,14 @@ use embank_wire::{Answer, LogIndex, Refusal, Sequence, Subject, Time, WriterId};
 use crate::Core;
 use crate::interface::Output;
 use crate::lead::Lead;
-use crate::serve::{Caller, Held};
-
-pub(crate) type Write = Held<Entry>;
+use crate::queue::{Queue, Write};
+use crate::serve::{Caller, HOLD_PATIENCE};
 
 #[derive(Default)]
 pub(crate) struct Writes {
-    /// In order of arrival, which keeps each writer's pushes in order.
-    held: VecDeque<Write>,
-    pub held_bytes: usize,
+    pub held: Queue,
+    /// Since when writes have been held and none has got through.
+    stuck_since: Option<Time>,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -48,16 +47,14 @@ enum Verdict {
     Wait,
     /// The applied state has the answer.
     Answer,
-    Hold,
 }
 
 impl Writes {
     pub fn hold(&mut self, write: Write, core: &mut Core) {
-        if self.held_bytes > core.config.held_bytes {
-            return write.caller.refuse(Refusal::Busy, &mut core.out);
+        let caller = write.caller;
+        if let Err(refusal) = self.held.push(write, core.config.held_bytes) {
+            caller.refuse(refusal, &mut core.out);
         }
-        self.held_bytes += write.bytes;
-        self.held.push_back(write);
     }
 
     /// Notes that a writer's worker is alive.
@@ -71,19 +68,19 @@ impl Writes {
     pub fn admit(&mut self, lead: &mut Lead, core: &mut Core) {
         while self.waiting_bytes < core.config.uncommitted_bytes
             && !lead.is_held_back(core)
-            && let Some(write) = self.held.pop_front()
+            && self.held.peek().is_some_and(|write| !awaits_checkpoint(write, core))
+            && let Some(write) = self.held.pop()
         {
+            self.stuck_since = None;
             match self.judge(&write, lead, core) {
-                Ok(Verdict::Hold) => return self.held.push_front(write),
                 Ok(Verdict::Log) => {
-                    self.log(&write.what, lead, core);
+                    self.log(&write.entry, lead, core);
                     self.wait(&write, core.log.tip());
                 }
                 Ok(Verdict::Wait) => self.wait(&write, core.log.tip()),
                 Ok(Verdict::Answer) => answer(write.caller, LogIndex(0), core),
                 Err(refusal) => write.caller.refuse(refusal, &mut core.out),
             }
-            self.held_bytes -= write.bytes;
         }
         if core.now >= self.next_sweep {
             self.next_sweep = core.now + core.config.writer_expiry / 8;
@@ -92,12 +89,12 @@ impl Writes {
     }
 
     fn judge(&mut self, write: &Write, lead: &Lead, core: &mut Core) -> Result<Verdict, Refusal> {
-        let Some(shard) = core.state.shard() else { return Ok(Verdict::Hold) };
+        let Some(shard) = core.state.shard() else { return Err(Refusal::Busy) };
         if let Caller::Worker { history, .. } = write.caller {
             shard.check_history(history)?;
         }
-        match &write.what {
-            Entry::Push { table, push } => {
+        match &write.entry {
+            Entry::Push { push, .. } => {
                 let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
                     return Ok(Verdict::Answer);
                 };
@@ -109,22 +106,15 @@ impl Writes {
                     core.out.stats.duplicates += 1;
                     return Ok(if push.sequence <= applied { Verdict::Answer } else { Verdict::Wait });
                 }
-                match shard.check(&write.what) {
-                    // A checkpoint needs a moment to catch up. That is no reason to send rows twice.
-                    Err(Refusal::Busy)
-                        if shard.catalog().table(*table).is_some_and(|table| !table.loading) =>
-                    {
-                        return Ok(Verdict::Hold);
-                    }
-                    checked => checked.and_then(|()| lead.check_room(core))?,
-                }
+                shard.check(&write.entry)?;
+                lead.check_room(core)?;
             }
             Entry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
                 None => return Ok(Verdict::Answer),
                 Some((_, writer)) if writer.is_closing => return Ok(Verdict::Wait),
                 Some(_) => {}
             },
-            Entry::Load { .. } => shard.check(&write.what).and_then(|()| lead.check_room(core))?,
+            Entry::Load { .. } => shard.check(&write.entry).and_then(|()| lead.check_room(core))?,
             other => shard.check(other)?,
         }
         Ok(Verdict::Log)
@@ -188,16 +178,28 @@ impl Writes {
         }
     }
 
-    pub fn give_up_overdue(&mut self, core: &mut Core) {
-        while let Some(write) = self.held.pop_front_if(|write| write.until <= core.now) {
-            self.held_bytes -= write.bytes;
-            write.caller.refuse(Refusal::Busy, &mut core.out);
+    /// Refuses what is held if the shard is stuck. If it is merely slow, a retry would only add to its work.
+    pub fn give_up_if_stuck(&mut self, core: &mut Core) {
+        self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
+        if self
+            .stuck_since
+            .is_some_and(|since| core.now >= since + core.settings.failure_timeout * HOLD_PATIENCE)
+        {
+            while let Some(write) = self.held.pop() {
+                write.caller.refuse(Refusal::Busy, &mut core.out);
+            }
         }
     }
 
-    pub fn callers(&self) -> impl Iterator<Item = Caller> {
-        self.waiting.iter().map(|waiter| waiter.caller).chain(self.held.iter().map(|write| write.caller))
+    pub fn into_callers(mut self) -> impl Iterator<Item = Caller> {
+        let held = std::iter::from_fn(move || self.held.pop()).map(|write| write.caller);
+        self.waiting.into_iter().map(|waiter| waiter.caller).chain(held)
     }
+}
+
+/// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
+fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
+    matches!(write.entry, Entry::Push { .. }) && core.state.shard().is_some_and(Shard::is_held_back)
 }
 
 /// Tells a caller what has become of its write, whose entry, if it has one, is at `index`.

@@ -123,6 +123,11 @@ impl Shard {
         self.tables.values().map(Table::bytes).sum()
     }
 
+    /// Whether pushes have to wait for a snapshot to catch up.
+    pub fn is_held_back(&self) -> bool {
+        self.snapshots.are_behind()
+    }
+
     /// Refuses a request that belongs to another history than the shard's.
     pub fn check_history(&self, history: History) -> Result<(), Refusal> {
         match history.cmp(&self.catalog.history) {
