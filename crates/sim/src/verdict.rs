@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embank_placement::{Change, Pair, ServerState};
+use embank_placement::{Change, Pair, ReplicaReport, ServerState};
 use embank_replica::Room;
 use embank_rows::{Format, ShardId, Version};
 use embank_wire::{Found, Read, RequestId, Sequence, ServerId, Table, WantedRowsBuilder};
@@ -49,6 +49,8 @@ impl World {
         }
         for server in &mut self.servers {
             (server.room, server.disk_delay) = (Room::AMPLE, Duration::ZERO);
+            let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
+            replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }
         self.workers.iter_mut().for_each(|worker| worker.reconnect(|_, _| true));
 
@@ -56,11 +58,9 @@ impl World {
         let (mut revision, mut changed) = (0, self.now());
         while !(self.is_at_rest() && self.now() >= changed + QUIET) {
             assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
-            // A server may yet stop because it was asked to, or for a disk error that was laid earlier.
-            for host in self.hosts().filter(|&host| !matches!(host, Host::Worker(_) | Host::Etcd)) {
-                if !matches!(host, Host::Server(server) if self.is_running(server)) {
-                    self.inject(Fault::Start(host));
-                }
+            // A server may yet stop because it was asked to.
+            for host in self.stopped_hosts() {
+                self.inject(Fault::Start(host));
             }
             self.run_for(BEAT);
             if self.map.revision != revision {
@@ -69,6 +69,15 @@ impl World {
                 self.accept_losses();
             }
         }
+    }
+
+    fn stopped_hosts(&self) -> Vec<Host> {
+        let is_stopped = |host: &Host| match *host {
+            Host::Server(server) => !self.is_running(server),
+            Host::Coordinator(number) => self.coordinators[number].is_none(),
+            Host::Worker(_) | Host::Etcd => false,
+        };
+        self.hosts().filter(is_stopped).collect()
     }
 
     /// An operator is needed only if a disk lost data and its partner restarted before the repair. Even
@@ -197,10 +206,12 @@ impl World {
             .iter()
             .map(|(id, entry)| format!("server {id} {:?} {}", entry.state, entry.drained));
         let replicas = self.servers.iter().flat_map(|server| &server.process).flat_map(|process| {
-            process
-                .replicas
-                .values()
-                .map(|hosted| format!("{}: {:?}", process.member.server, hosted.replica.report()))
+            process.replicas.values().map(|hosted| {
+                let ReplicaReport { shard, base, tip, committed, rows, backup, learner, .. } = hosted.replica.report();
+                let [base, committed, tip] = [base, committed, tip].map(|at| format!("{}.{}", at.epoch, at.index));
+                let (server, learner) = (process.member.server, learner.map(|learner| learner.1));
+                format!("shard {shard} on {server}: {base} to {committed} to {tip}, {rows:?}, {backup:?}, {learner:?}")
+            })
         });
         shards.chain(servers).chain(replicas).collect::<Vec<_>>().join("\n")
     }
