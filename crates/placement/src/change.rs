@@ -146,8 +146,11 @@ fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<()
     let pair_up = |primary: Member| {
         let has_rows = has_rows_for(watch, shard, primary, primary);
         let backup = members.iter().copied().find(|&other| {
-            map.are_apart(primary.server, other.server)
-                && (has_rows || has_rows_for(watch, shard, other, primary))
+            if has_rows {
+                map.are_apart(primary.server, other.server)
+            } else {
+                has_rows_for(watch, shard, other, primary)
+            }
         });
         (has_rows || backup.is_some()).then_some((primary, backup))
     };

@@ -94,9 +94,12 @@ fn cheapest_pair(
             Some(_) => Needs::Rows,
             None => Needs::Everything,
         };
-        let is_possible = backup
-            .map_or(map.settings.min_copies < 2, |b| map.are_apart(primary.server, b.server))
-            && (rows != RowsHeld::Missing || backup_needs == Needs::Log);
+        let is_possible = match backup {
+            // It acknowledges nothing, so it may share a machine with the keeper that it needs.
+            Some(backup) if rows == RowsHeld::Missing => backup != primary && backup_needs == Needs::Log,
+            Some(backup) => map.are_apart(primary.server, backup.server),
+            None => rows != RowsHeld::Missing && map.settings.min_copies < 2,
+        };
         is_possible.then(|| Price {
             cannot_talk: backup.is_some_and(|backup| watch.is_cut(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,

@@ -4,6 +4,8 @@
 //! more once that primary has joined a later one. A disk alone proves neither, for it may be an old
 //! copy. Each rule below stays true as time passes, so it does not matter how stale a witness is.
 
+use embank_planted::is_on;
+
 use crate::map::{Durability, Member, Placement, Position};
 
 /// What one run of a server has said about its log of a shard.
@@ -54,7 +56,9 @@ pub fn eligible(
     let best = restarted.iter().map(|witness| witness.tip).fold(floor, Position::max);
 
     let may_lead = |witness: &&Witness| {
-        let never_stopped = active.members().any(|holder| holder == witness.member);
+        let never_stopped = active.members().any(|holder| {
+            holder == witness.member || (holder.server == witness.member.server && is_on("trusts-own-disk"))
+        });
         let already_chosen = placement.forming.is_some_and(|pair| pair.primary == witness.member);
         // A later epoch's first entry was logged by an eligible primary, after all that is committed.
         let outlived_the_epoch = witness.tip.epoch > active.epoch;

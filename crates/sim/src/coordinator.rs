@@ -127,10 +127,6 @@ fn describe(old: &ClusterMap, new: &ClusterMap, env: &mut Env) {
         let before = old.placement(shard);
         env.count("epochs formed", (placement.epoch() > before.epoch()).into());
         env.count("learners added", (placement.learner.is_some() && before.learner.is_none()).into());
-        for pair in placement.newest().iter().filter_map(|pair| Some((pair.primary, pair.backup?))) {
-            let machine = |member: embank_placement::Member| &new.servers[&member.server].contact.machine;
-            assert_ne!(machine(pair.0), machine(pair.1), "both copies of shard {shard} are on one machine");
-        }
         env.trace(format_args!("map {}: {}", new.revision, summary(shard, placement)));
     }
 }

@@ -19,7 +19,7 @@ const LENGTH: Duration = Duration::from_secs(20);
 type Attack = fn(&mut World, usize);
 
 /// Each run uses a random half of these, so that rare combinations get their turn.
-const ATTACKS: [Attack; 14] = [
+const ATTACKS: [Attack; 15] = [
     crash,
     crash,
     cut_all_power,
@@ -30,6 +30,7 @@ const ATTACKS: [Attack; 14] = [
     pause,
     pause,
     isolate,
+    strand,
     cut_links,
     hit_control_plane,
     hit_worker,
@@ -138,6 +139,14 @@ fn isolate(world: &mut World, victim: usize) {
     let side: Vec<Host> =
         world.hosts().filter(|&host| host == Host::Server(victim) || world.env.chance(0.25)).collect();
     let links = world.links_around(&side);
+    for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
+}
+
+/// Cuts a server and a worker off from the coordinators alone. The one is deposed, and neither is told.
+fn strand(world: &mut World, victim: usize) {
+    let worker = Host::Worker(world.env.rng.random_range(0..world.workers.len()));
+    let mut links = world.links_around(&[Host::Server(victim), worker]);
+    links.retain(|link| matches!(link, (Host::Coordinator(_), _) | (_, Host::Coordinator(_))));
     for_a_while(world, Fault::Cut(links.clone()), Fault::Mend(links));
 }
 

@@ -238,6 +238,9 @@ impl Process {
             hosted.replica.set_room(room);
             hosted.replica.advance(now);
             hosted.check(shard, env);
+            if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
+                check_machines(map, shard);
+            }
             hosted.act(self.member.server, shard, disk_delay, env)
         });
         let replicas: Vec<ReplicaReport> =
@@ -250,6 +253,12 @@ impl Process {
         let wakes = self.replicas.values().map(|hosted| hosted.replica.next_wake());
         env.wake(host, self.clock.until(wakes.fold(self.reporter.next_wake(), Time::min), env));
     }
+}
+
+fn check_machines(map: &ClusterMap, shard: ShardId) {
+    let holders = map.placement(shard).active.into_iter().flat_map(|pair| pair.members());
+    let mut machines = holders.map(|member| &map.servers[&member.server].contact.machine);
+    assert_ne!(machines.next(), machines.next(), "shard {shard} serves with both copies on one machine");
 }
 
 impl Hosted {

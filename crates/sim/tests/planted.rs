@@ -1,0 +1,49 @@
+//! The simulator is trusted because it catches these bugs. Each must fail for the reason given.
+
+/// Far more than any of them needs, so that a change to the simulator does not make this flaky.
+const SEEDS: u64 = 2000;
+
+fn assert_caught(bug: &'static str, reasons: &[&str]) {
+    let is_caught = |seed: &u64| {
+        let result = embank_planted::with(bug, || embank_sim::run(*seed, false));
+        result.is_err_and(|why| reasons.iter().any(|reason| why.contains(reason)))
+    };
+    let seed = (0..SEEDS).find(is_caught).unwrap_or_else(|| panic!("{bug} passed {SEEDS} seeds"));
+    println!("{bug} is caught by seed {seed}");
+    assert_eq!(embank_sim::run(seed, false).map(drop), Ok(()), "seed {seed} fails without {bug} too");
+}
+
+#[test]
+fn a_deposed_primary_that_is_not_fenced_is_caught() {
+    assert_caught("no-fencing", &["lost:", "forked:"]);
+}
+
+#[test]
+fn a_retry_that_is_applied_again_is_caught() {
+    assert_caught("no-dedup", &["repeated:"]);
+}
+
+#[test]
+fn a_commit_that_does_not_wait_for_the_backup_is_caught() {
+    assert_caught("no-wait-for-backup", &["lost:", "forked:"]);
+}
+
+#[test]
+fn a_push_that_is_half_applied_is_caught() {
+    assert_caught("half-applied-push", &["half-applied:", "lost:"]);
+}
+
+#[test]
+fn a_read_without_a_lease_is_caught() {
+    assert_caught("no-lease", &["lost:"]);
+}
+
+#[test]
+fn a_new_primary_that_does_not_wait_out_its_grant_is_caught() {
+    assert_caught("no-lease-wait", &["lost:"]);
+}
+
+#[test]
+fn a_restarted_server_that_is_taken_at_its_word_is_caught() {
+    assert_caught("trusts-own-disk", &["lost:", "forked:"]);
+}
