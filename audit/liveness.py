@@ -88,12 +88,15 @@ def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -
 
 def _nobody_waits_for_a_worker(history: History, verdict: Verdict, calls: list[Call]) -> None:
     """While only one worker is in trouble, no other goes long without a call that succeeds."""
+    deaths = {death.data["name"]: death.earliest for death in history.of("death")}
     for episode in history.of("episode"):
         if "worker" not in episode.data:
             continue
         stuck_since: dict[str, Call] = {}
         for call in calls:
             if _disturbs(episode, call.who) or _overlap(episode, call) <= 0:
+                continue
+            if deaths.get(call.who, NEVER) < episode.earliest:  # Its last call stays open for ever.
                 continue
             key = f"{call.who} {call.kind}"
             first = stuck_since.pop(key, call)

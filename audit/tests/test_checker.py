@@ -200,6 +200,13 @@ def a_worker_waits_for_another(story: Story, wrong: bool) -> str:
     return "9"
 
 
+def a_call_that_never_returns_is_a_wait_unless_its_maker_died(story: Story, wrong: bool) -> str:
+    story.serve("bob", "lookup", 0, error=OPEN)
+    story.add("operator", "death", name="cat" if wrong else "bob")
+    story.add("operator", "episode", seconds=5, worker="ann")
+    return "9"
+
+
 def redundancy_does_not_return(story: Story, wrong: bool) -> str:
     story.add("operator", "recovery", error="NotRecovered" if wrong else None)
     return "R"
