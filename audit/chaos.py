@@ -50,6 +50,7 @@ def run(out: Path, seed: int, stories: Sequence[str], haste: float) -> None:
         for index, story in enumerate(stories):
             Episode(cluster, random.Random(f"{seed} {index}")).play(story)
             time.sleep(0.5)
+            cluster.replace_leavers()
         _finish(cluster, bounds)
 
 

@@ -76,6 +76,7 @@ class Cluster:
             command += ["--name", name, "--seed", str(1000 * self._seed + self._lives)]
             command += ["--address", self.operator.address, "--beacon", f"{BEACON[0]}:{BEACON[1]}"]
             if role in workers.TRAINERS:
+                assert self.spare_writers, "the tally table has no columns left for another trainer"
                 command += ["--writer", str(self._writers)]
                 self._writers += 1
             self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
@@ -95,6 +96,12 @@ class Cluster:
         for worker in leaving:
             if status := worker.stop(number=0):
                 self._note_exit(worker, status, excused=False)
+
+    def replace_leavers(self) -> None:
+        """A worker leaves once it has reported lost updates. The load must not leave with it."""
+        left = [role for role, worker in self.workers.items() if "leaving" in worker.log.read_text()]
+        self.dismiss(*left)
+        self.hire(*left)
 
     def supervise(self, excused: Process | None = None) -> None:
         """Restarts nodes that have stopped by themselves, as any service manager would."""

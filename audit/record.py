@@ -72,6 +72,7 @@ class Recorder:
             yield got
         except BaseException as error:
             got["message"] = str(error)
+            got |= {name: getattr(error, name) for name in ("refused", "unknown") if hasattr(error, name)}
             self._write("end", number, type(error).__name__, time.monotonic(), got)
             raise
         self._write("end", number, None, time.monotonic(), got)

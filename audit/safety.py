@@ -8,7 +8,7 @@ import numpy as np
 
 from audit import oracle
 from audit.history import Array, History, Served, Staircase, Updates
-from audit.record import NEVER, OPEN, Call
+from audit.record import OPEN, Call
 from audit.verdict import Verdict
 
 
@@ -20,7 +20,7 @@ def check(history: History, verdict: Verdict) -> None:
         _write_bound(history, verdict, writer)
         _shards_never_go_back(history, verdict, writer)
         _own_updates_show_once(history, verdict, writer)
-        _acknowledgements_add_up(history, verdict, writer)
+        _accounts_balance(history, verdict, writer)
     _versions_match_values(verdict, "3", history.reads)
     _lookups_are_whole(history, verdict)
     _read_bound(history, verdict)
@@ -73,20 +73,34 @@ def _nothing_extra(verdict: Verdict, promise: str, writer: Updates, served: Serv
     )
 
 
-def _acknowledgements_add_up(history: History, verdict: Verdict, writer: Updates) -> None:
-    accepted = 0
-    for call in history.calls:
-        if call.who != writer.who or call.error == OPEN:
-            continue
+def _accounts_balance(history: History, verdict: Verdict, writer: Updates) -> None:
+    """Every accepted update ends as acknowledged or as reported lost, and the table agrees."""
+    calls = [call for call in history.calls if call.who == writer.who]
+    accepted = refused = unknown = 0
+    for call in calls:
+        refused += call.data.get("refused", 0)
+        unknown += call.data.get("unknown", 0)
+        account = f"{accepted} accepted, {refused} refused, {unknown} of unknown outcome"
         if call.kind == "update" and call.data["spoiled"]:
             verdict.calls("2", "an update with a NaN raises", call.error is None, call)
         elif call.kind == "update" and call.error is None:
             accepted += len(call.data["rows"])
         elif call.kind == "flush" and call.error is None:
             acknowledged = call.data["acknowledged"]
-            why = f"{accepted} accepted, {acknowledged} acknowledged"
-            claim = "a flush leaves every accepted update acknowledged"
-            verdict.calls("2", claim, acknowledged != accepted, call, why=why)
+            broken, why = (
+                acknowledged != accepted - refused - unknown,
+                f"{account}, {acknowledged} acknowledged",
+            )
+            verdict.calls("2", "a flush accounts for every accepted update", broken, call, why=why)
+    if calls[-1].kind != "flush" or calls[-1].error:
+        return
+    for read in history.of("read"):
+        whole = read.error is None and len(read.data["rows"]) == oracle.TALLY_ROWS
+        if whole and calls[-1].latest < read.earliest and read.latest < history.ends:
+            applied = read.data["values"][:, writer.column].sum()
+            broken = not accepted - refused - unknown <= applied <= accepted - refused
+            why = f"{account}, {applied:.0f} in the table"
+            verdict.calls("2", "the table agrees with a worker's account", broken, calls[-1], read, why=why)
 
 
 def _versions_match_values(verdict: Verdict, promise: str, reads: Served) -> None:
@@ -243,7 +257,7 @@ def _checkpoint(history: History, verdict: Verdict, checkpoint: Call) -> None:
 
 
 def _bulk_table(history: History, verdict: Verdict) -> None:
-    """Replays the bulk table's one writer, and holds every read of that table against it."""
+    """Replays the bulk table's updates, and holds every read of that table against it."""
     checkpoints = {call.data["name"]: call for call in history.of("checkpoint")}
     reads = [call for call in history.of("bulk read") if call.error is None]
     begun, flushed = _bulk_versions(history)
@@ -271,22 +285,25 @@ def _bulk_table(history: History, verdict: Verdict) -> None:
 
 
 def _bulk_versions(history: History) -> tuple[Staircase, Staircase]:
-    """The bulk rows' versions as updates were begun, and as they were flushed."""
-    versions = np.zeros(oracle.BULK_ROWS, np.int64)
-    rows, reached, begun, flushed = [versions[:0]], [versions[:0]], [0.0], [0.0]
-    haulers = {call.who for call in history.of("bulk update")}
+    """How many updates of each bulk row had been begun, and how many flushed, as time went on."""
+    begun, flushed = [], []
+    unflushed: dict[str, Array] = {}
     for call in history.of("bulk update", "flush"):
         if call.kind == "bulk update" and call.error in (None, OPEN):
-            versions[call.data["rows"]] += 1
-            rows.append(call.data["rows"])
-            reached.append(versions[call.data["rows"]])
-            begun.append(call.earliest)
-            flushed.append(NEVER)
-        elif call.kind == "flush" and call.who in haulers and call.error is None:
-            flushed[-1] = min(flushed[-1], call.latest)
-    sizes, keys, values = [len(each) for each in rows], np.concatenate(rows), np.concatenate(reached)
-    unnamed = np.full(len(keys), -1)
-    return (
-        Staircase(keys, np.repeat(begun, sizes), values, unnamed),
-        Staircase(keys, np.repeat(flushed, sizes), values, unnamed),
-    )
+            unflushed[call.who] = call.data["rows"]
+            begun.append((call.earliest, call.data["rows"]))
+        elif call.who in unflushed and call.error in (None, "UpdatesLost"):
+            rows = unflushed.pop(call.who)
+            if call.error is None:
+                flushed.append((call.latest, rows))
+    return _count_up(begun), _count_up(flushed)
+
+
+def _count_up(batches: list[tuple[float, Array]]) -> Staircase:
+    totals = np.zeros(oracle.BULK_ROWS, np.int64)
+    lines = [(totals[:0], totals[:0], totals[:0])]
+    for time, rows in sorted(batches, key=lambda batch: batch[0]):
+        totals[rows] += 1
+        lines.append((rows, np.full(len(rows), time), totals[rows]))
+    keys, times, values = map(np.concatenate, zip(*lines, strict=True))
+    return Staircase(keys, times, values, calls=np.full(len(keys), -1))

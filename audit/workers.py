@@ -82,7 +82,8 @@ class Worker:
         self._table = self._open(address, bounds)
         self._recorder.note("start", writer=self._writer, **asdict(self._role), **asdict(bounds))
         print("ready", flush=True)
-        # After a reported loss the worker's columns prove nothing more, so it stops.
+        # After a reported loss the worker's columns prove nothing more, so it settles its
+        # account and leaves.
         with suppress(embank.UpdatesLost):
             while not self._leaving:
                 if not self._idle:
@@ -90,8 +91,14 @@ class Worker:
                     with suppress(embank.Unavailable, embank.HistoryChanged):
                         getattr(self, self._role.job)()
                 time.sleep(self._random.uniform(0, 2 * self._role.pause_s / self._haste))
-            with suppress(embank.HistoryChanged):
-                self._flush_patiently()
+        print("leaving", flush=True)
+        while True:
+            try:
+                return self._flush_patiently()
+            except embank.UpdatesLost:
+                continue
+            except embank.HistoryChanged:
+                return
 
     def train(self) -> None:
         """A training step, often with the next one's rows prefetched."""

@@ -84,6 +84,17 @@ def an_update_that_raised_is_applied(story: Story, wrong: bool) -> str:
     return "2"
 
 
+def a_refused_update_is_applied(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.add("ann", "flush", error="UpdatesLost", refused=int(wrong), unknown=int(not wrong))
+    story.add("ann", "flush", acknowledged=1)
+    read = story.serve("bob", "read", 2)
+    only = (np.arange(oracle.TALLY_ROWS) == ROW).astype(np.int64)
+    values = only[:, None] * read.data["values"]
+    read.data.update(rows=np.arange(oracle.TALLY_ROWS), versions=2 * only, values=values)
+    return "2"
+
+
 def a_version_parts_from_its_values(story: Story, wrong: bool) -> str:
     story.update(2)
     story.serve("bob", "read", 1, version=1 + wrong)
