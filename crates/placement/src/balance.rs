@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 
-use crate::map::{ClusterMap, Learner, Member, Pair};
+use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
 use crate::report::{Follower, RowsHeld};
 use crate::watch::Watch;
 
@@ -89,7 +89,11 @@ pub(crate) fn balance(map: &mut ClusterMap, watch: &Watch) {
     while let Some((shard, learner)) = next_move(map, watch) {
         map.shards[shard.0 as usize].learner = Some(learner);
     }
-    if map.shards.iter().all(|placement| placement.learner.is_none()) {
+    let is_changing = |placement: &Placement| {
+        placement.learner.is_some()
+            || placement.forming.is_some_and(|pair| pair.members().all(|m| map.is_running(m)))
+    };
+    if !map.shards.iter().any(is_changing) {
         while let Some(chain) = next_handovers(map, watch) {
             for (shard, pair) in chain {
                 let backup = pair.backup.expect("a handover is to a backup");

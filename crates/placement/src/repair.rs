@@ -63,8 +63,9 @@ struct Price {
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
     cuts: usize,
-    backup_needs: Needs,
+    /// It may be switched off at any moment, which outweighs any data that it still has.
     backup_drained: bool,
+    backup_needs: Needs,
     moves_primary: bool,
     moves_backup: bool,
     backup_load: usize,

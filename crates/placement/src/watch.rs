@@ -30,6 +30,8 @@ pub(crate) struct Watch {
     listening_since: Time,
     /// When another coordinator was last the leader.
     stood_by: Time,
+    /// When most servers were last silent at once.
+    suspected: Time,
     now: Time,
 }
 
@@ -46,7 +48,7 @@ struct Heard {
 impl Watch {
     pub fn new(timeout: Duration, now: Time) -> Self {
         let (servers, cuts, floors) = Default::default();
-        Self { timeout, servers, cuts, floors, listening_since: now, stood_by: now, now }
+        Self { timeout, servers, cuts, floors, listening_since: now, stood_by: now, suspected: now, now }
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -92,7 +94,7 @@ impl Watch {
     }
 
     /// Brings the map's list of servers up to date.
-    pub fn update_servers(&self, map: &mut ClusterMap) {
+    pub fn update_servers(&mut self, map: &mut ClusterMap) {
         for report in self.reports() {
             let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
             let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained);
@@ -105,9 +107,15 @@ impl Watch {
         // Servers cut off together cross the timeout up to a heartbeat apart, so count them early.
         let quiet = expected().filter(|(id, _)| self.is_silent_for(**id, self.timeout / 2)).count();
         let is_suspect = 2 * quiet > expected().count();
-        let patience = self.timeout * if is_suspect { MASS_SILENCE } else { 1 };
+        let (patience, is_too_soon) = if is_suspect {
+            self.suspected = self.now;
+            (self.timeout * MASS_SILENCE, self.now < self.stood_by + self.timeout * MASS_SILENCE)
+        } else {
+            // They come back a heartbeat apart, too.
+            (self.timeout, self.now < self.suspected + self.timeout / 2)
+        };
         for (id, entry) in &mut map.servers {
-            if self.is_silent_for(*id, patience) && (!is_suspect || self.now >= self.stood_by + patience) {
+            if self.is_silent_for(*id, patience) && !is_too_soon {
                 entry.state = ServerState::Dead;
             }
         }
