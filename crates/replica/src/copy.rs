@@ -12,9 +12,7 @@ use embank_wire::{LogIndex, Time};
 use crate::Core;
 use crate::interface::time_for;
 use crate::message::{Ack, Chunk, Content};
-
-/// The most chunks sent and not yet written.
-const WINDOW: usize = 4;
+use crate::state::BLOCKS_AT_ONCE;
 
 #[derive(Default)]
 pub(crate) struct Copier {
@@ -77,7 +75,7 @@ impl Copier {
         if core.now >= attempt.resend_at {
             (attempt.sent, attempt.resend_at) = (0, resend_at);
         }
-        if attempt.sent == attempt.window.len() && attempt.window.len() < WINDOW {
+        if attempt.sent == attempt.window.len() && attempt.window.len() < BLOCKS_AT_ONCE as usize {
             attempt.scan_on(core);
         }
         let chunk = attempt.window.get(attempt.sent)?.clone();

@@ -10,7 +10,7 @@ use embank_placement::{Durability, Position};
 use embank_store::{Command, Record, Recovered};
 use embank_wire::{Epoch, LogIndex, Time};
 
-use crate::interface::Outbox;
+use crate::interface::{Config, Outbox};
 use crate::shape::Shape;
 
 /// With durability "memory": how often the log is synced all the same.
@@ -189,49 +189,46 @@ impl Log {
 #[derive(Debug, Default)]
 pub(crate) struct Cursor {
     fetched: VecDeque<Record>,
+    fetched_bytes: usize,
     asked: Option<LogIndex>,
 }
 
 impl Cursor {
     /// The entry at `index`, which must be in the log, or `None` until the disk has answered.
-    pub fn read(
-        &mut self,
-        log: &Log,
-        index: LogIndex,
-        batch_bytes: usize,
-        out: &mut Outbox,
-    ) -> Option<Record> {
+    pub fn read(&mut self, log: &Log, index: LogIndex, config: &Config, out: &mut Outbox) -> Option<Record> {
         if let Some(first) = log.recent.front().filter(|first| first.index <= index) {
-            self.fetched.clear();
+            self.forget();
             return Some(log.recent[(index.0 - first.index.0) as usize].clone());
         }
         // The log may have been cut and rewritten since the disk read these.
         let wanted = log.position(index);
         let record =
             self.fetched.pop_front().filter(|r| Position { epoch: r.epoch, index: r.index } == wanted);
-        if record.is_none() {
-            self.fetched.clear();
+        match &record {
+            Some(record) => self.fetched_bytes -= weight(record),
+            None => self.forget(),
         }
         let from = self.fetched.back().or(record.as_ref()).map_or(index, |last| last.index.next());
         let on_disk_only = log.recent.front().map_or(log.tip().next(), |first| first.index);
-        if self.asked.is_none() && from < on_disk_only && self.is_running_low(batch_bytes) {
+        // A busy disk takes one read for each sync of the log, so this size sets the pace of a catch-up.
+        let batch_bytes = config.batch_bytes.max(config.recent_bytes / 4);
+        if self.asked.is_none() && from < on_disk_only && self.fetched_bytes <= batch_bytes {
             self.asked = Some(from);
             out.disk(Command::Read { from, max_bytes: batch_bytes });
         }
         record
     }
 
-    fn is_running_low(&self, batch_bytes: usize) -> bool {
-        self.fetched
-            .iter()
-            .try_fold(0, |sum, r| Some(sum + weight(r)).filter(|&sum| sum <= batch_bytes))
-            .is_some()
-    }
-
     /// Takes the disk's answer, if this cursor asked for it.
     pub fn handle_records(&mut self, from: LogIndex, records: &[Record]) {
         if self.asked.take_if(|asked| *asked == from).is_some() {
+            self.fetched_bytes += records.iter().map(weight).sum::<usize>();
             self.fetched.extend(records.iter().cloned());
         }
+    }
+
+    fn forget(&mut self) {
+        self.fetched.clear();
+        self.fetched_bytes = 0;
     }
 }

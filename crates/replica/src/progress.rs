@@ -144,8 +144,7 @@ impl Progress {
             while *sent < core.log.tip()
                 && bytes < core.config.batch_bytes
                 && *in_flight_bytes < core.config.window_bytes
-                && let Some(record) =
-                    self.cursor.read(&core.log, sent.next(), core.config.batch_bytes, &mut core.out)
+                && let Some(record) = self.cursor.read(&core.log, sent.next(), &core.config, &mut core.out)
             {
                 *sent = record.index;
                 bytes += weight(&record);
@@ -191,7 +190,7 @@ impl Progress {
     pub fn is_stalled(&self, core: &Core) -> bool {
         let timeout = core.settings.failure_timeout;
         // Longer than a coordinator waits, so that a dead follower is not taken for a broken link.
-        self.silent_since.is_some_and(|since| core.now >= since + timeout * 3 / 2)
+        self.silent_since.is_some_and(|since| core.now >= since + timeout * 5 / 4)
             || self.unsaved_since.is_some_and(|since| core.now >= since + timeout * DISK_PATIENCE)
             || self.copier.has_failed(core)
     }

@@ -18,6 +18,8 @@ use crate::log::{Cursor, Log, weight};
 
 /// How long to wait after the disk had no room for a segment.
 const RETRY_SEGMENT: Duration = Duration::from_secs(5);
+/// How many blocks of rows may be on their way to or from a disk. A busy one takes them a sync at a time.
+pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
 const MAX_EXPECTED_DIGESTS: usize = 64;
 
 pub(crate) struct State {
@@ -86,8 +88,7 @@ impl State {
         if let Some(SegmentSpan { position, settled }) = found.segment {
             state.segment = position;
             state.rows = Rows::Loading { loader: Loader::new(settings), settled };
-            state.command(Command::LoadSegment, out);
-            state.command(Command::LoadSegment, out);
+            (0..BLOCKS_AT_ONCE).for_each(|_| state.command(Command::LoadSegment, out));
         } else if found.base.1 == LogIndex(0) {
             state.rows = Rows::present(Shard::new(settings));
         }
@@ -155,7 +156,7 @@ impl State {
         let mut bytes = 0;
         while shard.applied() < log.committed && bytes < config.uncommitted_bytes {
             let index = shard.applied().next();
-            let Some(record) = self.cursor.read(log, index, config.batch_bytes, out) else { return false };
+            let Some(record) = self.cursor.read(log, index, config, out) else { return false };
             bytes += weight(&record);
             let entry = Entry::decode(&record.payload).expect("a committed entry was encoded by a primary");
             let Some(digest) = shard.apply(index, &entry).digest else { continue };
@@ -199,7 +200,7 @@ impl State {
             out.disk(Command::BeginSegment { position });
         }
         let saving = saving.as_mut()?;
-        let scan = saving.scan.as_mut().filter(|_| self.outstanding == 0)?;
+        let scan = saving.scan.as_mut().filter(|_| self.outstanding < BLOCKS_AT_ONCE)?;
         // Two bytes of segment for each byte of log bound the log, whatever the load.
         if now < self.next_block && 2 * (log_bytes - saving.log_bytes) < config.batch_bytes as u64 {
             return Some(self.next_block);
@@ -214,7 +215,7 @@ impl State {
             Command::FinishSegment { settled: shard.applied() }
         };
         self.command(command, out);
-        None
+        Some(now)
     }
 
     /// Starts on a copy whose scan began at `position`.
@@ -292,7 +293,7 @@ impl State {
                 self.rows = Rows::Present { shard, caught_up, saving: None };
             }
             (Completion::SegmentAbandoned, Rows::Present { shard, caught_up, .. }) => {
-                self.next_block = now + RETRY_SEGMENT;
+                (self.next_block, self.stale) = (now + RETRY_SEGMENT, self.outstanding);
                 self.rows = Rows::Present { shard, caught_up, saving: None };
             }
             // A damaged segment, or no room for a copy. The log is still good, and must be kept.
