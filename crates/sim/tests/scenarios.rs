@@ -1,0 +1,433 @@
+//! The known ways in which primary and backup replication goes wrong, each staged on purpose.
+//!
+//! The oracle runs throughout, and every scenario ends with [`World::finish`], so each also shows that
+//! all acknowledged updates are there once and that the cluster becomes whole again.
+
+use std::time::Duration;
+
+use embank_placement::{Change, Durability, RowsHeld};
+use embank_replica::Room;
+use embank_rows::ShardId;
+use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
+use embank_sim::{DiskFault, Fault, Plan, Stop, Tally, World};
+
+const SEEDS: u64 = 10;
+
+fn seconds(count: f64) -> Duration {
+    Duration::from_secs_f64(count)
+}
+
+/// Stages `scenario` on a running cluster with one shard, for several seeds. Returns what happened in all.
+fn stage(servers: u32, adjust: impl Fn(&mut Plan), scenario: impl Fn(&mut World, usize, usize)) -> Tally {
+    let mut total = Tally::new();
+    for seed in 0..SEEDS {
+        println!("seed {seed}");
+        let mut plan = Plan::calm(seed, servers, 1);
+        adjust(&mut plan);
+        let mut world = World::new(plan);
+        world.run_for(seconds(3.0));
+        assert!(world.is_whole());
+        world.take_longest_wait();
+        let holders = world.holders(0);
+        scenario(&mut world, holders[0], holders[1]);
+        world.finish().into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times);
+    }
+    total
+}
+
+fn as_is(_: &mut Plan) {}
+
+fn slow_copy(plan: &mut Plan) {
+    plan.replica.copy_bytes_per_s = 300;
+}
+
+#[track_caller]
+fn wait(world: &mut World, holds: impl FnMut(&World) -> bool) {
+    assert!(world.run_until(seconds(60.0), holds), "it never happened\n{}", world.describe());
+}
+
+/// Whether every worker takes some steps in the next `span` seconds. If not, whether none does.
+#[track_caller]
+fn trains(world: &mut World, span: f64) -> bool {
+    let before = world.steps();
+    world.run_for(seconds(span));
+    let steps: Vec<u64> = world.steps().iter().zip(before).map(|(now, before)| now - before).collect();
+    assert!(steps.iter().all(|&steps| steps > 10) || steps.iter().all(|&steps| steps <= 10), "{steps:?}");
+    steps[0] > 10
+}
+
+fn is_led_by(world: &World, server: usize) -> bool {
+    world.holders(0)[0] == server && world.map().shards[0].forming.is_none()
+}
+
+#[test]
+fn a_dead_primary_stalls_workers_for_under_two_seconds() {
+    stage(3, as_is, |world, primary, backup| {
+        world.inject(Fault::Stop(primary, Stop::PowerCut));
+        assert!(trains(world, 4.0) && is_led_by(world, backup));
+        assert!(world.take_longest_wait() < seconds(2.0));
+        assert_eq!(world.updates_lost(), (0, 0));
+    });
+}
+
+#[test]
+fn a_paused_primary_that_returns_is_fenced() {
+    stage(3, as_is, |world, primary, backup| {
+        let links = vec![(Coordinator(0), Server(primary)), (Coordinator(0), Worker(0))];
+        world.inject(Fault::Cut(links));
+        world.inject(Fault::Pause(Server(primary)));
+        wait(world, |world| is_led_by(world, backup));
+        let committed = |world: &World| world.replica(primary, 0).unwrap().report().committed;
+        let tip = world.replica(primary, 0).unwrap().report().tip;
+        world.inject(Fault::Resume(Server(primary)));
+        world.run_for(seconds(3.0));
+        assert!(committed(world) <= tip && !world.replica(primary, 0).unwrap().is_serving());
+    });
+}
+
+#[test]
+fn a_deposed_primary_stops_reading_before_its_successor_starts_writing() {
+    stage(
+        3,
+        |plan| plan.drift = 0.045,
+        |world, primary, backup| {
+            // It goes on renewing its lease until the very moment that its backup is promoted.
+            let stranded = [Server(primary), Worker(0)];
+            let links =
+                stranded.into_iter().flat_map(|host| [(host, Coordinator(0)), (Coordinator(0), host)]);
+            world.inject(Fault::Cut(links.collect()));
+            let serves = |world: &World, server| world.replica(server, 0).unwrap().is_serving();
+            wait(world, |world| serves(world, backup));
+            world.run_for(seconds(0.1));
+            assert!(!serves(world, primary));
+        },
+    );
+}
+
+#[test]
+fn a_swap_whose_reply_is_lost_takes_effect_all_the_same() {
+    stage(4, as_is, |world, primary, backup| {
+        world.inject(Fault::Stop(backup, Stop::Kill));
+        world.run_for(seconds(0.8));
+        let links = vec![(Etcd, Coordinator(0))];
+        world.inject(Fault::Cut(links.clone()));
+        wait(world, |world| world.map().shards[0].forming.is_some());
+        // The stored map now names a backup that has not been told, and that restarts empty.
+        let chosen = world.holders(0)[1];
+        world.inject(Fault::Harm(chosen, DiskFault::Wipe));
+        world.inject(Fault::Start(Server(chosen)));
+        world.run_for(seconds(1.0));
+        assert!(!trains(world, 2.0));
+        world.inject(Fault::Mend(links));
+        assert!(trains(world, 3.0) && is_led_by(world, primary));
+    });
+}
+
+#[test]
+fn tails_that_diverge_in_two_quick_failovers_are_cut() {
+    let tally = stage(2, as_is, |world, first, second| {
+        for (old, new) in [(first, second), (second, first)] {
+            let links = vec![(Server(old), Server(new))];
+            world.inject(Fault::Cut(links.clone()));
+            world.run_for(seconds(0.3));
+            world.inject(Fault::Stop(old, Stop::Kill));
+            world.inject(Fault::Mend(links));
+            world.inject(Fault::Start(Server(old)));
+            wait(world, |world| is_led_by(world, new));
+            world.run_for(seconds(0.3));
+        }
+    });
+    assert!(tally["divergent tails cut"] >= SEEDS);
+}
+
+#[test]
+fn the_last_replica_standing_commits_nothing_and_is_not_trusted_after_a_restart() {
+    stage(3, as_is, |world, primary, backup| {
+        let spare = 3 - primary - backup;
+        world.inject(Fault::CopyDisk(primary));
+        world.run_for(seconds(1.0));
+        [spare, backup].into_iter().for_each(|server| world.inject(Fault::Pause(Server(server))));
+        world.run_for(seconds(1.0));
+        assert!(!trains(world, 6.0));
+        world.inject(Fault::Harm(primary, DiskFault::RollBack));
+        world.inject(Fault::Start(Server(primary)));
+        world.inject(Fault::Resume(Server(spare)));
+        assert!(!trains(world, 10.0) && world.is_lost(0));
+        world.inject(Fault::Resume(Server(backup)));
+        assert!(trains(world, 5.0) && is_led_by(world, backup));
+    });
+}
+
+#[test]
+fn a_disk_that_is_old_empty_or_corrupt_is_repaired_from_its_peer() {
+    for harm in [DiskFault::Wipe, DiskFault::Replace, DiskFault::RollBack, DiskFault::Corrupt] {
+        stage(2, as_is, |world, primary, backup| {
+            world.inject(Fault::CopyDisk(primary));
+            world.run_for(seconds(2.0));
+            world.inject(Fault::Harm(primary, harm));
+            world.inject(Fault::Start(Server(primary)));
+            assert!(trains(world, 4.0) && is_led_by(world, backup));
+        });
+    }
+}
+
+#[test]
+fn a_primary_that_is_destroyed_while_its_paused_backup_is_being_replaced_loses_nothing() {
+    let tally = stage(3, slow_copy, |world, primary, backup| {
+        let spare = 3 - primary - backup;
+        world.inject(Fault::Pause(Server(backup)));
+        assert!(trains(world, 2.5));
+        assert_eq!(world.replica(spare, 0).unwrap().report().rows, RowsHeld::Missing);
+        world.inject(Fault::Harm(primary, DiskFault::Replace));
+        world.run_for(seconds(1.0));
+        assert!(!trains(world, 8.0));
+        world.inject(Fault::Resume(Server(backup)));
+        assert!(trains(world, 5.0) && is_led_by(world, backup));
+    });
+    assert!(tally["primaries without rows proposed"] >= SEEDS && !tally.contains_key("losses accepted"));
+}
+
+#[test]
+fn a_worker_that_outsleeps_its_writer_and_a_failover_loses_and_repeats_nothing() {
+    let tally = stage(
+        3,
+        |plan| plan.replica.writer_expiry = seconds(1.0),
+        |world, primary, _| {
+            let links = vec![(Server(primary), Worker(0))];
+            world.inject(Fault::Cut(links));
+            world.run_for(seconds(0.1));
+            world.inject(Fault::Pause(Worker(0)));
+            world.run_for(seconds(2.0));
+            world.inject(Fault::Harm(primary, DiskFault::Replace));
+            wait(world, World::is_whole);
+            world.inject(Fault::Resume(Worker(0)));
+            assert!(trains(world, 3.0));
+            assert_eq!(world.updates_lost(), (0, 0));
+        },
+    );
+    assert!(tally["writers expired"] >= SEEDS);
+}
+
+#[test]
+fn a_failed_sync_stops_the_server_and_its_peer_takes_over() {
+    stage(3, as_is, |world, primary, backup| {
+        world.inject(Fault::FailDisk(primary, 1));
+        assert!(trains(world, 3.0) && is_led_by(world, backup) && !world.is_running(primary));
+    });
+}
+
+#[test]
+fn a_full_holder_refuses_writes_clearly_and_keeps_what_it_has() {
+    for room in [Room { memory: false, disk: true }, Room { memory: true, disk: false }] {
+        stage(2, as_is, |world, primary, backup| {
+            world.inject(Fault::SetRoom(if room.memory { backup } else { primary }, room));
+            world.run_for(seconds(5.0));
+            let (refused, unknown) = world.updates_lost();
+            assert!(refused > 0 && unknown == 0 && world.is_whole());
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_of_everything_is_survived_even_with_one_disk_from_an_earlier_epoch() {
+    stage(2, as_is, |world, primary, backup| {
+        world.inject(Fault::CopyDisk(primary));
+        world.inject(Fault::Stop(backup, Stop::Kill));
+        world.inject(Fault::Start(Server(backup)));
+        assert!(trains(world, 2.0));
+        world.inject(Fault::Harm(primary, DiskFault::RollBack));
+        world.inject(Fault::Stop(backup, Stop::PowerCut));
+        world.inject(Fault::Kill(Coordinator(0)));
+        [Coordinator(0), Server(primary)].into_iter().for_each(|host| world.inject(Fault::Start(host)));
+        assert!(!trains(world, 8.0));
+        world.inject(Fault::Start(Server(backup)));
+        assert!(trains(world, 5.0) && is_led_by(world, backup));
+    });
+}
+
+#[test]
+fn two_old_disks_keep_the_shard_down_until_the_loss_is_accepted() {
+    let tally = stage(2, as_is, |world, primary, backup| {
+        [primary, backup].into_iter().for_each(|server| world.inject(Fault::CopyDisk(server)));
+        world.run_for(seconds(1.0));
+        for server in [primary, backup] {
+            world.inject(Fault::Harm(server, DiskFault::RollBack));
+            world.inject(Fault::Start(Server(server)));
+        }
+        assert!(!trains(world, 10.0) && world.is_lost(0));
+        world.expect_loss();
+        world.inject(Fault::Ask(Change::AcceptLoss { shard: ShardId(0) }));
+        assert!(trains(world, 5.0));
+    });
+    assert_eq!(tally["losses accepted"], SEEDS);
+}
+
+#[test]
+fn without_syncs_two_crashes_vouch_for_nothing_but_a_clean_stop_does() {
+    for (how, recovers) in [(Stop::Clean, true), (Stop::PowerCut, false)] {
+        stage(
+            2,
+            |plan| plan.settings.durability = Durability::Memory,
+            |world, primary, backup| {
+                world.inject(Fault::Stop(primary, Stop::PowerCut));
+                world.inject(Fault::Stop(backup, how));
+                [primary, backup].into_iter().for_each(|server| world.inject(Fault::Start(Server(server))));
+                assert_eq!(trains(world, 5.0), recovers);
+                if !recovers {
+                    world.expect_loss();
+                    world.inject(Fault::Ask(Change::AcceptLoss { shard: ShardId(0) }));
+                    assert!(trains(world, 5.0));
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn training_goes_on_while_etcd_is_down_and_only_failover_waits() {
+    stage(3, as_is, |world, primary, _| {
+        world.inject(Fault::Pause(Etcd));
+        assert!(trains(world, 10.0) && world.take_longest_wait() < seconds(0.1));
+        world.inject(Fault::Stop(primary, Stop::Kill));
+        assert!(!trains(world, 5.0));
+        world.inject(Fault::Resume(Etcd));
+        assert!(trains(world, 3.0));
+    });
+}
+
+#[test]
+fn a_coordinator_that_is_paused_or_hears_nobody_moves_nothing() {
+    stage(3, as_is, |world, _, _| {
+        let epoch = world.map().shards[0].epoch();
+        let links = world.links_around(&[Coordinator(0), Etcd]);
+        for (fault, repair) in [
+            (Fault::Pause(Coordinator(0)), Fault::Resume(Coordinator(0))),
+            (Fault::Cut(links.clone()), Fault::Mend(links)),
+        ] {
+            world.inject(fault);
+            assert!(trains(world, 4.0));
+            world.inject(repair);
+            assert!(trains(world, 2.0));
+        }
+        assert_eq!(world.map().shards[0].epoch(), epoch);
+    });
+}
+
+#[test]
+fn coordinators_that_disagree_about_a_server_do_not_duel() {
+    stage(
+        4,
+        |plan| plan.coordinators = 3,
+        |world, primary, _| {
+            let leader = Coordinator(world.map().leader.unwrap().0 as usize);
+            world.inject(Fault::Cut(vec![(Server(primary), leader), (leader, Server(primary))]));
+            world.run_for(seconds(5.0));
+            let revision = world.map().revision;
+            assert!(trains(world, 30.0));
+            assert_eq!(world.map().revision, revision);
+        },
+    );
+}
+
+#[test]
+fn a_standby_fails_over_when_the_leader_dies_with_a_primary() {
+    stage(
+        4,
+        |plan| plan.coordinators = 2,
+        |world, primary, _| {
+            world.inject(Fault::Kill(Coordinator(world.map().leader.unwrap().0 as usize)));
+            world.inject(Fault::Stop(primary, Stop::PowerCut));
+            assert!(trains(world, 4.0) && world.take_longest_wait() < seconds(2.0));
+        },
+    );
+}
+
+#[test]
+fn a_primary_that_reaches_no_peer_is_replaced_though_it_reports() {
+    stage(4, as_is, |world, primary, backup| {
+        world.inject(Fault::Cut((0..4).map(|peer| (Server(primary), Server(peer))).collect()));
+        assert!(trains(world, 6.0) && is_led_by(world, backup));
+        assert!(world.take_longest_wait() < seconds(3.0));
+    });
+}
+
+#[test]
+fn a_server_whose_disk_hangs_is_relieved() {
+    for place in [0, 1] {
+        stage(3, as_is, |world, _, _| {
+            let victim = world.holders(0)[place];
+            world.inject(Fault::SlowDisk(victim, seconds(40.0)));
+            assert!(trains(world, 12.0) && !world.holders(0).contains(&victim));
+        });
+    }
+}
+
+#[test]
+fn a_follower_that_is_slower_than_the_load_catches_up_because_writes_wait() {
+    stage(
+        3,
+        |plan| (plan.think, plan.replica.window_bytes) = (seconds(0.005), 1024),
+        |world, primary, backup| {
+            // Its disk takes about a third of what the workers push.
+            world.inject(Fault::SlowDisk(3 - primary - backup, seconds(0.05)));
+            world.inject(Fault::Ask(Change::Drain { server: world.id(backup), drained: true }));
+            wait(world, |world| !world.holders(0).contains(&backup));
+        },
+    );
+}
+
+#[test]
+fn an_idle_shard_moves() {
+    stage(
+        3,
+        |plan| plan.think = seconds(40.0),
+        |world, _, backup| {
+            world.inject(Fault::Ask(Change::Drain { server: world.id(backup), drained: true }));
+            world.run_for(seconds(2.0));
+            assert!(!world.holders(0).contains(&backup));
+        },
+    );
+}
+
+#[test]
+fn a_cluster_grows_from_four_to_eight_shrinks_to_three_and_restarts_with_no_wait_to_speak_of() {
+    let adjust = |plan: &mut Plan| (plan.spare_servers, plan.settings.shards, plan.rows) = (4, 8, 200);
+    stage(4, adjust, |world, _, _| {
+        let count = |world: &World, server, places| {
+            (0..8)
+                .filter(|&shard| world.holders(shard).into_iter().take(places).any(|at| at == server))
+                .count()
+        };
+        (4..8).for_each(|server| world.inject(Fault::Start(Server(server))));
+        wait(world, |world| {
+            world.is_whole() && (0..8).all(|at| (count(world, at, 1), count(world, at, 3)) == (1, 2))
+        });
+        for server in 3..8 {
+            world.inject(Fault::Ask(Change::Drain { server: world.id(server), drained: true }));
+            wait(world, |world| count(world, server, 3) == 0 && world.is_whole());
+            world.inject(Fault::Stop(server, Stop::Clean));
+        }
+        for server in 0..3 {
+            world.inject(Fault::Leave(server));
+            wait(world, |world| !world.is_running(server));
+            world.inject(Fault::Start(Server(server)));
+            wait(world, World::is_whole);
+        }
+        assert!(world.take_longest_wait() < seconds(0.3));
+        assert_eq!(world.updates_lost(), (0, 0));
+    });
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        assert_eq!(embank_sim::run(seed, false), embank_sim::run(seed, false));
+    }
+}
+
+#[test]
+fn two_hundred_random_seeds_keep_the_promises() {
+    for seed in 0..200 {
+        assert_eq!(embank_sim::run(seed, false).map(drop), Ok(()), "seed {seed}");
+    }
+}
