@@ -46,7 +46,7 @@ impl Page<'_> {
         per_unit: f64,
     ) -> fmt::Result {
         let top = |bits: usize| {
-            if bits + 1 == it.buckets.len() { f64::MAX } else { ((1u64 << bits) - 1) as f64 / per_unit }
+            if bits + 1 == it.buckets.len() { f64::INFINITY } else { ((1u64 << bits) - 1) as f64 / per_unit }
         };
         let buckets: Vec<_> =
             it.buckets.iter().enumerate().map(|(bits, &count)| (top(bits), count)).collect();
