@@ -1,0 +1,18 @@
+# The `embank` command alone, for servers, coordinators and operators. Trainers install the wheel.
+#
+#   docker build -f deploy/Dockerfile -t embank:0.1.0 .
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN cargo build --release --locked -p embank-cli
+
+FROM debian:bookworm-slim
+# For checkpoints on S3.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /source/target/release/embank /usr/local/bin/
+RUN install -d -o 65532 -g 65532 /var/lib/embank
+USER 65532:65532
+ENV EMBANK_LOG_FORMAT=json
+ENTRYPOINT ["embank"]

@@ -1,0 +1,31 @@
+# See docs/deployment.md. Change the settings here, and the sizes in servers.yaml.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: embank
+resources: [service.yaml, coordinators.yaml, servers.yaml]
+
+images:
+  - name: embank
+    newName: embank # Where you pushed deploy/Dockerfile's image.
+    newTag: 0.1.0
+
+configMapGenerator:
+  - name: embank
+    literals:
+      - EMBANK_ETCD=https://etcd.etcd.svc:2379
+      # These two count only when the cluster is first started.
+      - EMBANK_SERVERS=4
+      - EMBANK_SHARDS=32
+      - EMBANK_COORDINATOR=coordinator-0.nodes.embank.svc:7400,coordinator-1.nodes.embank.svc:7400
+      - EMBANK_LISTEN=0.0.0.0:7400
+      - EMBANK_METRICS_LISTEN=0.0.0.0:7410
+      # The files of the secret `embank`.
+      - EMBANK_TOKEN_FILE=/etc/embank/operator-token
+      - EMBANK_WORKER_TOKEN_FILE=/etc/embank/worker-token
+      - EMBANK_TLS_CA=/etc/embank/ca.pem
+      - EMBANK_TLS_CERT=/etc/embank/node.pem
+      - EMBANK_TLS_KEY=/etc/embank/node.key
+      # The files of the secret `embank-etcd`, which only coordinators mount.
+      - EMBANK_ETCD_CA=/etc/embank-etcd/ca.crt
+      - EMBANK_ETCD_CERT=/etc/embank-etcd/tls.crt
+      - EMBANK_ETCD_KEY=/etc/embank-etcd/tls.key
