@@ -102,7 +102,7 @@ impl Cache {
             most_pushed_rows: PushedRowsBuilder::max_rows(settings.wire, spec.dim),
             capacity,
             workers: 1,
-            entries: Entries::new(spec.dim, seed),
+            entries: Entries::new(spec.dim, capacity, seed),
             policy: Policy::new(capacity, seed),
             steps: Steps::default(),
             exact_reads: BTreeMap::new(),

@@ -8,6 +8,7 @@ use embank_rows::{Allowance, RowId, Version, mix, prefetch};
 use embank_wire::Time;
 
 use crate::index::{self, Index, Tag};
+use crate::pages::{Lines, Pages};
 use crate::policy;
 
 /// A row's place in [`Entries`].
@@ -17,6 +18,8 @@ pub(crate) type Slot = u32;
 pub(crate) const AHEAD: usize = 8;
 /// How many ids are probed together: enough to overlap their misses, few enough to stay in L1.
 const GROUP: usize = 64;
+/// Room for so many slots beyond the capacity, so that a large batch does not move the whole cache.
+const SPARE_SLOTS: usize = 1 << 17;
 
 /// One row's bookkeeping, in one cache line.
 #[derive(Clone, Copy, Default)]
@@ -85,12 +88,13 @@ impl Entry {
 
 /// All slots, and the index from ids to them.
 pub(crate) struct Entries {
-    dim: usize,
-    entries: Vec<Entry>,
-    values: Vec<f32>,
-    gradients: Vec<f32>,
+    entries: Pages<Entry>,
+    values: Lines,
+    gradients: Lines,
     index: Index,
     free: Vec<Slot>,
+    /// Slots that are free but still in the index, which they leave together.
+    idle: Vec<(Tag, Slot)>,
     /// A bit for each slot with a buffered gradient.
     dirty: Vec<u64>,
     dirty_rows: usize,
@@ -108,14 +112,15 @@ impl Entries {
             + queues
     }
 
-    pub fn new(dim: usize, seed: u64) -> Self {
+    /// No slots yet. There will be about `capacity`, and with none no gradient is ever buffered.
+    pub fn new(dim: usize, capacity: usize, seed: u64) -> Self {
         Self {
-            dim,
-            entries: Vec::new(),
-            values: Vec::new(),
-            gradients: Vec::new(),
+            entries: Pages::new(capacity + SPARE_SLOTS),
+            values: Lines::new(dim, capacity + SPARE_SLOTS),
+            gradients: Lines::new(if capacity > 0 { dim } else { 0 }, capacity + SPARE_SLOTS),
             index: Index::new(),
             free: Vec::new(),
+            idle: Vec::new(),
             dirty: Vec::new(),
             dirty_rows: 0,
             seed,
@@ -128,12 +133,13 @@ impl Entries {
     }
 
     pub fn bytes(&self) -> usize {
-        let slot_bytes = size_of::<Entry>() + 2 * self.dim * size_of::<f32>();
-        self.slots() * slot_bytes + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
+        let lines = self.values.bytes() + self.gradients.bytes();
+        size_of_val(&*self.entries) + lines + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
     }
 
     /// Pins each row, giving it an entry like `new` if it has none.
     pub fn pin_all(&mut self, ids: &[RowId], new: Entry) -> Vec<Slot> {
+        self.reclaim_idle();
         let mut slots = Vec::with_capacity(ids.len());
         for group in ids.chunks(GROUP) {
             self.warm(group);
@@ -186,26 +192,24 @@ impl Entries {
     pub fn free_if_idle(&mut self, slot: Slot) {
         let entry = &self[slot];
         if entry.pins == 0 && entry.in_flight == 0 && entry.buffered == 0 && !entry.is_cached() {
-            self.index.remove(self.tag(entry.id), slot);
-            self.free.push(slot);
+            self.idle.push((self.tag(entry.id), slot));
         }
     }
 
     #[inline]
     pub fn values(&self, slot: Slot) -> &[f32] {
-        &self.values[slot as usize * self.dim..][..self.dim]
+        self.values.get(slot)
     }
 
     #[inline]
     pub fn gradient(&self, slot: Slot) -> &[f32] {
-        &self.gradients[slot as usize * self.dim..][..self.dim]
+        self.gradients.get(slot)
     }
 
     /// A slot's entry, values and buffered gradient. The last means nothing unless the row is dirty.
     #[inline]
     pub fn row_mut(&mut self, slot: Slot) -> (&mut Entry, &mut [f32], &mut [f32]) {
-        let line = slot as usize * self.dim..(slot as usize + 1) * self.dim;
-        (&mut self.entries[slot as usize], &mut self.values[line.clone()], &mut self.gradients[line])
+        (&mut self.entries[slot as usize], self.values.get_mut(slot), self.gradients.get_mut(slot))
     }
 
     #[inline]
@@ -242,6 +246,17 @@ impl Entries {
         (first..slots).step_by(step).filter(is_dirty).map(|slot| slot as Slot).collect()
     }
 
+    fn reclaim_idle(&mut self) {
+        for (place, &(tag, slot)) in self.idle.iter().enumerate() {
+            if let Some(&(later, _)) = self.idle.get(place + 2 * AHEAD) {
+                self.index.prefetch(later);
+            }
+            self.index.remove(tag, slot);
+            self.free.push(slot);
+        }
+        self.idle.clear();
+    }
+
     /// Starts loading what finding these rows will touch.
     fn warm(&self, ids: &[RowId]) {
         ids.iter().for_each(|&id| self.index.prefetch(self.tag(id)));
@@ -257,9 +272,9 @@ impl Entries {
     }
 
     fn grow(&mut self) -> Slot {
-        self.entries.push(Entry::default());
-        self.values.resize(self.slots() * self.dim, 0.0);
-        self.gradients.resize(self.slots() * self.dim, 0.0);
+        self.entries.grow(self.slots() + 1, Entry::default());
+        self.values.grow(self.slots());
+        self.gradients.grow(self.slots());
         self.dirty.resize(self.slots().div_ceil(64), 0);
         Slot::try_from(self.slots() - 1).expect("a worker uses fewer than 2^32 rows at once")
     }

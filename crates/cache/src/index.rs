@@ -8,12 +8,13 @@
 use embank_rows::prefetch;
 
 use crate::entry::Slot;
+use crate::pages::Pages;
 
 /// The most that the index spends on one row: it doubles when half full.
 pub(crate) const BYTES_PER_ROW: usize = 4 * size_of::<Bucket>();
 
 pub(crate) struct Index {
-    buckets: Vec<Bucket>,
+    buckets: Pages<Bucket>,
     len: usize,
 }
 
@@ -37,11 +38,11 @@ impl Bucket {
 
 impl Index {
     pub fn new() -> Self {
-        Self { buckets: vec![EMPTY; 16], len: 0 }
+        Self { buckets: empty_buckets(16), len: 0 }
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(self.buckets.as_slice())
+        size_of_val(&*self.buckets)
     }
 
     pub fn prefetch(&self, tag: Tag) {
@@ -57,8 +58,8 @@ impl Index {
 
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         if 2 * self.len >= self.buckets.len() {
-            let larger = vec![EMPTY; 2 * self.buckets.len()];
-            for bucket in std::mem::replace(&mut self.buckets, larger) {
+            let larger = empty_buckets(2 * self.buckets.len());
+            for &bucket in std::mem::replace(&mut self.buckets, larger).iter() {
                 if !bucket.is_empty() {
                     self.place(bucket);
                 }
@@ -102,6 +103,12 @@ impl Index {
     fn home(&self, tag: Tag) -> usize {
         tag.0 as usize & (self.buckets.len() - 1)
     }
+}
+
+fn empty_buckets(count: usize) -> Pages<Bucket> {
+    let mut buckets = Pages::new(count);
+    buckets.grow(count, EMPTY);
+    buckets
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ mod exact;
 mod index;
 mod lookup;
 mod pace;
+mod pages;
 mod policy;
 mod reader;
 mod refresh;

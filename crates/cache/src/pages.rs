@@ -1,0 +1,110 @@
+//! Growing arrays that move to huge pages once they are large.
+//!
+//! A cache is touched at random, and on small pages most of that time goes to walking page tables.
+//! A small one stays on small pages, so that a model with many tiny tables does not pay for it.
+
+use std::ops::{Deref, DerefMut};
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// An array that is expected to reach some length, and may go beyond it.
+pub(crate) struct Pages<T> {
+    items: Vec<T>,
+    expected: usize,
+}
+
+impl<T: Copy> Pages<T> {
+    pub fn new(expected: usize) -> Self {
+        Self { items: Vec::new(), expected }
+    }
+
+    /// Makes it at least `len` long.
+    #[inline]
+    pub fn grow(&mut self, len: usize, filler: T) {
+        if len > self.items.capacity() && len * size_of::<T>() >= HUGE_PAGE_BYTES / 2 {
+            // Address space costs nothing until it is touched, but a system may refuse to promise it.
+            let mut larger = Vec::new();
+            let _ = larger.try_reserve_exact(self.expected);
+            larger.reserve_exact(len.max(2 * self.items.len()));
+            advise_huge_pages(larger.spare_capacity_mut());
+            larger.extend_from_slice(&self.items);
+            self.items = larger;
+        }
+        if len > self.items.len() {
+            self.items.resize(len, filler);
+        }
+    }
+}
+
+impl<T> Deref for Pages<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.items
+    }
+}
+
+impl<T> DerefMut for Pages<T> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [T] {
+        &mut self.items
+    }
+}
+
+/// Lines of `dim` floats, starting on a cache line.
+pub(crate) struct Lines {
+    dim: usize,
+    blocks: Pages<Block>,
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C, align(64))]
+struct Block([f32; Block::FLOATS]);
+
+impl Block {
+    const FLOATS: usize = 16;
+}
+
+impl Lines {
+    pub fn new(dim: usize, expected: usize) -> Self {
+        Self { dim, blocks: Pages::new((expected * dim).div_ceil(Block::FLOATS)) }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.blocks)
+    }
+
+    #[inline]
+    pub fn grow(&mut self, lines: usize) {
+        self.blocks.grow((lines * self.dim).div_ceil(Block::FLOATS), Block([0.0; Block::FLOATS]));
+    }
+
+    #[inline]
+    pub fn get(&self, line: u32) -> &[f32] {
+        let floats: &[f32] = zerocopy::transmute_ref!(&*self.blocks);
+        &floats[line as usize * self.dim..][..self.dim]
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, line: u32) -> &mut [f32] {
+        let floats: &mut [f32] = zerocopy::transmute_mut!(&mut *self.blocks);
+        &mut floats[line as usize * self.dim..][..self.dim]
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn advise_huge_pages<T>(memory: &mut [T]) {
+    let start = memory.as_mut_ptr().cast::<u8>();
+    let skipped = start.align_offset(HUGE_PAGE_BYTES);
+    let bytes = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    // SAFETY: the range lies within `memory`, and this advice changes no contents. If it is not
+    // taken, small pages work too.
+    unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_HUGEPAGE) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn advise_huge_pages<T>(_: &mut [T]) {}
