@@ -47,3 +47,28 @@ fn a_new_primary_that_does_not_wait_out_its_grant_is_caught() {
 fn a_restarted_server_that_is_taken_at_its_word_is_caught() {
     assert_caught("trusts-own-disk", &["lost:", "forked:"]);
 }
+
+#[test]
+fn a_skipped_announcement_is_caught() {
+    assert_caught("skipped-announcement", &["read bound:"]);
+}
+
+#[test]
+fn a_copy_that_is_served_on_old_news_is_caught() {
+    assert_caught("stale-after-freshness", &["read bound:"]);
+}
+
+#[test]
+fn updates_in_flight_that_are_left_out_of_the_write_bound_are_caught() {
+    assert_caught("in-flight-uncounted", &["write bound:"]);
+}
+
+#[test]
+fn an_own_gradient_that_is_previewed_twice_is_caught() {
+    assert_caught("own-gradient-twice", &["own updates:"]);
+}
+
+#[test]
+fn a_version_that_falls_is_caught() {
+    assert_caught("version-falls", &["version fell:", "wrong row:"]);
+}
