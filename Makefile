@@ -11,7 +11,7 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
 PY := $(VIRTUAL_ENV)/bin/python
 
-.PHONY: help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
+.PHONY: sim model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
@@ -29,6 +29,12 @@ test-rust: .venv/setup.installed
 
 test-python: setup planted .tools/bin/etcd .tools/bin/prometheus
 	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal
+
+sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
+	cargo run --quiet --release -p embank-sim -- $(SIM)
+
+model: ## Check every interleaving of failover, within wider bounds than `make test` does
+	cargo test --release -p embank-placement --test model -- --include-ignored --nocapture
 
 lint: .venv/test.installed ## Check formatting, lints and types
 	cargo fmt --all --check

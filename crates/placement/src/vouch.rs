@@ -9,7 +9,7 @@ use embank_planted::is_on;
 use crate::map::{Durability, Member, Placement, Position};
 
 /// What one run of a server has said about its log of a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Witness {
     /// Who said it.
     pub member: Member,

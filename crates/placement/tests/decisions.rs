@@ -1,0 +1,205 @@
+//! A coordinator among servers that do at once whatever the map says. Faults are the simulator's job.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_placement::{
+    Change, ClusterMap, Contact, Coordinator, CoordinatorId, Follower, Incarnation, Member, Position,
+    ReplicaReport, Report, Reporter, RowsHeld, ServerState, Settings,
+};
+use embank_rows::{Bounds, Init, Optimizer, ShardId, TableSpec};
+use embank_wire::{ClusterId, LogIndex, ServerId, Time};
+
+struct Cluster {
+    coordinator: Coordinator,
+    /// The running servers, with their machines.
+    servers: BTreeMap<u32, u32>,
+    now: Time,
+    learners: usize,
+}
+
+fn member(server: u32) -> Member {
+    Member { server: ServerId(server), incarnation: Incarnation(1) }
+}
+
+impl Cluster {
+    fn new(shards: u32, servers: u32, per_machine: u32) -> Self {
+        let map = Arc::new(ClusterMap::new(ClusterId(1), Settings::new(shards, servers)));
+        let servers = (0..servers).map(|server| (server, server / per_machine)).collect();
+        let mut cluster = Self {
+            coordinator: Coordinator::new(CoordinatorId(1), map, Time(0)),
+            servers,
+            now: Time(0),
+            learners: 0,
+        };
+        cluster.run(5);
+        cluster
+    }
+
+    fn map(&self) -> &ClusterMap {
+        self.coordinator.map()
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds * 10 {
+            self.now = self.now + Duration::from_millis(100);
+            let reports: Vec<Report> = self.servers.keys().map(|&server| self.report(server)).collect();
+            reports.into_iter().for_each(|report| self.coordinator.handle_report(self.now, report));
+            if let Some(next) = self.coordinator.decide(self.now) {
+                let pairs = next.shards.iter().zip(&self.map().shards);
+                self.learners +=
+                    pairs.filter(|(new, old)| new.learner.is_some() && old.learner.is_none()).count();
+                self.coordinator.handle_stored(self.now, Arc::new(next));
+            }
+        }
+    }
+
+    fn report(&self, server: u32) -> Report {
+        let held = self.map().placements().filter(|(shard, _)| self.map().names(*shard, ServerId(server)));
+        let replicas = held.map(|(shard, placement)| {
+            let (epoch, leads) = (placement.epoch(), self.map().primary(shard) == Some(ServerId(server)));
+            let tip = Position { epoch, index: LogIndex(epoch.0) };
+            ReplicaReport {
+                shard,
+                epoch,
+                base: Position::default(),
+                tip,
+                committed: Position::default(),
+                rows: RowsHeld::Ready,
+                disk_stalled: false,
+                backup: leads.then_some(Follower::Level),
+                learner: placement.learner.filter(|_| leads).map(|learner| (learner.member, Follower::Level)),
+            }
+        });
+        Report {
+            member: member(server),
+            sequence: self.now.0,
+            contact: Contact { machine: self.servers[&server].to_string(), ..Contact::default() },
+            revision: self.map().revision,
+            silent_leader: None,
+            leaving: false,
+            clean_start: false,
+            replicas: replicas.collect(),
+        }
+    }
+
+    fn change(&mut self, change: Change) -> Result<bool, String> {
+        let next = self.coordinator.change(self.now, &change).map_err(|refusal| refusal.0)?;
+        Ok(next.map(|next| self.coordinator.handle_stored(self.now, Arc::new(next))).is_some())
+    }
+
+    /// The fewest and the most that a running server holds: primaries if `places` is 1, copies if 2.
+    fn spread(&self, places: usize) -> (usize, usize) {
+        let count = |&server: &u32| {
+            self.map().shards.iter().filter(|p| p.members().take(places).any(|m| m == member(server))).count()
+        };
+        (self.servers.keys().map(count).min().unwrap(), self.servers.keys().map(count).max().unwrap())
+    }
+
+    fn assert_apart(&self) {
+        for pair in self.map().shards.iter().map(|placement| placement.active.unwrap()) {
+            assert_ne!(self.servers[&pair.primary.server.0], self.servers[&pair.backup.unwrap().server.0]);
+        }
+    }
+}
+
+#[test]
+fn a_new_cluster_is_even_without_a_single_move() {
+    for (shards, servers, per_machine) in
+        [(120, 120, 1), (120, 120, 2), (120, 120, 4), (8, 4, 1), (64, 8, 2), (7, 3, 1)]
+    {
+        let cluster = Cluster::new(shards, servers, per_machine);
+        cluster.assert_apart();
+        let ((fewest, most), (least_led, most_led)) = (cluster.spread(2), cluster.spread(1));
+        assert!(most - fewest <= 1 && most_led - least_led <= 1, "{shards} on {servers}");
+        assert_eq!(cluster.learners, 0, "{shards} on {servers}, {per_machine} to a machine");
+    }
+}
+
+#[test]
+fn a_lost_machine_is_replaced_evenly_and_gets_its_share_back() {
+    let mut cluster = Cluster::new(120, 20, 4);
+    let lost = cluster.servers.split_off(&16);
+    cluster.run(10);
+    cluster.assert_apart();
+    assert!(cluster.map().is_redundant());
+    assert_eq!((cluster.spread(2), cluster.spread(1)), ((15, 15), (7, 8)));
+
+    cluster.servers.extend(lost);
+    cluster.learners = 0;
+    cluster.run(20);
+    cluster.assert_apart();
+    assert_eq!((cluster.spread(2), cluster.spread(1), cluster.learners), ((12, 12), (6, 6), 48));
+}
+
+#[test]
+fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    let drain = |server| Change::Drain { server: ServerId(server), drained: true };
+    assert_eq!((cluster.change(drain(2)), cluster.change(drain(2))), (Ok(true), Ok(false)));
+    assert!(cluster.change(drain(1)).unwrap_err().contains("fewer than two machines"));
+    assert!(cluster.change(drain(9)).unwrap_err().contains("no server 9"));
+    cluster.run(5);
+    assert_eq!(cluster.spread(2), (0, 6));
+    cluster.servers.remove(&2);
+    cluster.run(2);
+    assert!(!cluster.map().servers.contains_key(&ServerId(2)));
+}
+
+#[test]
+fn a_loss_is_accepted_only_when_nobody_can_vouch() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    let accept = Change::AcceptLoss { shard: ShardId(0) };
+    assert!(cluster.change(accept.clone()).unwrap_err().contains("not lost"));
+    for holder in cluster.map().in_sync(ShardId(0)) {
+        cluster.servers.remove(&holder.0);
+    }
+    cluster.run(3);
+    assert_eq!(cluster.map().primary(ShardId(0)), None);
+    assert_eq!(cluster.change(accept.clone()), Ok(true));
+    assert!(cluster.change(accept).is_err());
+    cluster.run(1);
+    assert!(cluster.map().is_redundant() && cluster.map().catalog.history.0 == 1);
+}
+
+#[test]
+fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    let open = |dim, write_bound| Change::OpenTable {
+        name: "ads".to_owned(),
+        spec: TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros },
+        bounds: Bounds { write_bound, ..Bounds::default() },
+    };
+    assert_eq!(
+        [open(8, 1), open(8, 1), open(8, 2)].map(|change| cluster.change(change)),
+        [Ok(true), Ok(false), Ok(true)]
+    );
+    assert!(cluster.change(open(9, 2)).unwrap_err().contains("was created with"));
+    let mut revived = cluster.map().catalog.clone();
+    assert_eq!(cluster.change(Change::DropTable { name: "ads".to_owned() }), Ok(true));
+    revived.revision += 2;
+    assert!(cluster.change(Change::ReplaceCatalog(revived)).unwrap_err().contains("reuses"));
+}
+
+#[test]
+fn nothing_is_decided_on_a_map_that_is_older_than_the_servers() {
+    let mut cluster = Cluster::new(2, 3, 1);
+    let mut report = cluster.report(0);
+    (report.revision, report.sequence, report.leaving) = (report.revision + 1, u64::MAX, true);
+    cluster.coordinator.handle_report(cluster.now, report);
+    assert!(cluster.coordinator.is_behind() && cluster.coordinator.decide(cluster.now).is_none());
+}
+
+#[test]
+fn a_server_obeys_only_rising_maps_that_know_of_its_run() {
+    let cluster = Cluster::new(2, 3, 1);
+    let (mut map, now) = (cluster.map().clone(), Time(0));
+    let restarted = Member { incarnation: Incarnation(2), ..member(0) };
+    let mut reporter = Reporter::new(restarted, Contact::default(), false);
+    assert!(!reporter.handle_map(now, &map));
+    let entry = map.servers.get_mut(&ServerId(0)).unwrap();
+    (entry.incarnation, entry.state) = (restarted.incarnation, ServerState::Up);
+    map.revision += 1;
+    assert!(reporter.handle_map(now, &map) && !reporter.handle_map(now, &map));
+}

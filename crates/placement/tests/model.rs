@@ -1,0 +1,308 @@
+//! Every interleaving of failover and reconfiguration for one shard on three servers, within bounds.
+//!
+//! The choice of a primary and the changes to the map are the real code. The replicas are reduced to
+//! their logs and leases. Any eligible pair may be proposed at any time, so no failure detector is
+//! trusted; servers hear of maps late or never; and one report may be arbitrarily old.
+
+use embank_placement::vouch::{Witness, eligible};
+use embank_placement::{Durability, Incarnation, Member, Pair, Placement, Position};
+use embank_wire::{Epoch, LogIndex, ServerId};
+use stateright::{Checker, Model, Property};
+
+const SERVERS: usize = 3;
+
+#[derive(Clone, Copy)]
+struct Protocol {
+    epochs: u64,
+    pushes: u8,
+    restarts: u8,
+    harmed_disks: u8,
+    /// The safeguards, which the tests remove one at a time.
+    fences: bool,
+    waits_for_backup: bool,
+    waits_out_leases: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    placement: Placement,
+    servers: [Server; SERVERS],
+    /// The longest log that has been committed.
+    committed: Vec<u8>,
+    is_forked: bool,
+    /// A report that is still on its way.
+    old_report: Option<Witness>,
+    pushes: u8,
+    restarts: u8,
+    harmed_disks: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Server {
+    incarnation: u8,
+    /// The epoch of each entry.
+    log: Vec<u8>,
+    has_seen_map: bool,
+    /// The newest pair that it knows of, if it is a member.
+    pair: Option<Pair>,
+    is_active: bool,
+    /// As a primary: how much its backup has saved, how much it has committed, and whether it has a lease.
+    acknowledged: usize,
+    committed: usize,
+    has_lease: bool,
+    /// As a backup: whom it last gave a lease, and in which epoch.
+    grant: Option<(usize, Epoch)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Form {
+        primary: Member,
+        backup: Member,
+    },
+    Activate,
+    HearMap(usize),
+    /// Log the epoch's first entry, or after that a push.
+    Log(usize),
+    Replicate(usize),
+    Commit(usize),
+    LeaseEnds(usize),
+    DelayReport(usize),
+    Restart {
+        server: usize,
+        keeps: usize,
+    },
+}
+
+impl State {
+    fn member(&self, server: usize) -> Member {
+        Member {
+            server: ServerId(server as u32),
+            incarnation: Incarnation(self.servers[server].incarnation.into()),
+        }
+    }
+
+    fn report(&self, server: usize) -> Witness {
+        let Server { ref log, has_seen_map, .. } = self.servers[server];
+        let tip = Position {
+            epoch: Epoch(log.last().copied().unwrap_or(0).into()),
+            index: LogIndex(log.len() as u64),
+        };
+        Witness { member: self.member(server), tip, clean_start: false, has_seen_map }
+    }
+
+    fn witnesses(&self, old: Option<Witness>) -> [Witness; SERVERS] {
+        std::array::from_fn(|at| {
+            old.filter(|old| old.member.server.0 as usize == at).unwrap_or(self.report(at))
+        })
+    }
+
+    /// Forgets what can no longer matter, so that states that differ only in that count as one.
+    fn simplify(&mut self, map_changed: bool, is_last_epoch: bool) {
+        self.old_report = self.old_report.filter(|_| !is_last_epoch);
+        if let Some(old) = &mut self.old_report {
+            old.has_seen_map &= !map_changed;
+        }
+        for at in 0..SERVERS {
+            // A grant outlasts the lease that it gave, which is all that is assumed of clocks.
+            let is_held = |&(holder, epoch): &(usize, Epoch)| {
+                self.servers[holder].has_lease && self.led_by(holder).is_some_and(|pair| pair.epoch == epoch)
+            };
+            self.servers[at].grant = self.servers[at].grant.filter(is_held);
+            self.servers[at].has_seen_map &=
+                !map_changed && !is_last_epoch && self.servers[at].incarnation > 0;
+        }
+    }
+
+    /// The pair that `server` believes that it leads.
+    fn led_by(&self, server: usize) -> Option<Pair> {
+        self.servers[server].pair.filter(|pair| pair.primary == self.member(server))
+    }
+
+    /// Whether the first `length` entries of a primary's log include its epoch's first.
+    fn reaches_epoch(&self, server: usize, length: usize) -> bool {
+        let last = self.servers[server].log[..length].last();
+        self.led_by(server).is_some_and(|pair| last == Some(&(pair.epoch.0 as u8)))
+    }
+
+    fn serves_reads(&self, server: usize) -> bool {
+        self.servers[server].has_lease && self.reaches_epoch(server, self.servers[server].committed)
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        let (primary, backup) = (state.member(0), state.member(1));
+        state.placement.form(primary, Some(backup));
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.placement.epoch().0 < self.epochs {
+            for witnesses in [state.witnesses(None), state.witnesses(state.old_report)] {
+                for primary in eligible(&state.placement, Durability::Disk, Position::default(), &witnesses) {
+                    let backups =
+                        witnesses.iter().map(|w| w.member).filter(|other| other.server != primary.server);
+                    actions.extend(backups.map(|backup| Action::Form { primary, backup }));
+                }
+            }
+        }
+        actions.push(Action::Activate);
+        for server in 0..SERVERS {
+            let steps = [Action::HearMap, Action::Log, Action::Replicate, Action::Commit, Action::LeaseEnds];
+            actions.extend(steps.map(|step| step(server)));
+            if state.restarts < self.restarts && state.placement.epoch().0 < self.epochs {
+                let length = state.servers[server].log.len();
+                let least = if state.harmed_disks < self.harmed_disks { 0 } else { length };
+                actions.extend((least..=length).map(|keeps| Action::Restart { server, keeps }));
+                actions.extend(state.old_report.is_none().then_some(Action::DelayReport(server)));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        match action {
+            Action::Form { primary, backup } => next.placement.form(primary, Some(backup)),
+            Action::Activate => {
+                let pair = state.placement.forming?;
+                let primary = pair.primary.server.0 as usize;
+                let is_level = state.reaches_epoch(primary, state.servers[primary].acknowledged);
+                (state.led_by(primary) == Some(pair) && is_level).then(|| next.placement.activate())?;
+            }
+            Action::HearMap(at) => {
+                let server = &mut next.servers[at];
+                let pair =
+                    state.placement.newest().filter(|pair| pair.members().any(|m| m == state.member(at)));
+                if std::mem::replace(&mut server.pair, pair) != pair {
+                    (server.acknowledged, server.committed, server.has_lease) = (0, 0, false);
+                }
+                server.is_active =
+                    state.placement.forming.is_none() && pair.is_some_and(|p| p.primary == state.member(at));
+                server.has_seen_map = true;
+            }
+            Action::Log(at) => {
+                let (pair, server) = (state.led_by(at)?, &state.servers[at]);
+                if state.reaches_epoch(at, server.log.len()) {
+                    (state.reaches_epoch(at, server.committed) && state.pushes < self.pushes).then_some(())?;
+                    next.pushes += 1;
+                } else if server.grant.is_some() && self.waits_out_leases {
+                    return None;
+                }
+                next.servers[at].log.push(pair.epoch.0 as u8);
+            }
+            Action::Replicate(at) => {
+                let pair = state.led_by(at)?;
+                let backup =
+                    pair.backup.filter(|&backup| backup == state.member(backup.server.0 as usize))?;
+                let follower = &mut next.servers[backup.server.0 as usize];
+                if follower.pair == Some(pair) {
+                    follower.log.clone_from(&state.servers[at].log);
+                    follower.grant = Some((at, pair.epoch));
+                } else if self.fences || follower.pair?.epoch < pair.epoch {
+                    return None;
+                }
+                (next.servers[at].acknowledged, next.servers[at].has_lease) =
+                    (state.servers[at].log.len(), true);
+            }
+            Action::Commit(at) => {
+                let server = &state.servers[at];
+                (server.is_active && state.reaches_epoch(at, server.acknowledged)).then_some(())?;
+                let log =
+                    if self.waits_for_backup { &server.log[..server.acknowledged] } else { &server.log };
+                next.servers[at].committed = log.len();
+                next.is_forked |= log.iter().zip(&state.committed).any(|(new, old)| new != old);
+                if log.len() > state.committed.len() {
+                    next.committed = log.to_vec();
+                }
+            }
+            Action::LeaseEnds(at) => next.servers[at].has_lease = false,
+            Action::DelayReport(at) => next.old_report = Some(state.report(at)),
+            Action::Restart { server, keeps } => {
+                let Server { incarnation, log, .. } = &state.servers[server];
+                next.restarts += 1;
+                next.harmed_disks += u8::from(keeps < log.len());
+                next.servers[server] =
+                    Server { incarnation: incarnation + 1, log: log[..keeps].to_vec(), ..Server::default() };
+            }
+        }
+        next.simplify(next.placement != state.placement, next.placement.epoch().0 == self.epochs);
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAVED, |_, state: &State| {
+                let has_all = |server: usize| state.servers[server].log.starts_with(&state.committed);
+                let is_current = |server: usize| {
+                    state.led_by(server).is_some_and(|pair| Some(pair) == state.placement.newest())
+                };
+                !state.is_forked && (0..SERVERS).all(|server| !is_current(server) || has_all(server))
+            }),
+            Property::always(FRESH, |_, state: &State| {
+                (0..SERVERS)
+                    .all(|at| !state.serves_reads(at) || state.servers[at].committed >= state.committed.len())
+            }),
+            // Without this the two above could hold because nothing ever happens.
+            Property::sometimes(RECOVERS, |_, state: &State| {
+                let restarted = |server: usize| state.servers[server].incarnation > 0;
+                let has_moved_on = state.committed.starts_with(&[1, 1]) && state.committed.last() > Some(&1);
+                restarted(0) && restarted(1) && state.harmed_disks > 0 && has_moved_on
+            }),
+        ]
+    }
+}
+
+const SAVED: &str = "the newest primary has all that was committed";
+const FRESH: &str = "whoever serves reads has applied all that was committed";
+const RECOVERS: &str = "the shard commits again after both holders restarted, one with an old disk";
+
+const SOUND: Protocol = Protocol {
+    epochs: 3,
+    pushes: 1,
+    restarts: 2,
+    harmed_disks: 1,
+    fences: true,
+    waits_for_backup: true,
+    waits_out_leases: true,
+};
+
+fn check(protocol: Protocol) {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let checker = protocol.checker().threads(threads).spawn_dfs().join();
+    println!("{} distinct states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_breaks(protocol: Protocol, property: &'static str) {
+    let finish = stateright::HasDiscoveries::AnyOf([property].into());
+    protocol.checker().finish_when(finish).spawn_bfs().join().assert_any_discovery(property);
+}
+
+#[test]
+fn no_interleaving_loses_a_commit_or_serves_a_stale_read() {
+    check(SOUND);
+}
+
+#[test]
+#[ignore = "takes minutes: make model"]
+fn nor_does_any_within_wider_bounds() {
+    check(Protocol { epochs: 4, ..SOUND });
+}
+
+#[test]
+fn each_safeguard_is_needed() {
+    let calm = Protocol { restarts: 0, ..SOUND };
+    assert_breaks(Protocol { fences: false, ..calm }, SAVED);
+    assert_breaks(Protocol { waits_for_backup: false, ..calm }, SAVED);
+    assert_breaks(Protocol { waits_out_leases: false, ..calm }, FRESH);
+}
+
+#[test]
+fn two_old_disks_are_beyond_it() {
+    assert_breaks(Protocol { harmed_disks: 2, epochs: 2, ..SOUND }, SAVED);
+}
