@@ -1,6 +1,7 @@
 //! The state that all calls share, and its side towards the network and the clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use embank_rows::{Bounds, Invalid, RowId, ShardId, TableSpec, mix};
 use embank_wire::{Answer, Ask, PushedRowsBuilder, Refusal, Subject, Table, Time};
@@ -52,6 +53,7 @@ pub struct Cache {
     /// The shards that may have something to send.
     pub(crate) stirred: BTreeSet<ShardId>,
     retry_at: Option<Time>,
+    patience_when_full: Duration,
     now: Time,
     last_call: CallId,
 
@@ -111,6 +113,7 @@ impl Cache {
             shards: (0..shards).map(|_| Shard::default()).collect(),
             stirred: BTreeSet::new(),
             retry_at: None,
+            patience_when_full: Duration::from_secs(1),
             now: Time(0),
             last_call: CallId(0),
             is_closing: false,
@@ -119,6 +122,12 @@ impl Cache {
             lost: None,
             stats: Stats { rows_moved: vec![0; shards as usize], ..Stats::default() },
         })
+    }
+
+    /// Sets how long a full server is given to make room before its pushes are reported as refused.
+    /// It starts at one second.
+    pub fn set_patience_when_full(&mut self, patience: Duration) {
+        self.patience_when_full = patience;
     }
 
     /// The next request to send. Requests for one shard must be sent in the order yielded.
@@ -292,7 +301,7 @@ impl Cache {
                     writer.handle_forgotten(&refusal);
                 }
             }
-            _ => writer.handle_refusal(now, subject, &refusal),
+            _ => writer.handle_refusal(now, subject, &refusal, self.patience_when_full),
         }
     }
 

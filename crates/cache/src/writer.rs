@@ -13,8 +13,6 @@ use crate::entry::{Entry, Slot};
 use crate::pace::{Pace, Window};
 use crate::stats::Stats;
 
-/// How long a full server is given to make room before its pushes are reported as refused.
-const PATIENCE_WHEN_FULL: Duration = Duration::from_secs(1);
 /// A writer idle for this long may have been forgotten, which would leave the outcome of its next
 /// push in doubt. A new one costs a round trip.
 const LONGEST_IDLE: Duration = Duration::from_secs(20);
@@ -227,7 +225,8 @@ impl Writer {
         self.end();
     }
 
-    pub fn handle_refusal(&mut self, now: Time, subject: Subject, refusal: &Refusal) {
+    /// A server that stays full for longer than `patience` has its refusals taken as final.
+    pub fn handle_refusal(&mut self, now: Time, subject: Subject, refusal: &Refusal, patience: Duration) {
         let is_current = match subject {
             Subject::Open(request) => self.id().is_none() && request == RequestId(self.ended),
             Subject::Push(id, sequence) => self.id() == Some(id) && sequence > self.acknowledged,
@@ -239,7 +238,7 @@ impl Writer {
         }
         let is_final = match refusal {
             Refusal::UnknownWriter => return self.handle_forgotten(refusal),
-            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= PATIENCE_WHEN_FULL,
+            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= patience,
             Refusal::Invalid(_) => true,
             _ => false,
         };

@@ -20,6 +20,8 @@ use crate::table::{self, Table};
 
 /// Telling shards that a writer is done is a courtesy, since it would expire anyway.
 const FAREWELL: Duration = Duration::from_millis(500);
+/// Long enough for a full server to trim its log, so that a passing shortage costs no updates.
+const PATIENCE_WHEN_FULL: Duration = Duration::from_secs(10);
 
 /// One worker's connections to a cluster. Any number of threads may share it.
 ///
@@ -54,7 +56,10 @@ impl Client {
         spec.check()?;
         settings.check(spec.dim)?;
         let (description, routes) = self.operator.open_table(name, spec, bounds)?;
-        let handle = self.shared.state.lock().open(&description, &routes, settings)?;
+        let mut state = self.shared.state.lock();
+        let handle = state.open(&description, &routes, settings)?;
+        // Within the timeout, so that a caller hears the reason rather than that time ran out.
+        state.cache(handle)?.set_patience_when_full(PATIENCE_WHEN_FULL.min(self.shared.options.timeout / 2));
         Ok(Table { shared: self.shared.clone(), handle, description })
     }
 
