@@ -4,7 +4,7 @@
     torchrun --standalone --nproc-per-node 4 examples/train.py HOST:PORT
 
 On many hosts, run the second line on each, with torchrun's --nnodes and --rdzv-endpoint in place
-of --standalone.
+of --standalone. With --checkpoints, and torchrun's --max-restarts, the job outlives its workers.
 """
 
 import argparse
@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 import clicks
+import process_group
 import torch
 import torch.distributed as dist
 from models import MODELS
@@ -53,6 +54,10 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--cache-bytes", type=int, default=1 << 30, help="on each rank; 0 turns the cache off")
     add("--wire", choices=["f32", "int8"], default="f32")
     add("--prefetch", type=int, default=1, help="batches to look ahead (default: %(default)s)")
+    add("--checkpoints", type=Path, help="save in this folder, and resume from it")
+    add("--tables-url", help="where the servers save the rows (default: inside that folder)")
+    add("--save-every", type=int, default=1000, help="steps (default: %(default)s)")
+    add("--on-restart", choices=["roll back", "keep going"], default="roll back", help="the table")
     add("--report", type=Path, help="write the scores and every rank's counts here, as JSON")
     options = parser.parse_args(arguments)
     if options.steps is None and options.seconds is None and options.data is None:
@@ -72,7 +77,8 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         dense = torch.optim.Adam(model.parameters(), lr=options.dense_lr, fused=True)
         sparse = embank.torch.Optimizer(model)
 
-        step = 0
+        state = {"model": model, "dense": dense, "sparse": sparse}
+        step = resume(options, state)
         progress = Progress(options, step, device)
         loader = training_data(options, dist.get_rank(), dist.get_world_size(), first_step=step)
         inputs = {embedding: lambda batch: batch.ids}
@@ -86,10 +92,14 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
             sparse.step()
 
             step += 1
+            if step % options.save_every == 0:
+                save(options, state, step)
             if not progress.advance(len(labels), loss):
                 break
         sparse.flush()
         counts = progress.finish() | dataclasses.asdict(table.stats())
+        if step % options.save_every:
+            save(options, state, step)
 
         ranks: list[Any] = [None] * dist.get_world_size()
         dist.all_gather_object(ranks, counts)
@@ -126,6 +136,24 @@ def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
     else:
         batches = clicks.generate(HELDOUT_BATCH, seed=options.seed, rank=None)
     return islice(batches, math.ceil(options.heldout_samples / HELDOUT_BATCH))
+
+
+def save(options: argparse.Namespace, state: dict[str, Any], step: int) -> None:
+    if options.checkpoints:
+        embank.torch.save(options.checkpoints, state | {"step": step}, tables_url=options.tables_url)
+
+
+def resume(options: argparse.Namespace, state: dict[str, Any]) -> int:
+    """Returns the number of steps that are done already."""
+    if not options.checkpoints:
+        return 0
+    saved = embank.torch.resume(options.checkpoints, state, tables=options.on_restart)
+    if saved is None:
+        save(options, state, 0)  # So that a crash before the first save can be rolled back too.
+        return 0
+    if dist.get_rank() == 0:
+        print(f"resumed at step {saved['step']}", file=sys.stderr)
+    return int(saved["step"])
 
 
 class Progress:
@@ -175,11 +203,7 @@ def main() -> None:
     device = torch.device(options.device)
     if options.device == "cuda":
         torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)))
-    backend = "nccl" if options.device == "cuda" else "gloo"
-    if dist.is_torchelastic_launched():
-        dist.init_process_group(backend)
-    else:
-        dist.init_process_group(backend, store=dist.HashStore(), rank=0, world_size=1)
+    process_group.join("nccl" if options.device == "cuda" else "gloo")
     try:
         report = train(options, device)
     except (clicks.BadData, embank.Error) as error:

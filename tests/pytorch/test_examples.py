@@ -2,16 +2,20 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import uuid
 from pathlib import Path
 
+import launch
+import numpy as np
 import pytest
 import train
 from test_clicks import record, write
 
-from harness import Cluster
+import embank
+from harness import Cluster, wait_until
 
 EXAMPLES = Path(train.__file__).parent
 
@@ -63,3 +67,29 @@ def test_training_on_files(cluster, tmp_path):
     assert done.returncode == 1
     assert f"error: {data}:101: 1 tab-separated columns" in done.stderr
     assert "Traceback" not in done.stderr
+
+
+def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_path, monkeypatch, capfd):
+    mark = uuid.uuid4().hex
+    monkeypatch.setenv("MARK", mark)
+    monkeypatch.setenv("PET_MAX_RESTARTS", "1")
+    arguments = [cluster.address, "--steps", "600", "--batch", "64", "--heldout-samples", "0"]
+    arguments += ["--device", "cpu", "--checkpoints", str(tmp_path / "run"), "--save-every", "200"]
+    options = train.parse(arguments)
+    batches = [batch.ids for rank in range(2) for batch in train.training_data(options, rank, 2)]
+    expected = embank.Batch(np.concatenate([embank.Batch(ids).distinct for ids in batches]))
+    in_every_batch = expected.distinct[expected.counts.argmax()]
+
+    with embank.connect(cluster.address) as client, launch.Job(2, arguments) as job:
+        table = train.open_table(client, options)
+        # Past the first save, so that the cluster holds updates that must be rolled back.
+        wait_until(lambda: table.read([in_every_batch])[1][0] > 2 * 220, "step 220")
+        [victim] = set(processes_with(f"MARK={mark}")) & set(processes_with("LOCAL_RANK=1"))
+        os.kill(victim, signal.SIGKILL)
+        assert job.report()["steps"] == 600
+        assert "resumed at step" in capfd.readouterr().err
+        with pytest.raises(embank.HistoryChanged):
+            table.read([in_every_batch])
+
+    with embank.connect(cluster.address) as client:
+        assert client.table(options.table).read(expected)[1].tolist() == expected.counts.tolist()

@@ -1,5 +1,8 @@
 """Several ranks under DDP, as separate processes on a replicated cluster."""
 
+import pickle
+from functools import partial
+
 import pytest
 import torch
 import torch.distributed as dist
@@ -104,3 +107,62 @@ def test_ranks_agree_on_overflows_and_on_the_norm(table, tmp_path):
     results = on_ranks(2, overflow_in_one_ranks_rows_then_clip, table, tmp_path)
     assert results[0] == results[1] == (2**15, pytest.approx(norm))
     assert not any(versions_of(table))
+
+
+def trainer(table):
+    model = model_around(embank.torch.EmbeddingBag(table))
+    dense, sparse = torch.optim.Adam(model.parameters(), lr=0.01), embank.torch.Optimizer(model)
+    schedule = torch.optim.lr_scheduler.StepLR(sparse, step_size=7, gamma=0.5)
+    return {"model": model, "dense": dense, "sparse": sparse, "schedule": schedule}
+
+
+def train_steps(state, steps):
+    rank, ranks = (dist.get_rank(), dist.get_world_size()) if dist.is_initialized() else (0, 1)
+    model = nn.parallel.DistributedDataParallel(state["model"]) if ranks > 1 else state["model"]
+    for ids, targets in joint_batches(steps.stop)[steps.start :]:
+        state["dense"].zero_grad()
+        nn.functional.mse_loss(model(ids.chunk(ranks)[rank]), targets.chunk(ranks)[rank]).backward()
+        for name in "dense", "sparse", "schedule":
+            state[name].step()
+        state["sparse"].flush()
+        if ranks > 1:
+            dist.barrier()
+
+
+def save_at_step_10_of_20(folder, table, rank):
+    state = trainer(table)
+    assert embank.torch.resume(folder, state, tables="roll back") is None
+    for steps in range(5), range(5, 10):
+        train_steps(state, steps)
+        embank.torch.save(folder, state | {"step": steps.stop})
+    # The reason is rank 0's alone, but no rank may be left waiting, nor the last save spoilt.
+    with pytest.raises(pickle.UnpicklingError):
+        embank.torch.save(folder, state | {"step": folder})
+    train_steps(state, range(10, 20))
+    return weight_of(table), state["model"][1].weight
+
+
+def resume_and_finish(folder, table, rank):
+    state = trainer(table)
+    saved = embank.torch.resume(folder, state, tables="roll back")
+    train_steps(state, range(saved["step"], 20))
+    return weight_of(table), state["model"][1].weight
+
+
+def test_a_run_resumed_on_more_ranks_ends_as_if_it_had_not_stopped(table, tmp_path):
+    folder = tmp_path / "run"
+    [expected, _] = on_ranks(2, partial(save_at_step_10_of_20, folder), table, tmp_path)
+
+    before, state = weight_of(table), trainer(table)
+    assert embank.torch.resume(folder, state, tables="keep going") == {"step": 10}
+    assert state["schedule"].last_epoch == 10
+    state["model"][1] = nn.Linear(8, 2)
+    with pytest.raises(RuntimeError, match="size mismatch"):
+        embank.torch.resume(folder, state, tables="roll back")
+    assert torch.equal(weight_of(table), before)
+
+    for rows, dense in on_ranks(4, partial(resume_and_finish, folder), table, tmp_path):
+        assert_close(rows, expected[0])
+        assert_close(dense, expected[1])
+    with pytest.raises(embank.HistoryChanged):
+        weight_of(table)

@@ -11,6 +11,7 @@ them on the model's device; ``backward`` leaves their gradients with the table; 
         sparse.step()
 """
 
+from embank.torch._checkpoint import resume, save
 from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer, clip_grad_norm_
@@ -24,4 +25,6 @@ __all__ = [
     "Optimizer",
     "clip_grad_norm_",
     "prefetch",
+    "resume",
+    "save",
 ]
