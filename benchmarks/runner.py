@@ -1,0 +1,65 @@
+"""What the benchmark scripts share: running `embank bench`, and keeping figures in CSV files."""
+
+import csv
+import json
+import os
+import statistics
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1]
+RESULTS = ROOT / "benchmarks/results"
+
+
+def bench(flags, *, cores=None, planted=None):
+    """Runs `embank bench` to its end and returns its report. A failed version check raises.
+
+    `planted` names a deliberate bug to switch on, in the build that `make planted` makes.
+    """
+    bug = {"PYTHONPATH": str(ROOT / "target/planted"), "EMBANK_PLANTED": planted} if planted else {}
+    pinned = ["taskset", "--cpu-list", f"0-{cores - 1}"] if cores else []
+    command = [*pinned, sys.executable, "-m", "embank", "bench", "--json", *flags.split()]
+    return json.loads(
+        subprocess.run(command, stdout=subprocess.PIPE, env=os.environ | bug, check=True).stdout
+    )
+
+
+def figures(report):
+    """The figures that every comparison keeps, for each sample or for each id looked up."""
+    samples, lookups = report["samples"], report["lookups"]
+    exact = {
+        "k_samples_per_s": report["samples_per_s"] / 1e3,
+        "pulled": report["rows_pulled"] / lookups,
+        "pushed": report["rows_pushed"] / lookups,
+        "bytes": report["bytes_per_sample"],
+        "server_us": report["server_cpu_s"] / samples * 1e6,
+        "worker_us": report["worker_cpu_s"] / samples * 1e6,
+        "wait_mean_ms": report["wait_ms"]["mean"],
+        "wait_p99_ms": report["wait_ms"]["p99"],
+    }
+    return {name: f"{float(f'{value:.3g}'):g}" for name, value in exact.items()}
+
+
+def save(name, row):
+    """Adds a row to results/NAME.csv, and shows it."""
+    path = RESULTS / f"{name}.csv"
+    is_new = not path.exists()
+    RESULTS.mkdir(exist_ok=True)
+    with path.open("a") as file:
+        writer = csv.DictWriter(file, row, lineterminator="\n")
+        if is_new:
+            writer.writeheader()
+        writer.writerow(row)
+    print(*row.values(), sep=",", flush=True)
+
+
+def load(name):
+    """The rows of results/NAME.csv."""
+    with (RESULTS / f"{name}.csv").open() as file:
+        return list(csv.DictReader(file))
+
+
+def spread(values):
+    """The median and the range, as text."""
+    return f"{statistics.median(values):.3g} ({min(values):.3g} to {max(values):.3g})"

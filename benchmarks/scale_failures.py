@@ -1,0 +1,105 @@
+"""Three failures that only show at scale, each with a control in which it does show.
+
+    python benchmarks/scale_failures.py [storm] [flushes] [stragglers]
+
+Each runs 500 worker processes with narrow rows, and needs `make planted`, 32 cores and 60 GB. The exit status
+is 1 if a mark is missed or a control fails to fail.
+"""
+
+import argparse
+import sys
+
+import numpy as np
+from runner import bench, save
+
+SERVERS = 8
+HOT_ROWS = 10_000
+MAX_AGE = 30
+
+
+def mark(name, value, *, at_most=None, above=None):
+    """Records one figure, and returns whether it is where it should be."""
+    held = value <= at_most if above is None else value > above
+    limit = f"<= {at_most}" if above is None else f"> {above}"
+    save("scale_failures", {"figure": name, "value": f"{value:.3g}", "mark": limit, "held": held})
+    return held
+
+
+def storm(workers):
+    """10,000 rows are in every batch of every worker. Do they stay off the wire?"""
+
+    def run(workload, workers, flags):
+        return bench(f"--workload {workload} --servers {SERVERS} --workers {workers} --dim 4 {flags}")
+
+    def moved(report):
+        return (report["rows_pulled"] + report["rows_pushed"]) / report["counters"]["steps"]
+
+    def hot_share(report, flags):
+        # The rest of storm is standin, id for id. With no cache each hot row moves twice a step.
+        return (moved(report) - moved(run("standin", workers, flags))) / (2 * HOT_ROWS)
+
+    def frames(report):
+        return report["counters"]["frames_sent"] / report["counters"]["steps"] / SERVERS
+
+    cached, uncached = "--steps 400 --warmup 300 --cache-bytes 16MiB", "--steps 20 --no-cache"
+    many, few = run("storm", workers, cached), run("storm", workers // 10, cached)
+    control = run("storm", workers, uncached)
+    return [
+        mark("storm: hot rows moved against no cache", hot_share(many, cached), at_most=0.25),
+        mark("storm control: the same with no cache", hot_share(control, uncached), above=0.25),
+        mark(f"storm: frames a server a step at {workers // 10} workers", frames(few), above=0),
+        mark("storm: the same at all workers over that", frames(many) / frames(few), at_most=1.1),
+    ]
+
+
+def flushes(workers):
+    """All workers start together, in lockstep and with equal bounds. Do their flushes come in waves?"""
+    common = f"--workload criteo --servers {SERVERS} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    common += " --barrier --per-step --cache-bytes 2MiB --steps 400 --warmup 100 --step-ms 50"
+
+    def peak(flags, planted=None):
+        # By step 100 the caches are full; max_age first expires after that. The last step prefetches nothing.
+        report = bench(f"{common} {flags}", planted=planted)
+        assert report["warmup_s"] < MAX_AGE * 0.8 < MAX_AGE < report["warmup_s"] + report["seconds"]
+        rows = np.array(report["rows_by_step"])[100:-1]
+        return (rows.max(axis=0) / np.median(rows, axis=0)).max()
+
+    return [
+        mark("flushes: a shard's busiest step over its median", peak(""), at_most=1.25),
+        mark("flushes: the same through a failover", peak("--kill-server"), at_most=1.25),
+        mark("flushes control: one timer for all rows", peak("", "flushes-in-lockstep"), above=1.25),
+        mark(
+            "flushes control: copies lost in a failover",
+            peak("--kill-server", "failover-forgets-copies"),
+            above=1.25,
+        ),
+    ]
+
+
+def stragglers(workers):
+    """A tenth of the workers are paused and a tenth are killed. Do the others notice?"""
+    common = f"--workload criteo --servers {SERVERS} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    # The sleep leaves cores free, so that waits are for servers and not for the scheduler.
+    common += " --step-ms 100 --steps 300 --warmup 150"
+    faults = "--pause-workers 0.1 --kill-workers 0.1 --pause-seconds 12 --faults-at 0.5"
+
+    def p99(flags):
+        return bench(f"{common} {flags}")["wait_ms"]["p99"]
+
+    def rise(flags):
+        return p99(f"{flags} {faults}") / p99(flags)
+
+    return [
+        mark("stragglers: the others' p99 wait over an undisturbed run's", rise(""), at_most=1.2),
+        mark("stragglers control: the same with a barrier", rise("--barrier --steps 200"), above=1.2),
+    ]
+
+
+if __name__ == "__main__":
+    benchmarks = {benchmark.__name__: benchmark for benchmark in (storm, flushes, stragglers)}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("names", nargs="*", default=list(benchmarks))
+    parser.add_argument("--workers", type=int, default=500)
+    arguments = parser.parse_args()
+    held = [held for name in arguments.names for held in benchmarks[name](arguments.workers)]
+    sys.exit(not all(held))
