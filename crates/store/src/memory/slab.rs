@@ -1,26 +1,33 @@
 //! Fixed-size slots that never move, on huge pages.
 //!
-//! Each chunk is twice the size of the one before, so a tiny table costs a few hundred bytes and a
-//! huge one a few dozen mappings. Mapped memory is only paid for once it is touched.
+//! The first touch of a huge page costs from 0.1 ms, to zero it, up to 20 ms on a virtual machine whose host has
+//! to find it. A shard must not wait for that, so chunks are touched beforehand on other threads.
 
-use std::ops::{Deref, DerefMut};
+use std::collections::VecDeque;
+use std::thread::JoinHandle;
 
 use memmap2::{MmapMut, MmapOptions};
 
-const LINE_BYTES: usize = 64;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Two huge pages, and room for several of the widest slots.
+const CHUNK_BYTES: usize = 4 << 20;
+const SMALL_PAGE_BYTES: usize = 4096;
 
-/// A growing array of zeroed slots. Slots are aligned to the largest power of two, up to a cache line,
-/// that divides their size.
+/// The most chunks that are made ready before they are needed.
+const MAX_CHUNKS_AHEAD: usize = 8;
+
+/// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
     slot_bytes: usize,
-    chunks: Vec<Chunk>,
+    slots_a_chunk: u32,
     len: u32,
+    chunks: Vec<MmapMut>,
+    ahead: VecDeque<JoinHandle<MmapMut>>,
 }
 
 impl Slab {
     pub fn new(slot_bytes: usize) -> Self {
-        Self { slot_bytes, chunks: Vec::new(), len: 0 }
+        let slots_a_chunk = (CHUNK_BYTES / slot_bytes) as u32;
+        Self { slot_bytes, slots_a_chunk, len: 0, chunks: Vec::new(), ahead: VecDeque::new() }
     }
 
     pub fn len(&self) -> u32 {
@@ -32,8 +39,8 @@ impl Slab {
     pub fn push(&mut self) -> u32 {
         let slot = self.len;
         self.len = slot.checked_add(1).expect("a slab holds fewer than 2^32 slots");
-        if self.len.is_power_of_two() {
-            self.chunks.push(Chunk::zeroed(self.len as usize * self.slot_bytes));
+        if slot.is_multiple_of(self.slots_a_chunk) {
+            self.grow();
         }
         slot
     }
@@ -50,7 +57,7 @@ impl Slab {
         &mut self.chunks[chunk][offset..offset + self.slot_bytes]
     }
 
-    /// The memory in use, leaving out the untouched rest of the last huge page.
+    /// The memory in use, leaving out the few chunks that wait for slots.
     pub fn bytes(&self) -> u64 {
         u64::from(self.len) * self.slot_bytes as u64
     }
@@ -58,57 +65,39 @@ impl Slab {
     #[inline]
     fn locate(&self, slot: u32) -> (usize, usize) {
         debug_assert!(slot < self.len);
-        let place = slot as usize + 1;
-        let chunk = place.ilog2() as usize;
-        (chunk, (place - (1 << chunk)) * self.slot_bytes)
+        ((slot / self.slots_a_chunk) as usize, (slot % self.slots_a_chunk) as usize * self.slot_bytes)
     }
-}
 
-enum Chunk {
-    /// Too small for a huge page. Its first `start` bytes are padding up to a cache line.
-    Heap {
-        bytes: Vec<u8>,
-        start: usize,
-    },
-    Mapped(MmapMut),
-}
-
-impl Chunk {
-    fn zeroed(length: usize) -> Self {
-        if length < HUGE_PAGE_BYTES {
-            let bytes = vec![0; length + LINE_BYTES];
-            let start = bytes.as_ptr().addr().wrapping_neg() % LINE_BYTES;
-            return Self::Heap { bytes, start };
+    #[cold]
+    fn grow(&mut self) {
+        // A small table stays on small pages, and pays only for those that it touches.
+        if self.chunks.is_empty() {
+            return self.chunks.push(map(false));
         }
-        // Linux aligns a mapping to huge pages if its length is a multiple of them.
-        let length = length.next_multiple_of(HUGE_PAGE_BYTES);
-        let pages =
-            MmapOptions::new().len(length).no_reserve_swap().map_anon().expect("out of address space");
-        // Small pages work too, only more slowly.
-        #[cfg(target_os = "linux")]
-        let _ = pages.advise(memmap2::Advice::HugePage);
-        Self::Mapped(pages)
+        // The lead grows while chunks are needed before they are ready, and shrinks back to one otherwise.
+        let is_late = self.ahead.front().is_some_and(|next| !next.is_finished());
+        let lead = if is_late { self.ahead.len() + 2 } else { self.ahead.len().saturating_sub(1) };
+        let next = self.ahead.pop_front();
+        for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD) {
+            // Mapped here, one after the other, so that the kernel can merge the mappings.
+            let chunk = map(true);
+            self.ahead.extend(std::thread::Builder::new().name("touch-pages".into()).spawn(|| touch(chunk)));
+        }
+        self.chunks.push(next.and_then(|next| next.join().ok()).unwrap_or_else(|| map(true)));
     }
 }
 
-impl Deref for Chunk {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Heap { bytes, start } => &bytes[*start..],
-            Self::Mapped(pages) => pages,
-        }
-    }
+fn map(on_huge_pages: bool) -> MmapMut {
+    // Linux aligns a mapping to huge pages if its length is a multiple of them.
+    let chunk =
+        MmapOptions::new().len(CHUNK_BYTES).no_reserve_swap().map_anon().expect("out of address space");
+    // Either size of page works, so the advice may fail.
+    #[cfg(target_os = "linux")]
+    let _ = chunk.advise(if on_huge_pages { memmap2::Advice::HugePage } else { memmap2::Advice::NoHugePage });
+    chunk
 }
 
-impl DerefMut for Chunk {
-    #[inline]
-    fn deref_mut(&mut self) -> &mut [u8] {
-        match self {
-            Self::Heap { bytes, start } => &mut bytes[*start..],
-            Self::Mapped(pages) => pages,
-        }
-    }
+fn touch(mut chunk: MmapMut) -> MmapMut {
+    chunk.iter_mut().step_by(SMALL_PAGE_BYTES).for_each(|byte| *std::hint::black_box(byte) = 0);
+    chunk
 }
