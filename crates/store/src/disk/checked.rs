@@ -1,11 +1,9 @@
 //! What all files share: a versioned, checksummed header, and one kind of error for bytes that are wrong.
 
 use std::fmt::Display;
-use std::io::{self, IoSlice};
+use std::io;
 
 use crc_fast::{CrcAlgorithm, Digest};
-
-use crate::Fs;
 
 /// A file has this suffix until it is whole. Recovery removes such files.
 pub(super) const DRAFT_SUFFIX: &str = ".draft";
@@ -56,12 +54,4 @@ pub(super) fn unwrap<'a>(name: &str, header: &'a [u8]) -> io::Result<&'a [u8]> {
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
     Ok(body)
-}
-
-/// Makes a file that holds only a header, atomically and durably.
-pub(super) fn save(fs: &mut impl Fs, name: &str, body: &[u8]) -> io::Result<()> {
-    let draft = format!("{name}{DRAFT_SUFFIX}");
-    fs.create(&draft)?;
-    fs.write(&draft, 0, &mut [IoSlice::new(&wrap(body))])?;
-    fs.publish(&draft, name)
 }

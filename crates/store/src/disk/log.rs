@@ -2,6 +2,9 @@
 //!
 //! A file is synced before the next is made, so only the newest can be torn. Files before a gap in the
 //! serial numbers were being removed when the process died; a reset leaves such a gap on purpose.
+//!
+//! Some trimmed files are kept as spares and written over. That needs no new pages and no change to the file
+//! system's journal, which are most of the cost of an append.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -9,15 +12,20 @@ use std::io::{self, IoSlice};
 use embank_wire::{Epoch, LogIndex};
 use zerocopy::IntoBytes;
 
-use super::checked::damage;
+use super::checked::{DRAFT_SUFFIX, damage};
 use super::log_file::{LogFile, Progress};
 use super::{Record, Recovered, SegmentSpan};
 use crate::Fs;
+
+/// The most that spare files may hold. They are kept only while the disk has this much free, too.
+const MAX_SPARE_BYTES: u64 = 1 << 30;
 
 pub(super) struct Log {
     /// Synced and full, oldest first.
     closed: VecDeque<LogFile>,
     newest: LogFile,
+    /// Each one's name and length. They pass for drafts, so a restart removes them.
+    spares: Vec<(String, u64)>,
     progress: Progress,
 }
 
@@ -37,8 +45,9 @@ impl Log {
             }
             closed.push_back(file);
         }
-        let newest = closed.pop_back().map_or_else(|| LogFile::create(fs, 0, Default::default()), Ok)?;
-        let mut log = Self { closed, newest, progress: Progress::default() };
+        let newest =
+            closed.pop_back().map_or_else(|| LogFile::create(fs, 0, Default::default(), None), Ok)?;
+        let mut log = Self { closed, newest, spares: Vec::new(), progress: Progress::default() };
         let (base, last) = (log.base(), log.newest.last());
         log.progress.committed = committed.clamp(base.1, last.1);
         log.cut_newest(fs)?;
@@ -57,9 +66,14 @@ impl Log {
     /// Replaces whatever log there is with an empty one that follows `base`.
     pub fn start_anew(fs: &mut impl Fs, base: (Epoch, LogIndex)) -> io::Result<Self> {
         let old = serials(fs)?;
-        let newest = LogFile::create(fs, old.last().map_or(0, |serial| serial + 2), base)?;
+        let newest = LogFile::create(fs, old.last().map_or(0, |serial| serial + 2), base, None)?;
         remove_all(fs, &old)?;
-        Ok(Self { closed: VecDeque::new(), newest, progress: Progress { synced: base.1, committed: base.1 } })
+        Ok(Self {
+            closed: VecDeque::new(),
+            spares: Vec::new(),
+            newest,
+            progress: Progress { synced: base.1, committed: base.1 },
+        })
     }
 
     pub fn covers(&self, span: SegmentSpan) -> bool {
@@ -75,7 +89,8 @@ impl Log {
     ) -> io::Result<()> {
         if self.newest.bytes() >= file_bytes && self.newest.last() != self.newest.base() {
             self.sync(fs)?;
-            let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last())?;
+            let spare = self.spares.pop().map(|(name, _)| name);
+            let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last(), spare)?;
             self.closed.push_back(std::mem::replace(&mut self.newest, next));
         }
         let offset = self.newest.bytes();
@@ -114,10 +129,33 @@ impl Log {
     }
 
     pub fn trim(&mut self, fs: &mut impl Fs, through: LogIndex) -> io::Result<()> {
+        if self.closed.front().is_none_or(|oldest| oldest.last().1 > through) {
+            return Ok(());
+        }
         while let Some(oldest) = self.closed.pop_front_if(|oldest| oldest.last().1 <= through) {
-            fs.remove(&oldest.name)?;
+            if self.spares.iter().map(|(_, bytes)| bytes).sum::<u64>() + oldest.bytes() > MAX_SPARE_BYTES {
+                fs.remove(&oldest.name)?;
+                continue;
+            }
+            let name = format!("spare-{}{DRAFT_SUFFIX}", oldest.serial);
+            fs.rename(&oldest.name, &name)?;
+            self.spares.push((name, oldest.bytes()));
+        }
+        // A spare's old name must not come back once it has been written over.
+        fs.sync_names()?;
+        self.yield_room(fs)
+    }
+
+    /// Removes the spare files if the disk is getting full.
+    pub fn yield_room(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        if !self.spares.is_empty() && fs.free_bytes()? < MAX_SPARE_BYTES {
+            self.remove_spares(fs)?;
         }
         Ok(())
+    }
+
+    pub fn remove_spares(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        self.spares.drain(..).try_for_each(|(name, _)| fs.remove(&name))
     }
 
     pub fn read(&self, fs: &mut impl Fs, from: LogIndex, max_bytes: usize) -> io::Result<Vec<Record>> {

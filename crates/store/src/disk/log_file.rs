@@ -6,7 +6,7 @@
 //! each sync a *seal*, a header with no record, is left at the end to vouch for the last records too; the
 //! next record overwrites it.
 
-use std::io;
+use std::io::{self, IoSlice};
 
 use bytes::Bytes;
 use embank_wire::{Epoch, LogIndex};
@@ -14,7 +14,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::Record;
-use super::checked::{self, MAX_PAYLOAD_BYTES, WRAPPING_BYTES, checksum, damage};
+use super::checked::{self, DRAFT_SUFFIX, MAX_PAYLOAD_BYTES, WRAPPING_BYTES, checksum, damage};
 use crate::Fs;
 
 const FILE_HEADER_BYTES: usize = size_of::<FileHeader>() + WRAPPING_BYTES;
@@ -71,12 +71,26 @@ pub(super) struct LogFile {
 }
 
 impl LogFile {
-    /// Makes an empty file, durably.
-    pub fn create(fs: &mut impl Fs, serial: u64, base: (Epoch, LogIndex)) -> io::Result<Self> {
+    /// Makes a file with no records, durably, out of the file called `spare` if there is one.
+    pub fn create(
+        fs: &mut impl Fs,
+        serial: u64,
+        base: (Epoch, LogIndex),
+        spare: Option<String>,
+    ) -> io::Result<Self> {
         let header =
             FileHeader { serial: serial.into(), base_epoch: base.0.0.into(), base_index: base.1.0.into() };
         let file = Self::empty(&header);
-        checked::save(fs, &file.name, header.as_bytes())?;
+        let draft = match spare {
+            Some(spare) => spare,
+            None => {
+                let draft = format!("{}{DRAFT_SUFFIX}", file.name);
+                fs.create(&draft)?;
+                draft
+            }
+        };
+        fs.write(&draft, 0, &mut [IoSlice::new(&checked::wrap(header.as_bytes()))])?;
+        fs.publish(&draft, &file.name)?;
         Ok(file)
     }
 

@@ -210,7 +210,8 @@ impl<F: Fs> Disk<F> {
             }
             Command::Reset { after } => self.reset(after)?,
             Command::BeginSegment { position } => {
-                self.usable_log()?;
+                let (log, fs) = self.usable_log()?;
+                log.yield_room(fs)?;
                 self.writer = Some(SegmentWriter::begin(&mut self.fs, position)?);
             }
             Command::WriteBlock(block) => return self.write_block(&block).map(Some),
@@ -282,12 +283,18 @@ impl<F: Fs> Disk<F> {
         self.abandon_segment()?;
         self.reader = None;
         segment::remove(&mut self.fs)?;
+        if let Some(log) = &mut self.log {
+            log.remove_spares(&mut self.fs)?;
+        }
         self.log = Some(Log::start_anew(&mut self.fs, after)?);
         Ok(())
     }
 
     fn write_block(&mut self, block: &[u8]) -> io::Result<Completion> {
         let Some(writer) = &mut self.writer else { return Ok(Completion::SegmentAbandoned) };
+        if let Some(log) = &mut self.log {
+            log.yield_room(&mut self.fs)?;
+        }
         if self.fs.free_bytes()? >= self.settings.reserve_bytes + block.len() as u64 {
             match writer.write(&mut self.fs, block) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
