@@ -132,7 +132,7 @@ impl Workload {
     }
 
     /// The `part`th of `parts` shares of all the ids that the workload starts with.
-    pub(crate) fn share_of_ids(&self, part: u32, parts: u32) -> Result<impl Iterator<Item = RowId> + use<>> {
+    pub fn share_of_ids(&self, part: u32, parts: u32) -> Result<impl Iterator<Item = RowId> + use<>> {
         let seed = self.seed;
         Ok((u64::from(part)..self.row_count()?)
             .step_by(parts as usize)
