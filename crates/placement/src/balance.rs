@@ -112,7 +112,7 @@ fn end_move(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
     let stays = pair.members().find(|holder| holder.server != replaces);
     if !map.is_running(member)
         || map.servers[&member.server].drained
-        || watch.is_ailing(member)
+        || watch.is_unfit(member)
         || watch.is_cut(pair.primary, member)
     {
         map.shards[shard.0 as usize].learner = None;
@@ -141,7 +141,7 @@ fn recall_keeper(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
             .is_some_and(|kept| kept.rows != RowsHeld::Missing && kept.tip >= log.base)
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
-            && !watch.is_ailing(member)
+            && !watch.is_unfit(member)
             && !watch.is_cut(pair.primary, member)
     });
     map.shards[shard.0 as usize].learner = keeper.map(|member| Learner { member, replaces: backup.server });

@@ -57,8 +57,8 @@ struct Price {
     cannot_talk: bool,
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
-    primary_ailing: bool,
-    backup_ailing: bool,
+    primary_unfit: bool,
+    backup_unfit: bool,
     no_backup: bool,
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
@@ -104,8 +104,8 @@ fn cheapest_pair(
         is_possible.then(|| Price {
             cannot_talk: backup.is_some_and(|backup| watch.is_cut(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
-            primary_ailing: watch.is_ailing(primary),
-            backup_ailing: backup.is_some_and(|backup| watch.is_ailing(backup)),
+            primary_unfit: watch.is_unfit(primary),
+            backup_unfit: backup.is_some_and(|backup| watch.is_unfit(backup)),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
             cuts: watch.cuts_of(primary) + backup.map_or(0, |backup| watch.cuts_of(backup)),

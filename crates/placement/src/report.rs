@@ -21,6 +21,8 @@ pub struct Report {
     pub silent_leader: Option<CoordinatorId>,
     /// It was asked to stop.
     pub leaving: bool,
+    /// Its disk has no room for writes.
+    pub disk_full: bool,
     /// Its previous run synced its logs before it stopped.
     pub clean_start: bool,
     /// Every replica that it has.
@@ -102,6 +104,7 @@ impl Reporter {
             revision: 0,
             silent_leader: None,
             leaving: false,
+            disk_full: false,
             clean_start,
             replicas: Vec::new(),
         };
@@ -137,6 +140,11 @@ impl Reporter {
     pub fn leave(&mut self) {
         self.last.leaving = true;
         self.sent = None;
+    }
+
+    /// Says whether the disk has room. If it stays full, the shards go to servers that have some.
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.last.disk_full = is_full;
     }
 
     /// The report for every coordinator, if one is due or a replica has news.

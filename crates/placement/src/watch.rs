@@ -15,6 +15,8 @@ use crate::vouch::{self, Witness};
 const MASS_SILENCE: u32 = 5;
 /// How long a server must have been reporting before shards are moved to it by choice.
 const PROBATION: u32 = 2;
+/// How long a disk may be full before its shards are taken elsewhere.
+const FULL_PATIENCE: u32 = 2;
 /// How long two servers are kept apart after one could not replicate to the other.
 const CUT_REMEMBERED: u32 = 10;
 
@@ -43,6 +45,8 @@ struct Heard {
     since: Time,
     /// When it last had our map, or at least a newer one than before.
     informed: Time,
+    /// When its disk last had room.
+    had_room: Time,
 }
 
 impl Watch {
@@ -72,13 +76,14 @@ impl Watch {
         let is_stuck =
             |heard: &&Heard| heard.report.revision == report.revision && report.revision < map.revision;
         let informed = previous.filter(is_stuck).map_or(self.now, |heard| heard.informed);
+        let had_room = previous.filter(|_| report.disk_full).map_or(self.now, |heard| heard.had_room);
         report.replicas.retain(|replica| replica.shard.0 < map.settings.shards);
         for replica in &report.replicas {
             let floor = self.floors.entry(replica.shard).or_default();
             *floor = replica.committed.max(*floor);
             self.note_complaints(map, report.member, replica);
         }
-        self.servers.insert(report.member.server, Heard { report, at: self.now, since, informed });
+        self.servers.insert(report.member.server, Heard { report, at: self.now, since, informed, had_room });
     }
 
     fn note_complaints(&mut self, map: &ClusterMap, primary: Member, replica: &ReplicaReport) {
@@ -162,20 +167,28 @@ impl Watch {
         vouch::eligible(map.placement(shard), map.settings.durability, floor, &witnesses)
     }
 
-    /// Whether it reports, but should be relieved: it is leaving, its disk has stalled, or maps do not reach it.
+    /// Whether it reports, but should be relieved: it is leaving, its disk has stalled or stays full,
+    /// or maps do not reach it.
     pub fn is_ailing(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
             report.leaving
                 || report.replicas.iter().any(|replica| replica.disk_stalled)
                 || heard.at >= heard.informed + self.timeout
+                || heard.at >= heard.had_room + self.timeout * FULL_PATIENCE
         })
+    }
+
+    /// Whether it should be given nothing. Servers that share a disk fill up together, so this is
+    /// true of them all well before any counts as ailing.
+    pub fn is_unfit(&self, member: Member) -> bool {
+        self.is_ailing(member) || self.report(member).is_some_and(|report| report.disk_full)
     }
 
     /// Whether it has been well for long enough to be given work that could wait.
     pub fn is_steady(&self, member: Member) -> bool {
         self.report(member).is_some()
-            && !self.is_ailing(member)
+            && !self.is_unfit(member)
             && self.cuts_of(member) == 0
             && self.now >= self.servers[&member.server].since + self.timeout * PROBATION
     }

@@ -79,6 +79,7 @@ impl Cluster {
             revision: self.map().revision,
             silent_leader: None,
             leaving: false,
+            disk_full: false,
             clean_start: false,
             replicas: replicas.collect(),
         }

@@ -245,6 +245,7 @@ impl Process {
         });
         let replicas: Vec<ReplicaReport> =
             self.replicas.values().map(|hosted| hosted.replica.report()).collect();
+        self.reporter.set_disk_full(!room.disk);
         if let Some(report) = self.reporter.poll_report(now, replicas) {
             for coordinator in 0..env.plan.coordinators {
                 env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone()));

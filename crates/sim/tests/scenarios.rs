@@ -229,6 +229,23 @@ fn a_full_holder_refuses_writes_clearly_and_keeps_what_it_has() {
 }
 
 #[test]
+fn a_disk_that_stays_full_is_relieved_unless_all_are_full() {
+    let full = Room { memory: true, disk: false };
+    stage(3, as_is, |world, primary, _| {
+        world.inject(Fault::SetRoom(primary, full));
+        assert!(trains(world, 4.0) && !world.holders(0).contains(&primary));
+    });
+    stage(3, as_is, |world, primary, backup| {
+        for server in [primary, backup, 3 - primary - backup] {
+            world.inject(Fault::SetRoom(server, full));
+            world.run_for(seconds(0.2));
+        }
+        world.run_for(seconds(10.0));
+        assert_eq!(world.holders(0), [primary, backup]);
+    });
+}
+
+#[test]
 fn a_power_cut_of_everything_is_survived_even_with_one_disk_from_an_earlier_epoch() {
     stage(2, as_is, |world, primary, backup| {
         world.inject(Fault::CopyDisk(primary));
