@@ -23,7 +23,7 @@ use crate::{memory, protocol, synchronous, units, worker};
 pub struct Launcher {
     /// The executable.
     pub program: PathBuf,
-    /// What stands between it and a subcommand, such as `-m embank`.
+    /// What stands between it and a subcommand, such as a Python script.
     pub prefix: Vec<OsString>,
     /// This run's own arguments, from `bench` on.
     pub arguments: Vec<OsString>,
