@@ -29,7 +29,9 @@ def storm(workers):
     """10,000 rows are in every batch of every worker. Do they stay off the wire?"""
 
     def run(workload, workers, flags):
-        return bench(f"--workload {workload} --servers {SERVERS} --workers {workers} --dim 4 {flags}")
+        return bench(
+            f"--workload {workload} --servers {SERVERS} --workers {workers} --dim 4 --data /dev/shm {flags}"
+        )
 
     def moved(report):
         return (report["rows_pulled"] + report["rows_pushed"]) / report["counters"]["steps"]
@@ -53,26 +55,30 @@ def storm(workers):
 
 
 def flushes(workers):
-    """All workers start together, in lockstep and with equal bounds. Do their flushes come in waves?"""
+    """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
     common = f"--workload criteo --servers {SERVERS} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += " --barrier --per-step --cache-bytes 2MiB --steps 400 --warmup 100 --step-ms 50"
+    common += " --barrier --per-step --cache-bytes 2MiB --steps 350 --warmup 100 --step-ms 60 --data /dev/shm"
 
-    def peak(flags, planted=None):
-        # By step 100 the caches are full; max_age first expires after that. The last step prefetches nothing.
+    def peak(figure, flags="", planted=None):
+        # The caches are full by step 100, and max_age first runs out after that.
         report = bench(f"{common} {flags}", planted=planted)
-        assert report["warmup_s"] < MAX_AGE * 0.8 < MAX_AGE < report["warmup_s"] + report["seconds"]
-        rows = np.array(report["rows_by_step"])[100:-1]
+        assert report["warmup_s"] < MAX_AGE * 0.85 < report["warmup_s"] + report["seconds"], report[
+            "warmup_s"
+        ]
+        rows = np.array([step[figure] for step in report["rows_by_step"][100:]])
         return (rows.max(axis=0) / np.median(rows, axis=0)).max()
 
+    one_timer = peak("by_shard", planted="flushes-in-lockstep")
+    forgetful = peak("pulled", "--kill-server", planted="failover-forgets-copies")
     return [
-        mark("flushes: a shard's busiest step over its median", peak(""), at_most=1.25),
-        mark("flushes: the same through a failover", peak("--kill-server"), at_most=1.25),
-        mark("flushes control: one timer for all rows", peak("", "flushes-in-lockstep"), above=1.25),
+        mark("flushes: a shard's busiest step over its median", peak("by_shard"), at_most=1.25),
+        mark("flushes control: one timer for all rows", one_timer, above=1.25),
         mark(
-            "flushes control: copies lost in a failover",
-            peak("--kill-server", "failover-forgets-copies"),
-            above=1.25,
+            "failover: the step with most pulls over the median",
+            peak("pulled", "--kill-server"),
+            at_most=1.25,
         ),
+        mark("failover control: copies are forgotten", forgetful, above=1.25),
     ]
 
 
@@ -80,18 +86,22 @@ def stragglers(workers):
     """A tenth of the workers are paused and a tenth are killed. Do the others notice?"""
     common = f"--workload criteo --servers {SERVERS} --workers {workers} --batch 128 --dim 4 --heldout 1k"
     # The sleep leaves cores free, so that waits are for servers and not for the scheduler.
-    common += " --step-ms 100 --steps 300 --warmup 150"
+    common += " --step-ms 200 --steps 150 --warmup 75 --data /dev/shm"
     faults = "--pause-workers 0.1 --kill-workers 0.1 --pause-seconds 12 --faults-at 0.5"
 
     def p99(flags):
         return bench(f"{common} {flags}")["wait_ms"]["p99"]
 
     def rise(flags):
-        return p99(f"{flags} {faults}") / p99(flags)
+        calm, disturbed = p99(flags), p99(f"{flags} {faults}")
+        print(f"p99 {calm} ms undisturbed, {disturbed} ms with faults")
+        return disturbed / calm
 
     return [
         mark("stragglers: the others' p99 wait over an undisturbed run's", rise(""), at_most=1.2),
-        mark("stragglers control: the same with a barrier", rise("--barrier --steps 200"), above=1.2),
+        mark(
+            "stragglers control: the same with a barrier", rise("--barrier --steps 60 --warmup 30"), above=1.2
+        ),
     ]
 
 

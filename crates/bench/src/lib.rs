@@ -28,6 +28,6 @@ pub mod workload;
 
 pub use job::Job;
 pub use options::Options;
-pub use protocol::Counters;
+pub use protocol::{Counters, Moved};
 pub use run::{Launcher, run};
 pub use worker::{Store, work};

@@ -72,8 +72,27 @@ pub(crate) struct Step {
     /// The part of it in lookup.
     pub lookup_us: u32,
     pub is_measured: bool,
-    /// With `--per-step`, the rows pulled from and pushed to each shard.
-    pub rows_by_shard: Vec<u64>,
+    /// With `--per-step`.
+    pub moved: Option<Moved>,
+}
+
+/// Rows that crossed the network.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Moved {
+    /// From all shards.
+    pub pulled: u64,
+    /// Pulled and pushed, for each shard.
+    pub by_shard: Vec<u64>,
+}
+
+impl Moved {
+    /// Applies `operation` to each pair of figures.
+    pub(crate) fn combine(mut self, other: &Self, operation: fn(u64, u64) -> u64) -> Self {
+        self.pulled = operation(self.pulled, other.pulled);
+        self.by_shard.resize(other.by_shard.len(), 0);
+        self.by_shard.iter_mut().zip(&other.by_shard).for_each(|(own, &other)| *own = operation(*own, other));
+        self
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 
 use crate::cluster::Cluster;
-use crate::protocol::{Counters, Cpu, Outcome, Step};
+use crate::protocol::{Counters, Cpu, Moved, Outcome, Step};
 use crate::tally::Expected;
 
 pub(crate) struct Record {
@@ -25,8 +25,8 @@ pub(crate) struct Record {
     pub waits_us: Histogram<u64>,
     pub lookups_us: Histogram<u64>,
     pub timeline: Vec<Second>,
-    /// With `--per-step`: for each step, the rows that all workers moved to and from each shard.
-    pub rows_by_step: Vec<Vec<u64>>,
+    /// With `--per-step`: for each step, the rows that all workers moved.
+    pub rows_by_step: Vec<Moved>,
     pub counters: Counters,
     pub server_killed_at_s: Option<f64>,
     pub worker_peak_memory_bytes: u64,
@@ -96,8 +96,8 @@ impl Record {
                 self.waits_us += u64::from(step.wait_us);
                 self.lookups_us += u64::from(step.lookup_us);
             }
-            if !step.rows_by_shard.is_empty() {
-                self.add_rows(self.steps_done[worker], &step.rows_by_shard);
+            if let Some(moved) = &step.moved {
+                self.add_moved(self.steps_done[worker], moved);
             }
             self.steps_done[worker] += 1;
         }
@@ -130,11 +130,10 @@ impl Record {
         self.timeline.iter().nth_back(1).map_or(0, |second| second.samples)
     }
 
-    fn add_rows(&mut self, step: usize, rows_by_shard: &[u64]) {
-        if self.rows_by_step.len() <= step {
-            self.rows_by_step.resize(step + 1, vec![0; rows_by_shard.len()]);
-        }
-        self.rows_by_step[step].iter_mut().zip(rows_by_shard).for_each(|(total, rows)| *total += rows);
+    fn add_moved(&mut self, step: usize, moved: &Moved) {
+        self.rows_by_step.resize(self.rows_by_step.len().max(step + 1), Moved::default());
+        let total = &mut self.rows_by_step[step];
+        *total = std::mem::take(total).combine(moved, u64::saturating_add);
     }
 
     fn completed(&self, reading: Reading) -> Reading {

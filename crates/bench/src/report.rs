@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 
-use crate::protocol::Counters;
+use crate::protocol::{Counters, Moved};
 use crate::record::{Reading, Record};
 use crate::score::Score;
 use crate::verify::Check;
@@ -44,7 +44,7 @@ pub(crate) struct Report {
     pub counters: Counters,
     pub timeline: Vec<Second>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub rows_by_step: Vec<Vec<u64>>,
+    pub rows_by_step: Vec<Moved>,
 }
 
 /// What was run.

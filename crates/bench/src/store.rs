@@ -9,7 +9,7 @@ use embank_rows::{Batch, Version};
 use serde_json::Value;
 
 use crate::job::Job;
-use crate::protocol::Counters;
+use crate::protocol::{Counters, Moved};
 use crate::worker::Store;
 
 /// The client's figures that are not counts of events, and so cannot be subtracted or added up.
@@ -93,8 +93,9 @@ impl Store for Connection {
         Ok(counters)
     }
 
-    fn rows_by_shard(&self) -> Vec<u64> {
-        self.table.stats().rows_moved
+    fn moved(&self) -> Moved {
+        let stats = self.table.stats();
+        Moved { pulled: stats.rows_pulled, by_shard: stats.rows_moved }
     }
 }
 

@@ -15,7 +15,7 @@ use crate::job::{Fate, Job, Part};
 use crate::line::Line;
 use crate::meter;
 use crate::model::{Input, Model};
-use crate::protocol::{Counters, Cpu, Note, Order, Outcome, Progress, Step};
+use crate::protocol::{Counters, Cpu, Moved, Note, Order, Outcome, Progress, Step};
 use crate::tally::Tally;
 use crate::workload::{Reader, Samples, Stream};
 
@@ -34,9 +34,9 @@ pub trait Store {
     fn flush(&mut self) -> Result<()>;
     /// At least `rows_pulled` and `rows_pushed`.
     fn counters(&self) -> Result<Counters>;
-    /// Rows pulled and pushed so far, for each shard.
-    fn rows_by_shard(&self) -> Vec<u64> {
-        Vec::new()
+    /// The rows moved so far.
+    fn moved(&self) -> Moved {
+        Moved::default()
     }
 }
 
@@ -164,7 +164,7 @@ impl<'a> Worker<'a> {
     /// step's update, and so can share its frames.
     fn step(&mut self, store: &mut impl Store, share_after: f64) -> Result<Step> {
         let Job { training, cache, .. } = self.job;
-        let moved_before = if training.per_step { store.rows_by_shard() } else { Vec::new() };
+        let moved_before = training.per_step.then(|| store.moved());
         let mut wait = Duration::ZERO;
         if let Some((_, ahead)) = self.queue.get(cache.prefetch).filter(|_| cache.prefetch > 0) {
             timed(&mut wait, || store.prefetch(ahead))?;
@@ -191,14 +191,12 @@ impl<'a> Worker<'a> {
         self.count_updates(&batch);
 
         let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
-        let mut rows_by_shard = if training.per_step { store.rows_by_shard() } else { Vec::new() };
-        rows_by_shard.iter_mut().zip(moved_before).for_each(|(rows, before)| *rows -= before);
         Ok(Step {
             samples: samples.count() as u32,
             wait_us: microseconds(wait + lookup),
             lookup_us: microseconds(lookup),
             is_measured: false,
-            rows_by_shard,
+            moved: moved_before.map(|before| store.moved().combine(&before, u64::saturating_sub)),
         })
     }
 
