@@ -28,7 +28,7 @@ test-rust: .venv/setup.installed
 	cargo test --workspace --exclude embank-python
 
 test-python: setup planted .tools/bin/etcd .tools/bin/prometheus
-	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal
+	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
 
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	cargo run --quiet --release -p embank-sim -- $(SIM)
@@ -60,6 +60,10 @@ chaos: setup .tools/bin/etcd ## Inject faults under load, and judge every promis
 
 chaos-planted: setup planted .tools/bin/etcd ## See that the audit catches each deliberate bug
 	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m audit planted target/chaos --jobs $(TEST_JOBS)
+
+.PHONY: docs
+docs: setup ## Write docs/api.md from the docstrings
+	$(PY) scripts/write-api-reference > docs/api.md
 
 wheel: .venv/setup.installed ## Build the wheel into dist/
 	$(PY) -m maturin build --release --out dist
