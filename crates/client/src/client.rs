@@ -1,5 +1,6 @@
 //! A worker's session: connecting, opening tables, and closing without losing anything in silence.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 use std::thread::JoinHandle;
@@ -38,10 +39,11 @@ impl Client {
         let operator = Operator::new(address, options.clone())?;
         let routes = operator.routes()?;
         let shared = Arc::new(Shared::new(options, &routes));
-        let (runtime, routing) =
-            (new_runtime()?, router::run(shared.clone(), operator.coordinators(), routes));
+        let (runtime, coordinators, routers) = (new_runtime()?, operator.coordinators(), shared.clone());
         let thread = std::thread::Builder::new().name("embank-router".into()).spawn(move || {
-            runtime.block_on(routing);
+            let route = || runtime.block_on(router::run(routers.clone(), coordinators, routes));
+            let has_panicked = catch_unwind(AssertUnwindSafe(route)).is_err();
+            routers.state.lock().is_broken = has_panicked;
             // Without waiting for a name server that may never answer.
             runtime.shutdown_background();
         });

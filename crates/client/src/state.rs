@@ -44,6 +44,8 @@ pub(crate) struct State {
     /// When the router will next run of its own accord.
     pub router_due: Option<Time>,
     pub is_stopped: bool,
+    /// The router found an invariant broken, so no cache can be trusted.
+    pub is_broken: bool,
 }
 
 struct Open {
@@ -67,6 +69,7 @@ impl State {
             coordinator_trouble: None,
             router_due: None,
             is_stopped: false,
+            is_broken: false,
         }
     }
 
@@ -117,6 +120,9 @@ impl State {
     }
 
     pub fn cache(&mut self, handle: Handle) -> Result<&mut Cache> {
+        if self.is_broken {
+            return Err(Error::Refused("the client has hit a bug: please report what it printed".into()));
+        }
         self.open.get_mut(&handle).map(|open| &mut open.cache).ok_or(Error::Closed)
     }
 
