@@ -15,7 +15,8 @@ use crate::rules::Rules;
 use crate::settings::Settings;
 use crate::stats::Stats;
 use crate::steps::{CallId, Steps};
-use crate::update::{Cause, Sweep};
+use crate::sweep::Sweep;
+use crate::update::Cause;
 use crate::writer::Writer;
 
 /// How many of the largest batch may be in flight, and the fewest rows that may be.

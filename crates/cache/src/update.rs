@@ -1,20 +1,19 @@
-//! Updates and flushes: from a step's gradients to pushes, and from their outcomes to the caller.
+//! Updates: from a step's gradients to buffers and pushes.
 //!
 //! An update is in exactly one place: a row's buffer, an unacknowledged push, or one of the counts
 //! of acknowledged, refused and unknown updates.
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_rate, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, Time};
 
 use crate::cache::Cache;
 use crate::entry::{AHEAD, Slot, Standing};
-use crate::error::{Error, Lost};
+use crate::error::Error;
 use crate::steps::{self, Step};
-use crate::writer::{Line, Outcome};
+use crate::writer::Line;
 
 /// Buffered gradients go at the newest rate, unless it changes by more than this factor at once.
 const LARGE_RATE_CHANGE: f32 = 1.5;
@@ -27,52 +26,6 @@ pub(crate) enum Cause {
     Aged,
     Evicted,
     Flushed,
-}
-
-/// A flush under way. It holds nothing, so it can simply be dropped.
-#[must_use]
-pub struct Flush(Vec<Awaited>);
-
-/// What a flush waits for from one shard.
-enum Awaited {
-    /// That so many rows have left the queue of those due.
-    Dequeued(u64),
-    /// That so many pushes have had their outcome.
-    Settled(u64),
-}
-
-/// A hand that passes every slot within `max_age`, and sends what is buffered there.
-///
-/// It moves evenly from the start, so workers that begin together cause no wave when `max_age`
-/// first runs out, and no row needs a timer of its own.
-pub(crate) struct Sweep {
-    tick_nanos: u64,
-    /// The first tick that the hand has not passed.
-    next: u64,
-}
-
-impl Sweep {
-    const TICKS_A_TURN: u64 = 2048;
-    /// Updates move the hand. A timer does so only when there has been none for this many ticks.
-    const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
-
-    pub fn new(max_age: Duration) -> Self {
-        // The rest of `max_age` is for the idle ticks, a late timer and the way to the socket.
-        let turn = u64::try_from(max_age.as_nanos()).unwrap_or(u64::MAX) / 8 * 7;
-        Self { tick_nanos: (turn / Self::TICKS_A_TURN).max(1), next: 0 }
-    }
-
-    pub fn deadline(&self) -> Time {
-        Time((self.next + Self::TICKS_IDLE).saturating_mul(self.tick_nanos))
-    }
-
-    /// Moves the hand, and returns the parts of the slots that it passed.
-    fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
-        let stride = if embank_planted::is_on("flushes-in-lockstep") { Self::TICKS_A_TURN } else { 1 };
-        let end = now.0 / self.tick_nanos / stride * stride + 1;
-        let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
-        (start..end).map(|tick| (tick % Self::TICKS_A_TURN) as usize)
-    }
 }
 
 /// A push being put together.
@@ -116,91 +69,6 @@ impl Cache {
         verdict
     }
 
-    /// Starts to send every update that has been accepted so far.
-    pub fn begin_flush(&mut self, now: Time) -> Flush {
-        self.tick(now);
-        self.make_part_due(0, 1, Cause::Flushed);
-        Flush(
-            self.shards
-                .iter()
-                .map(|shard| Awaited::Dequeued(shard.dequeued + shard.due.len() as u64))
-                .collect(),
-        )
-    }
-
-    /// Ready once those updates are acknowledged, or else reported as [`Error::Lost`].
-    pub fn poll_flush(&mut self, flush: &mut Flush) -> Poll<Result<(), Error>> {
-        if let Some(refusal) = self.failure() {
-            return Poll::Ready(Err(refusal.clone().into()));
-        }
-        let mut is_done = true;
-        for (shard, awaited) in self.shards.iter().zip(&mut flush.0) {
-            let (settled, made) = shard.writer.progress();
-            if matches!(*awaited, Awaited::Dequeued(rows) if shard.dequeued >= rows) {
-                *awaited = Awaited::Settled(made);
-            }
-            is_done &= matches!(*awaited, Awaited::Settled(pushes) if settled >= pushes);
-        }
-        if !is_done {
-            return Poll::Pending;
-        }
-        Poll::Ready(self.lost.take().map_or(Ok(()), |lost| Err(lost.into())))
-    }
-
-    /// Refuses all further calls, sends every update, and then lets the writers go.
-    pub fn close(&mut self, now: Time) {
-        let _ = self.begin_flush(now);
-        self.is_closing = true;
-        self.stirred.extend(self.shard_ids());
-    }
-
-    /// Whether every update has had its outcome since [`Self::close`]. Then, or when tired of
-    /// waiting, call [`Self::abandon`].
-    pub fn is_closed(&self) -> bool {
-        self.is_closing
-            && self.entries.dirty_rows() == 0
-            && self.shards.iter().all(|shard| shard.writer.rows() == 0)
-    }
-
-    /// Stops for good, and reports every update that was neither acknowledged nor reported before.
-    pub fn abandon(&mut self) -> Result<(), Lost> {
-        self.is_closing = true;
-        let shards: Vec<_> = self.awaited_shards().map(|shard| shard.to_string()).collect();
-        self.give_up(&format!("no answer in time from shard {}", shards.join(", ")));
-        self.lost.take().map_or(Ok(()), Err)
-    }
-
-    /// Writes off all that is buffered or in flight.
-    pub(crate) fn give_up(&mut self, reason: &str) {
-        for shard in self.shard_ids() {
-            self.shards[shard.0 as usize].writer.give_up(reason);
-            self.settle_pushes(shard);
-        }
-        let mut updates = 0;
-        for slot in self.entries.dirty_slots(0, 1) {
-            updates += u64::from(std::mem::take(&mut self.entries[slot].buffered));
-            self.entries.set_dirty(slot, false);
-        }
-        self.count_outcome(updates, Outcome::Refused(reason.to_owned()));
-    }
-
-    /// Takes the outcomes of a shard's pushes to their rows.
-    pub(crate) fn settle_pushes(&mut self, shard: ShardId) {
-        while let Some((lines, outcome)) = self.shards[shard.0 as usize].writer.take_outcome() {
-            for (place, line) in lines.iter().enumerate() {
-                self.entries.prefetch_entry(lines.get(place + 2 * AHEAD).map(|line| &line.slot));
-                let entry = &mut self.entries[line.slot];
-                entry.in_flight -= line.updates;
-                if !matches!(outcome, Outcome::Acknowledged) {
-                    // The copy previews an update that the table may never get.
-                    entry.copy = Standing::Missing;
-                }
-                self.entries.free_if_idle(line.slot);
-            }
-            self.count_outcome(lines.iter().map(|line| u64::from(line.updates)).sum(), outcome);
-        }
-    }
-
     /// Queues the row's buffered gradient, if it has one.
     #[inline]
     pub(crate) fn make_due(&mut self, slot: Slot, cause: Cause) {
@@ -214,12 +82,6 @@ impl Cache {
                 self.stirred.insert(shard);
             }
             due.push_back((slot, cause));
-        }
-    }
-
-    pub(crate) fn sweep_aged(&mut self, now: Time) {
-        for part in self.sweep.advance(now) {
-            self.make_part_due(part, Sweep::TICKS_A_TURN as usize, Cause::Aged);
         }
     }
 
@@ -341,7 +203,8 @@ impl Cache {
         cause
     }
 
-    fn make_part_due(&mut self, part: usize, parts: usize, cause: Cause) {
+    /// Queues the buffered gradients of every `parts`th slot, from slot `part`.
+    pub(crate) fn make_part_due(&mut self, part: usize, parts: usize, cause: Cause) {
         let dirty = self.entries.dirty_slots(part, parts);
         for (place, &slot) in dirty.iter().enumerate() {
             self.entries.prefetch_entry(dirty.get(place + AHEAD));
@@ -429,19 +292,5 @@ impl Cache {
             self.shards[shard.0 as usize].writer.push(now, self.rate, draft.rows.finish(), draft.lines);
             self.stirred.insert(shard);
         }
-    }
-
-    fn count_outcome(&mut self, updates: u64, outcome: Outcome) {
-        let (refused, unknown, reason) = match outcome {
-            Outcome::Acknowledged => return self.stats.updates_acknowledged += updates,
-            _ if updates == 0 => return,
-            Outcome::Refused(reason) => (updates, 0, reason),
-            Outcome::Unknown(reason) => (0, updates, reason),
-        };
-        self.stats.updates_refused += refused;
-        self.stats.updates_unknown += unknown;
-        let lost = self.lost.get_or_insert(Lost { reason, ..Lost::default() });
-        lost.refused += refused;
-        lost.unknown += unknown;
     }
 }

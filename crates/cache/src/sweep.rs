@@ -1,0 +1,51 @@
+//! Keeping `max_age`.
+
+use std::time::Duration;
+
+use embank_wire::Time;
+
+use crate::cache::Cache;
+use crate::update::Cause;
+
+/// A hand that passes every slot within `max_age`, and sends what is buffered there.
+///
+/// It moves evenly from the start, so workers that begin together cause no wave when `max_age`
+/// first runs out, and no row needs a timer of its own.
+pub(crate) struct Sweep {
+    tick_nanos: u64,
+    /// The first tick that the hand has not passed.
+    next: u64,
+}
+
+impl Sweep {
+    const TICKS_A_TURN: u64 = 2048;
+    /// Updates move the hand. A timer does so only when there has been none for this many ticks.
+    const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
+
+    pub fn new(max_age: Duration) -> Self {
+        // The rest of `max_age` is for the idle ticks, a late timer and the way to the socket.
+        let turn = u64::try_from(max_age.as_nanos()).unwrap_or(u64::MAX) / 8 * 7;
+        Self { tick_nanos: (turn / Self::TICKS_A_TURN).max(1), next: 0 }
+    }
+
+    pub fn deadline(&self) -> Time {
+        Time((self.next + Self::TICKS_IDLE).saturating_mul(self.tick_nanos))
+    }
+
+    /// Moves the hand, and returns the parts of the slots that it passed.
+    fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
+        let stride = if embank_planted::is_on("flushes-in-lockstep") { Self::TICKS_A_TURN } else { 1 };
+        let end = now.0 / self.tick_nanos / stride * stride + 1;
+        let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
+        (start..end).map(|tick| (tick % Self::TICKS_A_TURN) as usize)
+    }
+}
+
+impl Cache {
+    /// Queues the gradients that the hand has passed by now.
+    pub(crate) fn sweep_aged(&mut self, now: Time) {
+        for part in self.sweep.advance(now) {
+            self.make_part_due(part, Sweep::TICKS_A_TURN as usize, Cause::Aged);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+"""What the cache saves and what it costs, in a real process."""
+
+import subprocess
+import sys
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+
+import embank
+from harness import wait_until
+from harness.process import PATIENCE_S
+
+ENDLESS_IDS = """
+import re, sys
+import numpy as np, embank
+
+def resident(field):
+    return int(re.search(field + r":\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+
+with embank.connect(sys.argv[1]) as client:
+    table = client.table("new", dim=16, optimizer=embank.Sgd(lr=1.0), adaptive=False, cache_bytes=64 << 20)
+    gradients = np.ones((2000, 16), np.float32)
+    before = resident("VmRSS")
+    for step in range(1500):
+        ids = np.arange(2000) + step // 2 * 2000
+        table.lookup(ids)
+        table.update(ids, gradients)
+    table.flush()
+    print(resident("VmHWM") - before, table.stats().evictions)
+"""
+
+
+@pytest.fixture(scope="module")
+def client() -> Iterator[embank.Client]:
+    with embank.local() as client:
+        yield client
+
+
+def test_hits_put_less_than_a_byte_a_row_on_the_wire(client: embank.Client) -> None:
+    table = client.table("hot", dim=64, optimizer=embank.Sgd(lr=1.0), adaptive=False, max_age=1e9)
+    ids, gradients = np.arange(10_000), np.ones((10_000, 64), np.float32)
+    table.lookup(ids)
+    before = table.stats()
+    for _ in range(10):
+        table.lookup(ids)
+        table.update(ids, gradients)
+    after = table.stats()
+    assert after.hits - before.hits == 100_000
+    assert after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received < 10_000
+
+
+def test_an_idle_worker_sends_what_it_buffered_with_no_flush(client: embank.Client) -> None:
+    table = client.table("idle", dim=4, optimizer=embank.Sgd(lr=1.0), adaptive=False, max_age=0.5)
+    ids = np.arange(1000)
+    table.lookup(ids)
+    table.update(ids, np.ones((1000, 4), np.float32))
+    wait_until(lambda: table.stats().updates_acknowledged == 1000, "the gradients age out")
+    assert table.stats().pushed_aged == 1000
+
+
+def test_the_process_grows_by_little_more_than_cache_bytes_on_endless_new_ids(client: embank.Client) -> None:
+    command = [sys.executable, "-c", ENDLESS_IDS, client.address]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    grown, evictions = map(int, done.stdout.split())
+    assert evictions > 1_000_000
+    # The rest is the sockets' buffers, the allocator's slack, and the ends of huge pages.
+    assert grown < 80 << 20
