@@ -143,8 +143,9 @@ impl Entries {
         let mut slots = Vec::with_capacity(ids.len());
         for group in ids.chunks(GROUP) {
             self.warm(group);
+            self.free.iter().rev().take(GROUP).for_each(|slot| self.prefetch_entry(Some(slot)));
             slots.extend(group.iter().map(|&id| {
-                let slot = self.find(id).unwrap_or_else(|| self.insert(Entry { id, ..new }));
+                let Some(slot) = self.find(id) else { return self.insert(Entry { id, pins: 1, ..new }) };
                 self[slot].pins += 1;
                 slot
             }));

@@ -128,9 +128,8 @@ impl Cache {
     }
 
     pub(crate) fn begin_step(&mut self, batch: &Arc<Batch>) -> Step {
-        self.steps.largest = self.steps.largest.max(batch.distinct().len());
-        // A gradient that was computed on no copy has missed nothing.
-        let mut new = Entry { read_at: Version(u64::MAX), ..Entry::default() };
+        self.steps.note_size(batch);
+        let mut new = Entry { read_at: rules::READ_NOTHING, ..Entry::default() };
         new.allow(self.rules.unwritten);
         let slots = self.entries.pin_all(batch.distinct(), new);
         Step { id: self.next_call(), batch: batch.clone(), slots, awaited: Vec::new(), hits: 0 }
@@ -190,7 +189,8 @@ impl Cache {
     fn ask_for_spent(&mut self, step: &mut Step, after_own_pushes: bool) {
         let is_caching = self.capacity > 0;
         let mut wants = Wants { after_own_pushes, ..self.wants(is_caching) };
-        for &slot in &step.slots {
+        for (place, &slot) in step.slots.iter().enumerate() {
+            self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
             let entry = &self.entries[slot];
             let shard = self.shard_of(entry.id).0 as usize;
             let is_covered = self.settings.feed && self.shards[shard].reader.covers(entry);

@@ -11,6 +11,9 @@ use crate::entry::Entry;
 /// on the way.
 const SHARE_OF_WRITE_BOUND: f32 = 0.875;
 
+/// What a gradient that was computed on no copy is said to have read: it has missed nothing.
+pub(crate) const READ_NOTHING: Version = Version(u64::MAX);
+
 /// The rules for one table while a given number of workers train it.
 #[derive(Clone, Copy)]
 pub(crate) struct Rules {

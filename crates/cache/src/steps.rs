@@ -15,6 +15,7 @@ use crate::reader::Ticket;
 const MOST_WAITING: usize = 64;
 /// Evaluation looks up and never updates. Its steps are let go beyond this many of the largest batch.
 const BATCHES_AWAITING_UPDATE: usize = 2;
+const BATCHES_A_PERIOD: usize = 256;
 
 number! {
     /// The call on whose behalf a read is made.
@@ -37,11 +38,28 @@ pub(crate) struct Step {
 pub(crate) struct Steps {
     pub prefetched: VecDeque<Step>,
     pub served: VecDeque<Step>,
-    /// The most distinct rows that a batch has had.
+    /// The most distinct rows that a batch has had lately.
     pub largest: usize,
+    /// How many batches the current period has had, and the largest of them.
+    period: (usize, usize),
 }
 
 impl Steps {
+    /// One huge batch, such as an evaluation's, is forgotten after a while. Small changes are not
+    /// followed: each time that the cache's room grew and shrank, it would let a scan in.
+    pub fn note_size(&mut self, batch: &Batch) {
+        let (batches, largest) = &mut self.period;
+        *batches += 1;
+        *largest = batch.distinct().len().max(*largest);
+        self.largest = self.largest.max(*largest);
+        if *batches == BATCHES_A_PERIOD {
+            if *largest < self.largest / 2 {
+                self.largest = *largest;
+            }
+            self.period = (0, 0);
+        }
+    }
+
     /// Removes a step that has waited too long for its next call.
     pub fn take_abandoned(&mut self) -> Option<Step> {
         let served_rows: usize = self.served.iter().map(|step| step.slots.len()).sum();

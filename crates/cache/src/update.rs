@@ -12,6 +12,7 @@ use embank_wire::{PushedRow, PushedRowsBuilder, Time};
 use crate::cache::Cache;
 use crate::entry::{AHEAD, Slot, Standing};
 use crate::error::Error;
+use crate::rules;
 use crate::steps::{self, Step};
 use crate::writer::Line;
 
@@ -93,10 +94,12 @@ impl Cache {
         }
     }
 
-    /// The step of an update that no lookup came before.
+    /// The step of an update whose batch was not looked up.
     fn begin_blind_step(&mut self, batch: &Arc<Batch>) -> Step {
         let step = self.begin_step(batch);
+        // Otherwise it sums the gradients of several lookups, which have seen to this.
         if self.steps.served.is_empty() {
+            step.slots.iter().for_each(|&slot| self.entries[slot].read_at = rules::READ_NOTHING);
             self.record_uses(&step);
         }
         step

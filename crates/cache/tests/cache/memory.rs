@@ -76,6 +76,16 @@ fn calls_that_are_never_followed_up_hold_a_bounded_amount() {
 }
 
 #[test]
+fn one_huge_batch_does_not_shrink_the_cache_for_good() {
+    let (mut rig, rows) = rig();
+    rig.lookup(0, &batch(1 << 40..(1 << 40) + 10 * rows));
+    for step in 0..2000 {
+        rig.step(0, &batch((0..10).map(|place| (step * 10 + place) % rows)));
+    }
+    assert!(rig.workers[0].stats().cached_rows > rows * 8 / 10);
+}
+
+#[test]
 fn a_stalled_shard_takes_only_so_many_updates() {
     let (mut rig, _) = rig();
     rig.holds_pushes = true;

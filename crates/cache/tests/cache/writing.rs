@@ -176,6 +176,21 @@ fn under_sgd_each_buffered_gradient_keeps_its_own_rate() {
 }
 
 #[test]
+fn updates_with_no_lookup_between_them_are_steps_of_their_own_however_late_they_are_acknowledged() {
+    let adagrad = Optimizer::Adagrad { lr: 0.5, eps: 1e-10, initial_accumulator: 0.0 };
+    let [prompt, late] = [false, true].map(|holds_pushes| {
+        let mut rig = Rig::new(adagrad, fixed(1000, 64), &[uncached()]);
+        rig.holds_pushes = holds_pushes;
+        rig.lookup(0, &batch([1]));
+        (0..4).for_each(|_| rig.update(0, &batch([1])));
+        rig.holds_pushes = false;
+        rig.flush(0);
+        rig.truth(RowId(1))
+    });
+    assert_eq!(prompt, late);
+}
+
+#[test]
 fn a_large_change_of_rate_sends_the_buffers_at_the_old_one() {
     let adagrad = Optimizer::Adagrad { lr: 0.5, eps: 1e-10, initial_accumulator: 0.0 };
     let mut rig = Rig::new(adagrad, fixed(1000, 64), &[Settings::default()]);
