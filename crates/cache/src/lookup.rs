@@ -154,7 +154,7 @@ impl Cache {
                 self.policy.prefetch(self.entries[later].id);
             }
             let is_promising = self.rules.is_promising(&self.entries[slot]);
-            self.policy.record_use(&mut self.entries, slot, is_promising, room, self.workers);
+            self.policy.record_use(&mut self.entries, slot, is_promising, room);
         }
         while let Some(slot) = self.policy.evict(&mut self.entries, room) {
             self.stats.evictions += 1;

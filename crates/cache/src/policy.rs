@@ -22,8 +22,6 @@ pub(crate) struct Policy {
     sightings: Vec<[u16; WAYS]>,
     turned_away: u64,
     hand: usize,
-    admission: String,
-    most_uses: u8,
     cached: usize,
     seed: u64,
 }
@@ -31,9 +29,7 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(capacity: usize, seed: u64) -> Self {
         let sightings = vec![[0; WAYS]; capacity.clamp(WAYS, MOST_SIGHTINGS) / WAYS];
-        let admission = std::env::var("EMBANK_ADMISSION").unwrap_or_default();
-        let most_uses = std::env::var("EMBANK_MOST_USES").map_or(MOST_USES, |uses| uses.parse().unwrap());
-        Self { admission, most_uses, sightings, turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
+        Self { sightings, turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
     }
 
     pub fn cached_rows(&self) -> usize {
@@ -52,28 +48,11 @@ impl Policy {
     /// Counts a use of the row, which may admit it. A `promising` row needs no earlier sighting while
     /// fewer than `room` rows are cached. The caller evicts down to `room` afterwards.
     #[inline]
-    pub fn record_use(
-        &mut self,
-        entries: &mut Entries,
-        slot: Slot,
-        promising: bool,
-        room: usize,
-        workers: u32,
-    ) {
+    pub fn record_use(&mut self, entries: &mut Entries, slot: Slot, promising: bool, room: usize) {
         let entry = &mut entries[slot];
-        let (has_room, rounds) = (self.cached < room, entry.version.0 / u64::from(workers));
-        let at_once = match self.admission.as_str() {
-            "all" => true,
-            "room" => has_room,
-            "second" => false,
-            "version" => promising && has_room && rounds >= 1,
-            "version4" => promising && has_room && rounds >= 4,
-            "popular" => promising && rounds >= if has_room { 1 } else { 16 },
-            _ => promising && has_room,
-        };
         if entry.is_cached() {
-            entry.uses = self.most_uses.min(entry.uses + 1);
-        } else if at_once || self.was_seen(entry.id) {
+            entry.uses = MOST_USES.min(entry.uses + 1);
+        } else if (promising && self.cached < room) || self.was_seen(entry.id) {
             entry.uses = 1;
             self.cached += 1;
         }
