@@ -154,8 +154,12 @@ fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<()
         });
         (has_rows || backup.is_some()).then_some((primary, backup))
     };
-    let (primary, backup) = (members.iter().copied().find_map(pair_up))
-        .ok_or_else(|| Refusal("no running server can take the shard: start one".to_owned()))?;
+    let best = members.iter().copied().find_map(pair_up);
+    let any = members.first().map(|&first| {
+        (first, members.iter().copied().find(|other| map.are_apart(first.server, other.server)))
+    });
+    let (primary, backup) =
+        best.or(any).ok_or_else(|| Refusal("no server is running: start one".to_owned()))?;
     ensure(backup.is_some() || map.settings.min_copies < 2, || {
         "the shard needs servers on two machines: start another".to_owned()
     })?;
@@ -166,6 +170,7 @@ fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<()
     let placement = &mut map.shards[shard.0 as usize];
     placement.form(primary, backup);
     placement.forming = Some(Pair { epoch, primary, backup });
+    placement.from_scratch = best.is_none();
     map.catalog.history = map.catalog.history.next();
     map.catalog.revision += 1;
     Ok(())

@@ -129,6 +129,8 @@ pub struct Placement {
     pub learner: Option<Learner>,
     /// Both holders have the rows, so that copies elsewhere may be deleted.
     pub settled: bool,
+    /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
+    pub from_scratch: bool,
 }
 
 /// The members of one epoch.
@@ -257,12 +259,21 @@ impl ClusterMap {
             let Some(newest) = placement.newest() else { return false };
             let primary = newest.primary.server;
             if primary == server {
-                return has_spare(server);
+                return self.is_running(newest.primary) && has_spare(server);
             }
-            let is_holder = placement.active.iter().flat_map(Pair::members).any(|m| m.server == server);
+            let is_holder = placement
+                .active
+                .iter()
+                .flat_map(Pair::members)
+                .any(|m| m.server == server && self.is_running(m));
             is_holder && is_up(primary) && (placement.forming.is_some() || has_spare(primary))
         };
         !is_up(server) && !self.shards.iter().any(is_needed)
+    }
+
+    /// Whether a pair's members are on different machines, as they must be for it to serve workers.
+    pub fn is_spread(&self, pair: Pair) -> bool {
+        pair.backup.is_none_or(|backup| self.are_apart(pair.primary.server, backup.server))
     }
 
     /// Whether two servers are on different machines.
@@ -293,12 +304,13 @@ impl Placement {
     pub fn form(&mut self, primary: Member, backup: Option<Member>) {
         self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
         self.learner = None;
-        self.settled = false;
+        (self.settled, self.from_scratch) = (false, false);
     }
 
     /// Lets the forming epoch commit. Its primary must have reported its backup level.
     pub fn activate(&mut self) {
         self.active = self.forming.take().or(self.active);
+        self.from_scratch = false;
     }
 }
 

@@ -47,6 +47,7 @@ fn is_in_trouble(map: &ClusterMap, watch: &Watch, shard: ShardId, pair: Pair) ->
         return false;
     }
     pair.members().any(|member| !map.is_running(member) || watch.is_ailing(member))
+        || !map.is_spread(pair)
         || pair.backup.is_none_or(|backup| watch.is_cut(pair.primary, backup))
         || watch.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Missing)
 }

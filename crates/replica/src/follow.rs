@@ -87,8 +87,7 @@ impl Follow {
                     }
                 }
                 (_, Some(anchor)) => {
-                    core.log.reset(anchor, &mut core.out);
-                    core.state.restart(&core.log, &mut core.out);
+                    core.start_after(anchor);
                     self.copy_end = None;
                 }
                 // The primary could not replace our rows, so they are worth more than its log.

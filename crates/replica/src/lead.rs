@@ -21,6 +21,8 @@ const LEASE_TRUSTED: u32 = 9;
 pub(crate) struct Lead {
     pub epoch: Epoch,
     is_active: bool,
+    /// A log without rows may be paired with a keeper on its own machine, but only to hand over.
+    is_spread: bool,
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
     backup: Option<Progress>,
@@ -28,9 +30,9 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn new(pair: Pair, core: &mut Core) -> Self {
+    pub fn new(pair: Pair, is_spread: bool, core: &mut Core) -> Self {
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
-        Self { epoch: pair.epoch, is_active: false, start: None, backup, learner: None }
+        Self { epoch: pair.epoch, is_active: false, is_spread, start: None, backup, learner: None }
     }
 
     /// Takes in what can change within an epoch.
@@ -95,7 +97,7 @@ impl Lead {
     /// Whether the rows hold all that any primary has acknowledged.
     pub fn is_open(&self, core: &Core) -> bool {
         let applied = core.state.shard().map(|shard| shard.applied());
-        self.is_active && self.start.is_some() && applied >= self.start
+        self.is_active && self.is_spread && self.start.is_some() && applied >= self.start
     }
 
     /// Whether no other primary can have committed anything yet, going by the clock.

@@ -24,7 +24,7 @@ mod shape;
 mod state;
 mod writes;
 
-use embank_placement::{ClusterMap, Member, ReplicaReport, RowsHeld, Settings};
+use embank_placement::{ClusterMap, Member, Position, ReplicaReport, RowsHeld, Settings};
 use embank_planted::is_on;
 use embank_shard::{Entry, Shard};
 use embank_store::{Completion, Recovered};
@@ -135,8 +135,11 @@ impl Replica {
             Role::Idle => {}
         }
         if leads && matches!(self.role, Role::Idle) {
+            if placement.from_scratch {
+                core.start_after(Position::default());
+            }
             let service = service.take().unwrap_or_else(|| Box::new(Service::new(map)));
-            self.role = Role::Lead(Box::new(Lead::new(pair, core)), service);
+            self.role = Role::Lead(Box::new(Lead::new(pair, map.is_spread(pair), core)), service);
         }
         if let Some(service) = service {
             service.resign(&mut core.out);
@@ -319,6 +322,12 @@ impl Core {
         if self.state.apply(&self.log, &self.config, &mut self.out) {
             self.wake_by(self.now);
         }
+    }
+
+    /// Discards the log and the rows, and starts a new log after `base`.
+    fn start_after(&mut self, base: Position) {
+        self.log.reset(base, &mut self.out);
+        self.state.restart(&self.log, &mut self.out);
     }
 
     fn flush(&mut self) {

@@ -33,6 +33,8 @@ pub(crate) struct State {
     inherited_bytes: u64,
     /// When the next block of a local segment may be written.
     next_block: Time,
+    /// No segment starts before this, because the last one found the disk full.
+    retry_at: Time,
     /// Segment commands that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
     stale: u64,
@@ -79,6 +81,7 @@ impl State {
             logged_at_segment: 0,
             inherited_bytes: found.log_bytes,
             next_block: Time::default(),
+            retry_at: Time::default(),
             outstanding: 0,
             stale: 0,
             cursor: Cursor::default(),
@@ -192,7 +195,7 @@ impl State {
             let grown = log_bytes - self.logged_at_segment;
             // So that a server's shards, and a shard's two copies, do not all write at once.
             let dither = mix(self.settings.hash_seed ^ u64::from(self.settings.shard.0)) % (worth / 2 + 1);
-            if grown < worth + dither || now < self.next_block {
+            if grown < worth + dither || now < self.retry_at {
                 return None;
             }
             let position = shard.applied();
@@ -293,7 +296,7 @@ impl State {
                 self.rows = Rows::Present { shard, caught_up, saving: None };
             }
             (Completion::SegmentAbandoned, Rows::Present { shard, caught_up, .. }) => {
-                (self.next_block, self.stale) = (now + RETRY_SEGMENT, self.outstanding);
+                (self.retry_at, self.stale) = (now + RETRY_SEGMENT, self.outstanding);
                 self.rows = Rows::Present { shard, caught_up, saving: None };
             }
             // A damaged segment, or no room for a copy. The log is still good, and must be kept.

@@ -68,6 +68,8 @@ pub enum DiskFault {
     RollBack,
     /// One bit flips in each shard's folder.
     Corrupt,
+    /// The last bit flips in each shard's segment, which is found out only while it loads.
+    CorruptRows,
 }
 
 impl World {
@@ -144,6 +146,13 @@ impl World {
                 server.id.0 += ID_STRIDE;
             }
             DiskFault::RollBack => server.folders = server.old_copy.clone(),
+            DiskFault::CorruptRows => {
+                for fs in server.folders.values_mut() {
+                    if let Ok(bytes) = fs.size("segment") {
+                        fs.flip_bit("segment", bytes as usize * 8 - 1).expect("the file has a size");
+                    }
+                }
+            }
             DiskFault::Corrupt => {
                 for fs in server.folders.values_mut() {
                     let Some(name) = fs.list().ok().and_then(|names| names.choose(rng).cloned()) else {

@@ -106,9 +106,9 @@ fn leave(world: &mut World, victim: usize) {
 }
 
 fn harm_disk(world: &mut World, victim: usize) {
-    use DiskFault::{Corrupt, Replace, RollBack, Wipe};
+    use DiskFault::{Corrupt, CorruptRows, Replace, RollBack, Wipe};
     if may_lose_data(world) {
-        let how = pick(&mut world.env.rng, &[Wipe, Replace, RollBack, RollBack, Corrupt]);
+        let how = pick(&mut world.env.rng, &[Wipe, Replace, RollBack, RollBack, Corrupt, CorruptRows]);
         world.env.count("disks wiped, rolled back or corrupted", 1);
         for_a_while(world, Fault::Harm(victim, how), Fault::Start(Host::Server(victim)));
     }

@@ -29,7 +29,7 @@ fn stage(servers: u32, adjust: impl Fn(&mut Plan), scenario: impl Fn(&mut World,
         assert!(world.is_whole());
         world.take_longest_wait();
         let holders = world.holders(0);
-        scenario(&mut world, holders[0], holders[1]);
+        scenario(&mut world, holders[0], holders[holders.len() - 1]);
         world.finish().into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times);
     }
     total
@@ -160,7 +160,8 @@ fn the_last_replica_standing_commits_nothing_and_is_not_trusted_after_a_restart(
 
 #[test]
 fn a_disk_that_is_old_empty_or_corrupt_is_repaired_from_its_peer() {
-    for harm in [DiskFault::Wipe, DiskFault::Replace, DiskFault::RollBack, DiskFault::Corrupt] {
+    use DiskFault::{Corrupt, CorruptRows, Replace, RollBack, Wipe};
+    for harm in [Wipe, Replace, RollBack, Corrupt, CorruptRows] {
         stage(2, as_is, |world, primary, backup| {
             world.inject(Fault::CopyDisk(primary));
             world.run_for(seconds(2.0));
@@ -277,6 +278,39 @@ fn two_old_disks_keep_the_shard_down_until_the_loss_is_accepted() {
         assert!(trains(world, 5.0));
     });
     assert_eq!(tally["losses accepted"], SEEDS);
+}
+
+#[test]
+fn a_loss_can_be_accepted_whatever_is_left_of_the_only_copy() {
+    for harm in [DiskFault::Wipe, DiskFault::CorruptRows] {
+        stage(1, as_is, |world, primary, _| {
+            world.run_for(seconds(5.0));
+            world.inject(Fault::Harm(primary, harm));
+            world.inject(Fault::Start(Server(primary)));
+            assert!(!trains(world, 2.0) && world.is_lost(0));
+            world.expect_loss();
+            world.inject(Fault::Ask(Change::AcceptLoss { shard: ShardId(0) }));
+            assert!(trains(world, 3.0));
+        });
+    }
+}
+
+#[test]
+fn a_log_and_its_keeper_on_one_machine_recover_the_shard_but_do_not_serve_it() {
+    let adjust = |plan: &mut Plan| {
+        slow_copy(plan);
+        (plan.servers_per_machine, plan.spare_servers) = (2, 1);
+    };
+    stage(3, adjust, |world, primary, backup| {
+        assert_eq!([primary, backup], [0, 2]);
+        world.inject(Fault::Start(Server(3)));
+        world.inject(Fault::Pause(Server(backup)));
+        assert!(trains(world, 2.5) && world.holders(0) == [primary, 3]);
+        world.inject(Fault::Harm(primary, DiskFault::Replace));
+        world.inject(Fault::Resume(Server(backup)));
+        world.run_for(seconds(2.0));
+        assert!(trains(world, 2.0) && world.holders(0) == [backup, 1]);
+    });
 }
 
 #[test]

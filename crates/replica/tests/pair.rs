@@ -1,0 +1,235 @@
+//! A primary and its backup, wired together by hand, for what the simulator cannot stage or see.
+
+use std::time::Duration;
+
+use embank_placement::{
+    ClusterMap, Contact, Follower, Incarnation, Member, RowsHeld, ServerEntry, ServerState, Settings,
+};
+use embank_replica::{Config, ConnectionId, Output, Replica};
+use embank_rows::{Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
+use embank_store::{Disk, DiskSettings, SimFs};
+use embank_wire::{
+    Answer, Ask, ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, Request, RequestId,
+    Sequence, ServerId, Table, Target, Time, WantedRowsBuilder, WriterId,
+};
+
+const TABLE: TableId = TableId(1);
+const EXPIRY: Duration = Duration::from_secs(8);
+
+struct Pair {
+    replicas: [(Replica, Disk<SimFs>); 2],
+    now: Time,
+    answers: Vec<Answer>,
+    is_cut: bool,
+    backup_bug: &'static str,
+}
+
+fn member(server: u32) -> Member {
+    Member { server: ServerId(server), incarnation: Incarnation(1) }
+}
+
+impl Pair {
+    fn new() -> Self {
+        let open = |server| {
+            let (disk, found) =
+                Disk::open(SimFs::default(), DiskSettings { log_file_bytes: 1024, reserve_bytes: 0 })
+                    .unwrap();
+            let settings =
+                embank_shard::Settings { tombstones: 1, ..embank_shard::Settings::new(ShardId(0), 1, 0) };
+            let config =
+                Config { min_log_bytes: 4096, batch_bytes: 256, writer_expiry: EXPIRY, ..Config::default() };
+            (Replica::new(settings, member(server), config, found, Time(0)), disk)
+        };
+        let mut pair = Self {
+            replicas: [0, 1].map(open),
+            now: Time(0),
+            answers: Vec::new(),
+            is_cut: false,
+            backup_bug: "",
+        };
+
+        let mut map = ClusterMap::new(ClusterId(1), Settings::new(1, 2));
+        let spec = TableSpec { dim: 1, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+        let table = Table {
+            id: TABLE,
+            name: "t".into(),
+            spec,
+            bounds: Bounds::default(),
+            revision: 1,
+            loading: false,
+        };
+        (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
+        for Member { server, incarnation } in [0, 1].map(member) {
+            let contact = Contact { machine: server.to_string(), ..Contact::default() };
+            map.servers
+                .insert(server, ServerEntry { incarnation, contact, state: ServerState::Up, drained: false });
+        }
+        map.shards[0].form(member(0), Some(member(1)));
+        pair.obey(&map);
+        assert_eq!(pair.replicas[0].0.report().backup, Some(Follower::Level));
+        assert!(!pair.replicas[0].0.is_serving());
+        map.shards[0].activate();
+        pair.obey(&map);
+        pair
+    }
+
+    fn obey(&mut self, map: &ClusterMap) {
+        self.replicas.iter_mut().for_each(|(replica, _)| replica.handle_map(self.now, map));
+        self.settle();
+    }
+
+    /// Runs until nothing more happens at this moment.
+    fn settle(&mut self) {
+        while self.turn(0) | embank_planted::with(self.backup_bug, || self.turn(1)) {}
+    }
+
+    fn turn(&mut self, at: usize) -> bool {
+        self.replicas[at].0.advance(self.now);
+        let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
+        let was_busy = !outputs.is_empty();
+        for output in outputs {
+            match output {
+                Output::Reply(_, reply) => self.answers.push(reply.answer),
+                Output::Peer(..) if self.is_cut => {}
+                Output::Peer(_, message) => {
+                    self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
+                }
+                Output::Disk(command) => {
+                    let (replica, disk) = &mut self.replicas[at];
+                    disk.run(command)
+                        .unwrap()
+                        .into_iter()
+                        .for_each(|done| replica.handle_disk(self.now, done));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        was_busy
+    }
+
+    fn wait(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() / 50 {
+            self.now = self.now + Duration::from_millis(50);
+            self.settle();
+        }
+    }
+
+    fn ask(&mut self, ask: Ask) -> Option<Answer> {
+        let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
+        let request = Request { target, cluster: ClusterId(1), history: History(0), ask };
+        self.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
+        self.settle();
+        self.answers.pop()
+    }
+
+    fn open(&mut self) -> WriterId {
+        let Some(Answer::Opened { writer, .. }) = self.ask(Ask::Open(RequestId(0))) else {
+            panic!("not opened")
+        };
+        writer
+    }
+
+    fn push(&mut self, writer: WriterId, sequence: u64, gradient: f32) -> Option<Answer> {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 2);
+        for id in [0, 1 + sequence % 50] {
+            rows.add(
+                PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(0) },
+                &[gradient],
+                0,
+            );
+        }
+        self.ask(Ask::Push(Push { writer, sequence: Sequence(sequence), rate: 1.0, rows: rows.finish() }))
+    }
+
+    fn read(&mut self, confirm: bool) -> Option<Answer> {
+        let rows = WantedRowsBuilder::new(0).finish(Format::F32);
+        self.ask(Ask::Read(Read {
+            id: RequestId(0),
+            revision: 1,
+            writer: None,
+            after: Sequence(0),
+            cursor: None,
+            confirm,
+            rows,
+        }))
+    }
+
+    fn updates(&self) -> u64 {
+        self.replicas[0].0.shard().unwrap().census(TABLE).unwrap().versions
+    }
+}
+
+fn refusal(answer: Option<Answer>) -> Option<Refusal> {
+    if let Answer::Refused { refusal, .. } = answer? { Some(refusal) } else { None }
+}
+
+#[test]
+fn a_retry_is_never_taken_for_new_however_late_it_comes() {
+    let mut pair = Pair::new();
+    let (writer, applied) = (pair.open(), Sequence(1));
+    assert_eq!(pair.push(writer, 1, 1.0), Some(Answer::Acknowledged { writer, applied }));
+    assert_eq!(pair.push(writer, 1, 1.0), Some(Answer::Acknowledged { writer, applied }));
+    assert_eq!(refusal(pair.push(writer, 3, 1.0)), Some(Refusal::Gap));
+    pair.wait(EXPIRY * 2);
+    assert_eq!(pair.push(writer, 2, 1.0), Some(Answer::Closed { writer, applied }));
+    let other = pair.open();
+    pair.ask(Ask::Close(other));
+    assert_eq!(refusal(pair.push(writer, 1, 1.0)), Some(Refusal::UnknownWriter));
+    assert_eq!(pair.updates(), 2);
+}
+
+#[test]
+fn a_gradient_that_is_not_finite_never_reaches_the_log() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    let tip = pair.replicas[0].0.report().tip;
+    assert!(matches!(refusal(pair.push(writer, 1, f32::NAN)), Some(Refusal::Invalid(_))));
+    assert_eq!(pair.replicas[0].0.report().tip, tip);
+}
+
+#[test]
+fn without_its_backup_a_primary_commits_nothing_and_reads_only_on_its_lease() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    assert!(matches!(pair.read(true), Some(Answer::Rows(_))));
+    pair.is_cut = true;
+    assert_eq!((pair.push(writer, 1, 1.0), pair.read(true), pair.updates()), (None, None, 0));
+    assert!(matches!(pair.read(false), Some(Answer::Rows(_))));
+    pair.wait(Duration::from_millis(750));
+    assert_eq!(pair.read(false), None);
+
+    pair.is_cut = false;
+    pair.wait(Duration::from_millis(200));
+    assert_eq!((pair.answers.len(), pair.updates()), (3, 2));
+}
+
+#[test]
+fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    pair.backup_bug = "half-applied-push";
+    let mut sequences = 1..1000;
+    while pair.replicas[1].0.stats().digests_mismatched == 0 {
+        pair.push(writer, sequences.next().expect("it noticed"), 1.0);
+    }
+    pair.backup_bug = "";
+    pair.wait(Duration::from_secs(3));
+    let [(primary, _), (backup, _)] = &pair.replicas;
+    assert_eq!(backup.report().rows, RowsHeld::Ready);
+    assert_eq!(backup.shard().unwrap().digest(), primary.shard().unwrap().digest());
+}
+
+#[test]
+fn the_disk_does_not_grow_with_the_length_of_training() {
+    let mut pair = Pair::new();
+    let writer = pair.open();
+    let mut most = [0; 2];
+    // No time passes, so only the growth of the log can drive the segments.
+    for sequence in 1..=40_000 {
+        pair.push(writer, sequence, 1.0);
+        let used = pair.replicas.iter_mut().map(|(_, disk)| disk.fs_mut().used_bytes()).max().unwrap();
+        let half = &mut most[usize::from(sequence > 4_000)];
+        *half = used.max(*half);
+    }
+    assert!(most[1] <= most[0] * 5 / 4, "{most:?}");
+}
