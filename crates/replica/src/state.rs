@@ -191,7 +191,7 @@ impl State {
         let log_bytes = self.inherited_bytes + log.appended_bytes;
         if saving.is_none() {
             // On a full disk a segment is the only way to make room, so it is worth trying early.
-            let worth = if room.disk { shard.memory_bytes() } else { 0 }.max(config.min_log_bytes);
+            let worth = if room.disk { shard.segment_bytes() } else { 0 }.max(config.min_log_bytes);
             let grown = log_bytes - self.logged_at_segment;
             // So that a server's shards, and a shard's two copies, do not all write at once.
             let dither = mix(self.settings.hash_seed ^ u64::from(self.settings.shard.0)) % (worth / 2 + 1);

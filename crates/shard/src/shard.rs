@@ -118,7 +118,12 @@ impl Shard {
         Some(Census { rows, versions: table.versions, bytes: table.bytes(), workers })
     }
 
-    /// The memory that the tables take, which is also about the size of a segment.
+    /// About how large a segment would be.
+    pub fn segment_bytes(&self) -> u64 {
+        self.tables.values().map(|table| table.bytes() - table.feed.bytes()).sum()
+    }
+
+    /// The memory that the tables take.
     pub fn memory_bytes(&self) -> u64 {
         self.tables.values().map(Table::bytes).sum()
     }
