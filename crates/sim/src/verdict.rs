@@ -65,7 +65,7 @@ impl World {
             self.run_for(BEAT);
             if self.map.revision != revision {
                 (revision, changed) = (self.map.revision, self.now());
-            } else if self.now() >= changed + QUIET {
+            } else if self.now() >= changed + QUIET && self.are_all_up() {
                 self.accept_losses();
             }
         }
@@ -93,14 +93,19 @@ impl World {
         }
     }
 
+    fn are_all_up(&self) -> bool {
+        self.servers.iter().all(|server| {
+            server.process.as_ref().is_some_and(|process| self.map.is_running(process.member))
+                && self.map.servers[&server.id].state == ServerState::Up
+        })
+    }
+
     fn is_at_rest(&self) -> bool {
-        let has_no_strays = self.servers.iter().all(|server| {
-            let process = server.process.as_ref();
-            process
-                .is_some_and(|process| process.replicas.keys().all(|&shard| self.map.names(shard, server.id)))
-                && self.map.servers.get(&server.id).is_some_and(|entry| entry.state == ServerState::Up)
+        let has_no_strays = self.servers.iter().flat_map(|server| &server.process).all(|process| {
+            process.replicas.keys().all(|&shard| self.map.names(shard, process.member.server))
         });
         self.is_whole()
+            && self.are_all_up()
             && has_no_strays
             && self.map.shards.iter().all(|p| p.learner.is_none())
             && self.is_even()
