@@ -1,12 +1,12 @@
 //! The two halves of a connection, which turn values into frames and back.
 //!
-//! Each half has one buffer that it reuses, so a frame costs one copy and about one system call.
+//! Each half has one buffer that it reuses, and rows are not even copied to or from that.
 //! Buffers start small and follow the traffic: a server has a thousand of them.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, IoSlice};
 
 use bytes::{Buf, BytesMut};
-use embank_wire::frame::{self, HEADER_BYTES, Header, MAX_BODY_BYTES};
+use embank_wire::frame::{HEADER_BYTES, Header, MAX_BODY_BYTES, Outgoing};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -19,16 +19,17 @@ const SLACK_BYTES: usize = 4 << 10;
 /// A buffer that one huge frame has stretched beyond this is given back.
 const KEPT_BYTES: usize = 8 << 20;
 
+const PARTS_PER_WRITE: usize = 64;
+
 /// Writes frames.
 pub struct Sender {
     stream: Box<dyn AsyncWrite + Send + Sync + Unpin>,
-    queued: Vec<u8>,
-    written: usize,
+    queued: Outgoing,
 }
 
 impl Sender {
     pub(crate) fn new(stream: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), queued: Vec::new(), written: 0 }
+        Self { stream: Box::new(stream), queued: Outgoing::default() }
     }
 
     /// Sends `value` as one frame, after any that were queued.
@@ -39,25 +40,25 @@ impl Sender {
 
     /// Adds a frame to those that the next [`Self::flush`] writes together.
     pub fn queue<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Error> {
-        Ok(frame::encode(value, &mut self.queued)?)
+        Ok(self.queued.add(value)?)
     }
 
     /// Bytes that are queued and not yet written. The caller bounds them, by flushing.
     pub fn queued_bytes(&self) -> usize {
-        self.queued.len() - self.written
+        self.queued.bytes()
     }
 
     /// Writes all that is queued. If it is cancelled, the next call carries on where it stopped.
     pub async fn flush(&mut self) -> Result<(), Error> {
         while self.queued_bytes() > 0 {
-            match self.stream.write(&self.queued[self.written..]).await? {
+            let mut parts = [IoSlice::new(&[]); PARTS_PER_WRITE];
+            let count =
+                parts.iter_mut().zip(self.queued.parts()).map(|(to, part)| *to = IoSlice::new(part)).count();
+            match self.stream.write_vectored(&parts[..count]).await? {
                 0 => return Err(Error::Closed),
-                bytes => self.written += bytes,
+                bytes => self.queued.advance(bytes),
             }
         }
-        self.written = 0;
-        self.queued.clear();
-        self.queued.shrink_to(KEPT_BYTES);
         Ok(self.stream.flush().await?)
     }
 }
@@ -89,8 +90,10 @@ impl Receiver {
         let header = Header::parse(self.arrived.first_chunk().expect("just filled"), limit)?;
         let frame_bytes = HEADER_BYTES + header.body_bytes;
         self.fill(frame_bytes).await?;
-        let value = header.open(&self.arrived[HEADER_BYTES..frame_bytes])?;
-        self.arrived.advance(frame_bytes);
+        self.arrived.advance(HEADER_BYTES);
+        let body = self.arrived.split_to(header.body_bytes).freeze();
+        header.check(&body)?;
+        let value = embank_wire::shared::decode(&body)?;
         if frame_bytes > KEPT_BYTES {
             self.arrived = BytesMut::from(&self.arrived[..]);
         }

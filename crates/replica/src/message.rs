@@ -91,7 +91,7 @@ pub(crate) struct Chunk {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Content {
-    Block(Bytes),
+    Block(#[serde(with = "embank_wire::shared")] Bytes),
     /// The scan ended at this position.
     End(LogIndex),
 }

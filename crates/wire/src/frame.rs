@@ -4,8 +4,14 @@
 //! "eb" | protocol: u16 | length: u32 | CRC-32C of the body: u32 | body (postcard)
 //! ```
 
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::shared;
 
 /// Raised with every change to any message. Processes that differ in it refuse each other.
 pub const PROTOCOL: u16 = 1;
@@ -15,6 +21,8 @@ pub const HEADER_BYTES: usize = 12;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 
 const MAGIC: [u8; 2] = *b"eb";
+/// A buffer that one huge frame has stretched beyond this is given back.
+const KEPT_BYTES: usize = 256 << 10;
 
 /// Why bytes from a peer or a disk were rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,29 +72,115 @@ impl Header {
 
     /// Checks the body that followed this header, and reads its value.
     pub fn open<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, Malformed> {
-        if checksum(body) != self.checksum {
-            return Err(Malformed::Checksum);
+        self.check(body).and_then(|()| deserialize(body))
+    }
+
+    /// Checks the body that followed this header.
+    pub fn check(&self, body: &[u8]) -> Result<(), Malformed> {
+        if checksum(body) == self.checksum { Ok(()) } else { Err(Malformed::Checksum) }
+    }
+}
+
+/// Frames that wait to be written. Their [shared] fields are not copied.
+#[derive(Debug, Default)]
+pub struct Outgoing {
+    copied: Vec<u8>,
+    /// Each belongs before this offset in `copied`.
+    views: VecDeque<(usize, Bytes)>,
+    /// How much of `copied` has been written.
+    written: usize,
+    bytes: usize,
+}
+
+impl Outgoing {
+    /// Adds a frame that holds `value`, or nothing if that is too large.
+    pub fn add<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Malformed> {
+        let (start, first_view) = (self.copied.len(), self.views.len());
+        self.copied.extend_from_slice(&[0; HEADER_BYTES]);
+        postcard::serialize_with_flavor(value, &mut *self).expect("messages are plain data");
+
+        let (mut bytes, mut digest) = (0, Digest::new(CrcAlgorithm::Crc32Iscsi));
+        for part in self.parts_from(start + HEADER_BYTES, first_view) {
+            bytes += part.len();
+            digest.update(part);
         }
-        deserialize(body)
+        if bytes > MAX_BODY_BYTES {
+            self.copied.truncate(start);
+            self.views.truncate(first_view);
+            return Err(Malformed::Oversized { bytes, limit: MAX_BODY_BYTES });
+        }
+        let header = &mut self.copied[start..][..HEADER_BYTES];
+        header[..2].copy_from_slice(&MAGIC);
+        header[2..4].copy_from_slice(&PROTOCOL.to_le_bytes());
+        header[4..8].copy_from_slice(&(bytes as u32).to_le_bytes());
+        header[8..].copy_from_slice(&(digest.finalize() as u32).to_le_bytes());
+        self.bytes += HEADER_BYTES + bytes;
+        Ok(())
+    }
+
+    /// How much is left to write.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What is left to write, in order.
+    pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        self.parts_from(self.written, 0)
+    }
+
+    /// Notes that `bytes` more have been written.
+    pub fn advance(&mut self, mut bytes: usize) {
+        self.bytes -= bytes;
+        while let Some((at, view)) = self.views.front_mut().filter(|(at, _)| bytes > *at - self.written) {
+            bytes -= *at - std::mem::replace(&mut self.written, *at);
+            let taken = bytes.min(view.len());
+            view.advance(taken);
+            bytes -= taken;
+            self.views.pop_front_if(|(_, view)| view.is_empty());
+        }
+        self.written += bytes;
+        if self.bytes == 0 {
+            self.written = 0;
+            self.copied.clear();
+            self.copied.shrink_to(KEPT_BYTES);
+        }
+    }
+
+    fn parts_from(&self, mut from: usize, first_view: usize) -> impl Iterator<Item = &[u8]> {
+        let views = self.views.range(first_view..).map(|(at, view)| (*at, &view[..]));
+        (views.chain([(self.copied.len(), &[][..])]))
+            .flat_map(move |(at, view)| [&self.copied[std::mem::replace(&mut from, at)..at], view])
+            .filter(|part| !part.is_empty())
+    }
+}
+
+impl postcard::ser_flavors::Flavor for &mut Outgoing {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.copied.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, part: &[u8]) -> postcard::Result<()> {
+        match shared::view(part) {
+            Some(view) => self.views.push_back((self.copied.len(), view)),
+            None => self.copied.extend_from_slice(part),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
 /// Appends a frame that holds `value` to `out`, or leaves `out` as it was if that is too large.
 pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), Malformed> {
-    let start = out.len();
-    out.extend_from_slice(&[0; HEADER_BYTES]);
-    serialize(value, out);
-    let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
-    let bytes = body.len();
-    if bytes > MAX_BODY_BYTES {
-        out.truncate(start);
-        return Err(Malformed::Oversized { bytes, limit: MAX_BODY_BYTES });
-    }
-    header[..2].copy_from_slice(&MAGIC);
-    header[2..4].copy_from_slice(&PROTOCOL.to_le_bytes());
-    header[4..8].copy_from_slice(&(bytes as u32).to_le_bytes());
-    header[8..].copy_from_slice(&checksum(body).to_le_bytes());
-    Ok(())
+    let mut frame = Outgoing::default();
+    frame.add(value).map(|()| frame.parts().for_each(|part| out.extend_from_slice(part)))
 }
 
 /// Appends `value` with no frame around it, for formats that have their own checks.

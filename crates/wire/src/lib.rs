@@ -13,6 +13,7 @@ mod hello;
 mod histogram;
 mod pulled;
 mod pushed;
+pub mod shared;
 pub mod status;
 mod time;
 pub mod transfer;

@@ -104,6 +104,7 @@ const FLAG_BITS: u32 = 3;
 pub struct FoundRows {
     /// For each row its version; unless that is 0, its budget and flags; with a line, its squares.
     counts: Bytes,
+    #[serde(with = "crate::shared")]
     lines: Bytes,
 }
 

@@ -27,6 +27,7 @@ pub struct PushedRows {
     format: Format,
     ids: Bytes,
     counts: Bytes,
+    #[serde(with = "crate::shared")]
     gradients: Bytes,
 }
 
