@@ -99,6 +99,20 @@ def test_a_flipped_bit_in_a_file_that_no_peer_has(tmp_path: Path) -> None:
         load.advance()
 
 
+@pytest.mark.parametrize("fate", ["deleted", "emptied"])
+def test_a_server_that_has_lost_its_identity_joins_as_a_new_one(tmp_path: Path, fate: str) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster, Load(cluster.address) as load:
+        victim = cluster.servers[0]
+        victim.kill()
+        (victim.data / "identity").unlink()
+        if fate == "emptied":
+            (victim.data / "identity").touch()
+        victim.start()
+        load.advance()
+        assert (cluster.id_of(victim), len(list(victim.data.glob("orphan-*")))) == (3, 2)
+        prove_it_holds_everything(cluster, load, victim)
+
+
 def test_an_old_disk_is_not_believed_even_if_it_comes_back_first(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=4) as cluster, Load(cluster.address) as load:
         stale, whole = cluster.servers

@@ -11,6 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 const LOCK: &str = "lock";
 
+/// Neither half of a file that was stored twice is intact.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is damaged")]
+pub(crate) struct Damaged(PathBuf);
+
 /// A folder that is ours until this is dropped or the process ends.
 #[derive(Debug)]
 pub struct Folder {
@@ -24,6 +29,11 @@ impl Folder {
     /// `mark` names the file by which this kind of owner knows its folders. One that has other files
     /// but not that one is refused untouched, since it is somebody else's.
     pub fn open(path: &Path, mark: &str) -> Result<Folder> {
+        Self::open_knowing(path, mark, |_| false)
+    }
+
+    /// The same, for an owner that can tell its other files by name even if the mark is lost.
+    pub(crate) fn open_knowing(path: &Path, mark: &str, is_ours: impl Fn(&str) -> bool) -> Result<Folder> {
         let context = || format!("cannot use {} as a data folder", path.display());
         std::fs::create_dir_all(path).with_context(context)?;
         let path = path.canonicalize().with_context(context)?;
@@ -31,7 +41,9 @@ impl Folder {
             for entry in std::fs::read_dir(&path).with_context(context)? {
                 let name = entry?.file_name().to_string_lossy().into_owned();
                 ensure!(
-                    [LOCK, "lost+found", mark, &draft_of(mark)].contains(&&*name) || name.starts_with('.'),
+                    [LOCK, "lost+found", mark, &draft_of(mark)].contains(&&*name)
+                        || name.starts_with('.')
+                        || is_ours(&name),
                     "{} holds {name:?} but no {mark:?}, so it is not this command's data folder; \
                      choose an empty one",
                     path.display()
@@ -77,7 +89,7 @@ impl Folder {
             (sealed(contents) == half).then(|| contents.to_vec())
         };
         let contents = intact(first).or_else(|| intact(second));
-        contents.map(Some).with_context(|| format!("{} is damaged", self.path.join(name).display()))
+        Ok(Some(contents.ok_or_else(|| Damaged(self.path.join(name)))?))
     }
 
     /// Stores `contents` twice over, each with a checksum, for a file that no peer could make good.

@@ -3,6 +3,7 @@
 //! ```text
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! shard-7/       one replica's log and segment
+//! orphan-7/      one that was found with no identity, and is kept only for an operator to look at
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -11,13 +12,15 @@ use anyhow::{Context, Result, ensure};
 use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
+use crate::folder::Damaged;
 use crate::messages::Identity;
 use crate::{Folder, host};
 
 const FILE: &str = "identity";
 const FORMAT: u32 = 1;
-const REPLICA_PREFIX: &str = "shard-";
-const RETIRED_PREFIX: &str = "retired-";
+const REPLICA: &str = "shard-";
+const RETIRED: &str = "retired-";
+const ORPHAN: &str = "orphan-";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Record {
@@ -36,11 +39,14 @@ pub(super) struct Home {
 impl Home {
     /// Locks the folder and reads it, but changes nothing.
     pub fn open(path: &Path, machine: Option<String>) -> Result<Home> {
-        let folder = Folder::open(path, FILE)?;
-        let found = folder.read_either(FILE).and_then(|bytes| bytes.map(|bytes| parse(&bytes)).transpose());
-        let found = found.with_context(|| {
-            format!("cannot use {}; if other servers hold its shards, empty it", folder.path().display())
-        })?;
+        let is_ours = |name: &str| [REPLICA, RETIRED, ORPHAN].iter().any(|kind| number(name, kind).is_some());
+        let folder = Folder::open_knowing(path, FILE, is_ours)?;
+        let found = match folder.read_either(FILE) {
+            Err(error) if error.is::<Damaged>() => None,
+            read => {
+                read?.map(|bytes| parse(&bytes)).transpose().context("cannot read the folder's identity")?
+            }
+        };
         let new = || Record { format: FORMAT, identity: None, machine: host::name(), stopped_cleanly: false };
         let mut record = found.unwrap_or_else(new);
         record.machine = machine.unwrap_or(record.machine);
@@ -62,10 +68,12 @@ impl Home {
     /// Makes the folder `identity`'s, and returns whether the last run stopped cleanly.
     pub fn begin_run(&mut self, identity: Identity) -> Result<bool> {
         let was_clean = std::mem::take(&mut self.record.stopped_cleanly);
-        self.record.identity = Some(identity);
+        if self.record.identity.replace(identity).is_none() {
+            self.set_replicas_aside()?;
+        }
         self.save(&self.record)?;
-        for shard in self.numbered(RETIRED_PREFIX)? {
-            std::fs::remove_dir_all(self.path().join(format!("{RETIRED_PREFIX}{shard}")))?;
+        for shard in self.numbered(RETIRED)? {
+            std::fs::remove_dir_all(self.path().join(format!("{RETIRED}{shard}")))?;
         }
         Ok(was_clean)
     }
@@ -77,27 +85,42 @@ impl Home {
 
     /// The shards that have a folder.
     pub fn shards(&self) -> Result<Vec<ShardId>> {
-        self.numbered(REPLICA_PREFIX)
+        self.numbered(REPLICA)
     }
 
     pub fn replica_path(&self, shard: ShardId) -> PathBuf {
-        self.path().join(format!("{REPLICA_PREFIX}{shard}"))
+        self.path().join(format!("{REPLICA}{shard}"))
     }
 
     /// Deletes a replica's folder. It is renamed first, so that no crash leaves half a replica.
     pub fn retire(&self, shard: ShardId) -> std::io::Result<()> {
-        let retired = self.path().join(format!("{RETIRED_PREFIX}{shard}"));
+        let retired = self.path().join(format!("{RETIRED}{shard}"));
         std::fs::rename(self.replica_path(shard), &retired)?;
         std::fs::File::open(self.path())?.sync_all()?;
         std::fs::remove_dir_all(retired)
+    }
+
+    /// With no identity, nobody knows which cluster the replicas are of. The server joins as a new one.
+    fn set_replicas_aside(&self) -> Result<()> {
+        for shard in self.shards()? {
+            let orphan = self.path().join(format!("{ORPHAN}{shard}"));
+            tracing::error!(
+                ?orphan,
+                "the folder's identity was lost: a replica is set aside, and may be deleted"
+            );
+            if orphan.exists() {
+                std::fs::remove_dir_all(&orphan)?;
+            }
+            std::fs::rename(self.replica_path(shard), orphan)?;
+        }
+        Ok(std::fs::File::open(self.path())?.sync_all()?)
     }
 
     fn numbered(&self, prefix: &str) -> Result<Vec<ShardId>> {
         let mut shards = Vec::new();
         for entry in std::fs::read_dir(self.path())? {
             let name = entry?.file_name();
-            shards
-                .extend(name.to_str().and_then(|name| name.strip_prefix(prefix)?.parse().ok()).map(ShardId));
+            shards.extend(name.to_str().and_then(|name| number(name, prefix)));
         }
         Ok(shards)
     }
@@ -107,6 +130,11 @@ impl Home {
         let text = serde_json::to_vec(record)?;
         if self.folder.holds_twice(FILE, &text)? { Ok(()) } else { self.folder.replace_twice(FILE, &text) }
     }
+}
+
+fn number(name: &str, prefix: &str) -> Option<ShardId> {
+    let shard = ShardId(name.strip_prefix(prefix)?.parse().ok()?);
+    (name == format!("{prefix}{shard}")).then_some(shard)
 }
 
 fn parse(bytes: &[u8]) -> Result<Record> {
