@@ -78,11 +78,14 @@ torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="-
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
 	TEST_DEVICE=cuda $(PY) -m pytest tests/pytorch/test_modules.py tests/pytorch/test_collection.py tests/pytorch/test_training.py
 
-.PHONY: bench-storage bench-checkpoint
+.PHONY: bench-failover bench-storage bench-checkpoint
 bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log
 	cargo bench -p embank-store --bench index
 	cargo bench -p embank-shard --bench hot_path
 	cargo bench -p embank-store --bench log
+
+bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primary is killed, paused or restarted
+	$(PY) benchmarks/failover.py $(ARGS)
 
 bench-checkpoint: ## Measure checkpoints of 20 million rows, idle and under load (needs 20 GB of memory, 60 of disk)
 	cargo bench -p embank-cli --bench checkpoint -- $(ARGS)
