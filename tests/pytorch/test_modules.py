@@ -41,6 +41,7 @@ CASES = {
     "bag mean": (EmbeddingBag, {"mode": "mean"}, int32),
     "bag max": (EmbeddingBag, {"mode": "max"}, jagged),
     "bag weighted": (EmbeddingBag, {"mode": "sum"}, weighted),
+    "bag weighted square": (EmbeddingBag, {"mode": "sum"}, lambda: (*square(), None, torch.rand(6, 4))),
     "bag last offset": (EmbeddingBag, {"mode": "mean", "include_last_offset": True}, jagged),
     "bag padded": (EmbeddingBag, {"mode": "mean", "padding_idx": 3}, jagged),
 }
@@ -82,6 +83,25 @@ def test_per_sample_weights_get_their_gradient(make_table, device):
         for bag in (EmbeddingBag(table, mode="sum", device=device), plain_bag(table, mode="sum"))
     ]
     assert_close(*gradients)
+
+
+@pytest.mark.parametrize("rows", [255, 256, 65_535, 65_536])
+def test_gradients_reach_the_right_rows_of_a_large_batch(make_table, device, rows):
+    table = make_table(dim=1, init=embank.Zeros())
+    bag, ids = EmbeddingBag(table, mode="sum", padding_idx=-1, device=device), torch.randperm(rows)
+    output = bag(torch.stack([ids, torch.full_like(ids, -1), ids], dim=1))
+    output.backward(torch.arange(rows).to(output).unsqueeze(1))
+    Optimizer(bag, lr=0.5).step()
+    table.flush()
+    assert (-table.read(ids)[0]).flatten().tolist() == list(range(rows))
+
+
+def test_an_output_can_be_changed_in_place(make_table, device):
+    table = make_table()
+    for module in Embedding(table, device=device), EmbeddingBag(table, device=device):
+        module(torch.tensor([[1, 2]])).relu_().sum().backward()
+        Optimizer(module).step()
+    assert versions_of(table)[:4] == [0, 2, 2, 0]
 
 
 def test_any_64_bit_integer_is_an_id_on_any_device(make_table, device):

@@ -8,9 +8,9 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from embank import Table
+from embank.torch._pooling import pool
 from embank.torch._pull import Ids, TableModule, host_ids
 
 
@@ -134,14 +134,15 @@ class EmbeddingBagCollection(TableModule):
         weights = None
         if self.is_weighted:
             parts = [feature.weights for feature in bags.values() if feature.weights is not None]
-            weights = self._to_device(torch.cat(parts)).to(rows.dtype)
-        sums = functional.embedding_bag(lines, rows, offsets, mode="sum", per_sample_weights=weights)
+            weights = self._to_device(torch.cat(parts))
+        sums = pool(rows, lines, offsets, mode="sum", weights=weights)
         samples = len(lengths) // len(bags)
         means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
         if means.any():
             divisors = torch.from_numpy(np.where(means, np.maximum(lengths, 1), 1))
             sums = sums / self._to_device(divisors).unsqueeze(1)
-        return dict(zip(bags, sums.view(len(bags), samples, rows.shape[1]).unbind(), strict=True))
+        by_feature = sums.to(self.anchor.dtype).view(len(bags), samples, rows.shape[1])
+        return dict(zip(bags, by_feature.unbind(), strict=True))
 
 
 class _Bags(NamedTuple):

@@ -6,9 +6,9 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from embank import Table
+from embank.torch._pooling import expand, pool
 from embank.torch._pull import Ids, TableModule, host_ids
 
 # PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
@@ -86,7 +86,7 @@ class Embedding(_OneTable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, input: Tensor) -> Tensor:
         [(rows, lines)] = self._pull(self._ids_by_table(input))
-        return functional.embedding(lines.view(input.shape), rows)
+        return expand(rows, lines.view(input.shape)).to(self.anchor.dtype)
 
 
 class EmbeddingBag(_OneTable):
@@ -137,15 +137,15 @@ class EmbeddingBag(_OneTable):
         per_sample_weights: Tensor | None = None,
     ) -> Tensor:
         [(rows, lines)] = self._pull(self._ids_by_table(input))
-        return functional.embedding_bag(
-            lines.view(input.shape),
+        return pool(
             rows,
+            lines.view(input.shape),
             None if offsets is None else self._to_device(offsets.long()),
             mode=self.mode,
-            per_sample_weights=(None if per_sample_weights is None else self._to_device(per_sample_weights)),
+            weights=None if per_sample_weights is None else self._to_device(per_sample_weights),
             include_last_offset=self.include_last_offset,
-            padding_idx=None if self.padding_idx is None else len(rows) - 1,
-        )
+            padding=None if self.padding_idx is None else len(rows) - 1,
+        ).to(self.anchor.dtype)
 
     def extra_repr(self) -> str:
         return f"{super().extra_repr()}, mode={self.mode!r}"

@@ -94,7 +94,7 @@ class TableModule(nn.Module):
         raise NotImplementedError
 
     def _pull(self, ids: list[Ids]) -> list[tuple[Tensor, Tensor]]:
-        """For each table, its distinct rows and each id's line in them, on the module's device.
+        """For each table, its distinct rows in float32 and each id's line in them, on the device.
 
         With a ``padding_idx``, the last row is the padding's and is zero.
         """
@@ -155,7 +155,7 @@ class TableModule(nn.Module):
 
     def _differentiable(self, pull: Pull) -> Tensor:
         assert pull.rows is not None
-        rows = track(pull.rows, self.anchor, pull.table, pull.batch).to(self.anchor.dtype)
+        rows = track(pull.rows, self.anchor, pull.table, pull.batch)
         return rows if self.padding_idx is None else nn.functional.pad(rows, (0, 0, 0, 1))
 
     def _to_device(self, tensor: Tensor) -> Tensor:
