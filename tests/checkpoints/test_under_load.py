@@ -5,6 +5,8 @@ counts steps, and the rows of one shard must agree, since one push carries them 
 """
 
 import json
+import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -153,6 +155,72 @@ def test_a_restore_is_whole_although_a_primary_dies_in_the_middle(tmp_path: Path
                 primary.start()
                 cluster.wait_until_redundant()
             assert was_cut_short, "no kill landed while the rows were being loaded"
+
+
+def pause_midway(cluster: Cluster, url: Path) -> "subprocess.Popen[str]":
+    """Start a relayed checkpoint, and stop its process while it has rows still to take from every shard."""
+    for _ in range(10):
+        shutil.rmtree(url, ignore_errors=True)
+        command = start("checkpoint", cluster.address, url)
+        while len(list(url.glob("rows/*"))) < SHARDS and command.poll() is None:
+            time.sleep(0.001)
+        command.send_signal(signal.SIGSTOP)
+        if (
+            command.poll() is None
+            and sum(path.stat().st_size for path in url.glob("rows/*")) < ROWS * DIM * 2
+        ):
+            return command
+        command.kill()
+        command.communicate()
+    raise AssertionError("no pause landed early in a checkpoint")
+
+
+def test_a_caller_that_hangs_does_not_hold_up_training_and_can_carry_on(tmp_path: Path) -> None:
+    url = tmp_path / "saved"
+    with Cluster(tmp_path, servers=2, shards=SHARDS) as cluster, embank.connect(cluster.address) as client:
+        fill(cluster.address)
+        command, table = pause_midway(cluster, url), client.table("counts", cache_bytes=0)
+        try:
+            # Far more than a snapshot may hold on to.
+            for ids in np.array_split(IDS, 100):
+                table.update(ids, np.ones((len(ids), DIM), np.float32))
+                table.flush()
+        finally:
+            command.send_signal(signal.SIGCONT)
+        assert json.loads(command.communicate()[0])["tables"] == {"counts": ROWS}
+        assert any("reader had stalled" in server.log.read_text() for server in cluster.servers)
+        client.restore(url, overwrite=True)
+        values, versions = client.table("counts").read(IDS)
+        assert (values == 1 - versions.astype(np.float32)[:, None]).all()
+
+
+def test_ctrl_c_leaves_no_part_of_a_checkpoint(tmp_path: Path) -> None:
+    url = tmp_path / "saved"
+    with Cluster(tmp_path, servers=2, shards=SHARDS) as cluster:
+        fill(cluster.address)
+        command = pause_midway(cluster, url)
+        # Until the servers are back, the checkpoint cannot win a race with the signal.
+        for server in cluster.servers:
+            server.pause()
+        command.send_signal(signal.SIGINT)
+        command.send_signal(signal.SIGCONT)
+        command.communicate()
+        assert command.returncode == 1
+        assert not [path for path in url.rglob("*") if path.is_file()]
+
+
+def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> None:
+    url = tmp_path / "saved"
+    with Cluster(tmp_path, servers=2, shards=SHARDS, server_flags=["--memory", "180MB"]) as cluster:
+        fill(cluster.address)
+        with embank.connect(cluster.address) as client:
+            client.checkpoint(url)
+            with pytest.raises(embank.Refused, match="full.*memory"):
+                client.restore(url, overwrite=True)
+            table = client.table("counts")
+            table.update(IDS[:1], np.ones((1, DIM), np.float32))
+            table.flush()
+            assert client.census("counts") == (ROWS, ROWS + 1)
 
 
 def is_loading(client: embank.Client) -> bool:
