@@ -21,12 +21,12 @@ const SPLIT_AT: u16 = (BUCKETS * LANES * 7 / 8) as u16;
 pub(crate) struct Tag(u32);
 
 impl Tag {
-    #[inline]
+    #[inline(always)]
     pub fn from_hash(hash: u64) -> Self {
         Self(((hash >> 32) as u32).max(1))
     }
 
-    #[inline]
+    #[inline(always)]
     fn home(self) -> usize {
         self.0 as usize % BUCKETS
     }
@@ -69,13 +69,13 @@ impl Index {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, tag: Tag) {
         prefetch(self.partition(self.partition_of(tag))[tag.home()].as_bytes());
     }
 
     /// The first slot filed under `tag` that `is_match` accepts.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, tag: Tag, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         let partition = self.partition(self.partition_of(tag));
         let mut at = tag.home();
@@ -97,7 +97,7 @@ impl Index {
     }
 
     /// Files `slot` under `tag`, beside any others that have this tag.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, tag: Tag, slot: u32) {
         while self.occupancy[self.partition_of(tag) as usize].entries >= SPLIT_AT {
             self.split(tag);
@@ -109,7 +109,7 @@ impl Index {
         self.partitions.bytes() + (size_of_val(&self.directory[..]) + size_of_val(&self.occupancy[..])) as u64
     }
 
-    #[inline]
+    #[inline(always)]
     fn place(&mut self, tag: Tag, slot: u32) {
         let number = self.partition_of(tag);
         self.occupancy[number as usize].entries += 1;
@@ -150,22 +150,22 @@ impl Index {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn prefix(&self, tag: Tag) -> usize {
         (u64::from(tag.0) << self.depth >> u32::BITS) as usize
     }
 
-    #[inline]
+    #[inline(always)]
     fn partition_of(&self, tag: Tag) -> u32 {
         self.directory[self.prefix(tag)]
     }
 
-    #[inline]
+    #[inline(always)]
     fn partition(&self, number: u32) -> &Partition {
         Partition::ref_from_bytes(self.partitions.get(number)).expect("a slot is one partition")
     }
 
-    #[inline]
+    #[inline(always)]
     fn partition_mut(&mut self, number: u32) -> &mut Partition {
         Partition::mut_from_bytes(self.partitions.get_mut(number)).expect("a slot is one partition")
     }
@@ -173,12 +173,12 @@ impl Index {
 
 impl Bucket {
     /// One bit for each lane that holds `tag`. Compiles to vector compares, with no branch.
-    #[inline]
+    #[inline(always)]
     fn lanes_holding(&self, tag: u32) -> u32 {
         (0..LANES).fold(0, |lanes, lane| lanes | u32::from(self.tags[lane] == tag) << lane)
     }
 
-    #[inline]
+    #[inline(always)]
     fn is_full(&self) -> bool {
         self.tags[LANES - 1] != 0
     }

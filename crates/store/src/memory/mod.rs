@@ -19,7 +19,7 @@ pub use self::windows::{WindowHeader, WindowSlot, Windows};
 /// How many ids ahead the index is prefetched, at one cache line each.
 const BUCKETS_AHEAD: usize = 32;
 /// How many ids ahead rows are prefetched.
-const ROWS_AHEAD: usize = 12;
+const ROWS_AHEAD: usize = 16;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
@@ -67,7 +67,7 @@ pub struct Probe {
 
 impl Probe {
     /// The likely slot of the batch's id at `place`. Good for prefetching only.
-    #[inline]
+    #[inline(always)]
     pub fn guess(&self, place: usize) -> Option<Slot> {
         *self.guesses.get(place)?
     }
@@ -121,7 +121,7 @@ impl RowStore {
     }
 
     /// The slot that `id`, which was at `place` in the probed batch, had at the time of the probe.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, probe: &Probe, place: usize, id: RowId) -> Option<Slot> {
         self.prefetch(probe, place + ROWS_AHEAD);
         let guess = probe.guess(place)?;
@@ -129,7 +129,7 @@ impl RowStore {
     }
 
     /// As [`Self::find`], but a missing row is made: at version 0, with all its floats zero.
-    #[inline]
+    #[inline(always)]
     pub fn find_or_insert(&mut self, probe: &Probe, place: usize, id: RowId) -> Slot {
         // The search finds a row that an earlier place in this batch made.
         self.find(probe, place, id).or_else(|| self.search(id)).unwrap_or_else(|| {
@@ -141,26 +141,26 @@ impl RowStore {
     }
 
     /// The row in `slot`.
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, slot: Slot) -> Row<'_> {
         let (header, floats) = RowHeader::ref_from_prefix(self.raw(slot)).expect("slots have headers");
         Row { header, floats: FromBytes::ref_from_bytes(floats).expect("slots are aligned") }
     }
 
     /// The row in `slot`.
-    #[inline]
+    #[inline(always)]
     pub fn row_mut(&mut self, slot: Slot) -> RowMut<'_> {
         let (header, floats) =
             RowHeader::mut_from_prefix(self.rows.get_mut(slot.0)).expect("slots have headers");
         RowMut { header, floats: FromBytes::mut_from_bytes(floats).expect("slots are aligned") }
     }
 
-    #[inline]
+    #[inline(always)]
     fn raw(&self, slot: Slot) -> &[u8] {
         self.rows.get(slot.0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn prefetch(&self, probe: &Probe, place: usize) {
         if let Some(slot) = probe.guess(place) {
             let row = self.raw(slot);
@@ -168,17 +168,17 @@ impl RowStore {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn search(&self, id: RowId) -> Option<Slot> {
         self.index.find(self.tag(id), |slot| self.holds(Slot(slot), id)).map(Slot)
     }
 
-    #[inline]
+    #[inline(always)]
     fn holds(&self, slot: Slot, id: RowId) -> bool {
         id == { self.row(slot).header.id }
     }
 
-    #[inline]
+    #[inline(always)]
     fn tag(&self, id: RowId) -> Tag {
         Tag::from_hash(mix(id.0 ^ self.hash_key))
     }

@@ -35,7 +35,7 @@ impl Slab {
     }
 
     /// Adds a slot of zeroes and returns its number.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self) -> u32 {
         let slot = self.len;
         self.len = slot.checked_add(1).expect("a slab holds fewer than 2^32 slots");
@@ -45,13 +45,13 @@ impl Slab {
         slot
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, slot: u32) -> &[u8] {
         let (chunk, offset) = self.locate(slot);
         &self.chunks[chunk][offset..offset + self.slot_bytes]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, slot: u32) -> &mut [u8] {
         let (chunk, offset) = self.locate(slot);
         &mut self.chunks[chunk][offset..offset + self.slot_bytes]
@@ -62,7 +62,7 @@ impl Slab {
         u64::from(self.len) * self.slot_bytes as u64
     }
 
-    #[inline]
+    #[inline(always)]
     fn locate(&self, slot: u32) -> (usize, usize) {
         debug_assert!(slot < self.len);
         ((slot / self.slots_a_chunk) as usize, (slot % self.slots_a_chunk) as usize * self.slot_bytes)
