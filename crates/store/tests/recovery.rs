@@ -210,7 +210,7 @@ impl Model {
             0..9 => {
                 let indices = last + 1..=last + rng.random_range(1..4);
                 self.log.extend(indices.clone().map(|index| (Epoch(self.epoch), LogIndex(index))));
-                self.committed = rng.random_range(self.committed..=self.synced.max(self.committed));
+                self.committed = rng.random_range(self.committed..=last);
                 vec![append(self.epoch, indices, self.committed)]
             }
             9..14 => {
