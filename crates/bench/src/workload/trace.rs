@@ -1,7 +1,7 @@
 //! Recorded samples in NumPy files, read a batch at a time so that a worker stays small.
 
 use std::fs::File;
-use std::io::Seek;
+use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -91,7 +91,7 @@ impl Array {
 
     fn check(path: &Path, content: Content) -> Result<Self> {
         let mut file = File::open(path)?;
-        let header = NpyHeader::from_reader(&mut file).context("it is not in NumPy's .npy format")?;
+        let header = read_header(&mut file).context("it is not in NumPy's .npy format")?;
         let dtype = header.dtype().descr();
         let (samples, width, item_bytes) = match (content, dtype.trim_matches('\''), header.shape()) {
             (Content::Ids, "<u8" | "<i8", &[samples, width]) => (samples, width, 8),
@@ -117,4 +117,18 @@ impl Array {
             .with_context(|| format!("cannot read the trace file {}", self.path.display()))?;
         Ok(items)
     }
+}
+
+/// The library's parser takes exponential time over nested brackets, so it sees only a line with few.
+fn read_header(file: &mut File) -> Result<NpyHeader> {
+    const MAX_BYTES: u64 = 4096;
+    // The magic, the version and a length, in any of whose bytes a newline means nothing.
+    let mut header = vec![0; 12];
+    file.read_exact(&mut header)?;
+    BufReader::new(Read::take(&*file, MAX_BYTES)).read_until(b'\n', &mut header)?;
+    ensure!(header.iter().filter(|byte| b"([{".contains(byte)).count() <= 4, "its header is nested");
+    let mut unread = &header[..];
+    let parsed = NpyHeader::from_reader(&mut unread)?;
+    file.seek(SeekFrom::Start((header.len() - unread.len()) as u64))?;
+    Ok(parsed)
 }
