@@ -51,9 +51,10 @@ impl Snapshot {
         self.state.lock().sweeps.values().map(|sweep| sweep.slots.len() as u64).sum()
     }
 
-    /// Whether the shard is refusing pushes for this snapshot's sake.
-    pub fn is_holding_pushes(&self) -> bool {
-        self.state.lock().is_behind()
+    /// The saved rows that wait to be taken, as a share of their bound. Above 1, the shard refuses pushes.
+    pub fn backlog(&self) -> f32 {
+        let state = self.state.lock();
+        (state.saved_bytes as f64 / state.max_bytes.max(1) as f64) as f32
     }
 }
 
@@ -122,7 +123,7 @@ pub(crate) struct Snapshots(Vec<Weak<Mutex<State>>>);
 
 impl Snapshots {
     pub fn are_behind(&self) -> bool {
-        self.0.iter().filter_map(Weak::upgrade).any(|state| state.lock().is_behind())
+        self.0.iter().filter_map(Weak::upgrade).any(|state| Snapshot { state }.backlog() > 1.0)
     }
 
     /// Runs `change`, which must show the guard each row of `table` before it changes it.
@@ -160,10 +161,6 @@ struct State {
 }
 
 impl State {
-    fn is_behind(&self) -> bool {
-        self.saved_bytes > self.max_bytes
-    }
-
     fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
         let Some(sweep) = self.sweeps.get_mut(&table) else { return };
         if !sweep.slots.contains(&slot.0) || !sweep.wants(slot, row) {

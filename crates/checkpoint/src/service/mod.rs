@@ -3,6 +3,8 @@
 //! Files are written and read on a job's own thread. It keeps the shard from its other work only while it
 //! copies a few megabytes of rows.
 
+mod job;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -10,23 +12,18 @@ use std::time::{Duration, Instant};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{Entry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::{Census, ServerAnswer};
-use embank_wire::transfer::{Cut, JobId, Progress, Taken, Transfer, Transferred};
+use embank_wire::transfer::{Cut, JobId, Transfer, Transferred};
 use embank_wire::{History, LogIndex, Refusal};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
+use self::job::{Job, Sweep};
 use crate::place::Roots;
-use crate::row_file::{self, Report};
+use crate::row_file;
 use crate::{Error, Result};
 
 const MAX_JOBS: usize = 1024;
-const BLOCKS_A_VISIT: usize = 4;
+const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 
-/// How long a call waits for its job to finish before it reports progress instead.
-const LONG_POLL: Duration = Duration::from_millis(100);
-/// A job ends when its caller has been silent for this long.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-/// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
-const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// How long a load waits for a busy shard before the caller hears of it.
 const BUSY_FOR: Duration = Duration::from_secs(5);
 
@@ -43,25 +40,6 @@ pub trait Primary: Send + Sync + 'static {
 pub struct Service {
     roots: Roots,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
-}
-
-struct Job {
-    /// Gone once the job has ended, or if it never had one.
-    snapshot: Mutex<Option<Snapshot>>,
-    cut: Option<Cut>,
-    /// The latest call for rows and its answer, in case that is lost.
-    last_taken: Mutex<Option<(u64, Taken)>>,
-    state: Mutex<JobState>,
-    finished: Condvar,
-}
-
-struct JobState {
-    heard_at: Instant,
-    taken_at: Instant,
-    has_thread: bool,
-    is_ended: bool,
-    progress: Progress,
-    outcome: Option<Result<Transferred>>,
 }
 
 impl Service {
@@ -99,7 +77,7 @@ impl Service {
             Transfer::Begin { job, history, tables } => {
                 let (snapshot, cut) = begin(&*primary, history, tables)?;
                 self.end(job);
-                self.add(job, Job::new(Some(snapshot), Some(cut.clone())))?;
+                self.add(job, Job::new(Some(Sweep::new(snapshot, cut.position))))?;
                 Ok(Transferred::Begun(cut))
             }
             Transfer::Take { job, call } => self.find(job)?.take_once(&*primary, call).map(Transferred::Rows),
@@ -111,7 +89,7 @@ impl Service {
                 })
             }
             Transfer::Restore { job: id, url, plan } => {
-                let (job, roots) = (self.add(id, Job::new(None, None))?, self.roots.clone());
+                let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let outcome = job.in_background(move |report| {
                     let place = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
                     let load = |table, rows| load(&*primary, table, rows);
@@ -145,116 +123,22 @@ impl Service {
     fn end(&self, id: JobId) {
         let job = self.jobs.lock().remove(&id);
         if let Some(job) = job {
-            job.state.lock().is_ended = true;
-            *job.snapshot.lock() = None;
+            job.end();
         }
     }
 }
 
-impl Job {
-    fn new(snapshot: Option<Snapshot>, cut: Option<Cut>) -> Self {
-        let (now, progress) = (Instant::now(), Progress::default());
-        let state = JobState {
-            heard_at: now,
-            taken_at: now,
-            has_thread: false,
-            is_ended: false,
-            progress,
-            outcome: None,
-        };
-        Self {
-            snapshot: Mutex::new(snapshot),
-            cut,
-            last_taken: Mutex::default(),
-            state: Mutex::new(state),
-            finished: Condvar::new(),
-        }
-    }
-
-    /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.
-    fn take_once(&self, primary: &dyn Primary, call: u64) -> Result<Taken> {
-        self.state.lock().heard_at = Instant::now();
-        let mut last = self.last_taken.lock();
-        match &*last {
-            Some((answered, taken)) if *answered == call => Ok(taken.clone()),
-            _ if call == last.as_ref().map_or(0, |(answered, _)| answered + 1) => {
-                Ok(last.insert((call, self.take(primary)?)).1.clone())
-            }
-            _ => Err(Error::Unavailable("rows were asked for out of turn".into())),
-        }
-    }
-
-    fn take(&self, primary: &dyn Primary) -> Result<Taken> {
-        self.state.lock().taken_at = Instant::now();
-        visit(primary, |shard| {
-            let snapshot = self.snapshot.lock();
-            let snapshot = snapshot.as_ref().ok_or_else(|| {
-                Error::Unavailable(
-                    "the destination stalled, and the snapshot was dropped so that training could go on"
-                        .into(),
-                )
-            })?;
-            let mut taken = Taken::default();
-            for _ in 0..BLOCKS_A_VISIT {
-                match shard.next_rows(snapshot).map_err(explain)? {
-                    Some((table, block)) if block.bytes() > 0 => {
-                        taken.blocks.push((table, block.into_bytes()))
-                    }
-                    Some(_) => {}
-                    None => taken.is_last = true,
-                }
-            }
-            let rows: u64 = self.cut.iter().flat_map(|cut| &cut.tables).map(|table| table.rows).sum();
-            taken.share = 1.0 - snapshot.rows_left() as f32 / rows.max(1) as f32;
-            Ok(taken)
-        })
-    }
-
-    /// Starts `work` unless an earlier call has, and says how it stands.
-    fn in_background(
-        self: Arc<Self>,
-        work: impl FnOnce(Report<'_>) -> Result<Transferred> + Send + 'static,
-    ) -> Result<Transferred> {
-        let mut state = self.state.lock();
-        state.heard_at = Instant::now();
-        if !state.has_thread {
-            let job = self.clone();
-            let thread = std::thread::Builder::new().name("transfer".into()).spawn(move || {
-                let outcome = work(&|progress| {
-                    let mut state = job.state.lock();
-                    state.progress = progress;
-                    if state.is_ended { Err(Error::Interrupted) } else { Ok(()) }
-                });
-                *job.snapshot.lock() = None;
-                job.state.lock().outcome = Some(outcome);
-                job.finished.notify_all();
-            });
-            thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
-            state.has_thread = true;
-        }
-        self.finished.wait_while_for(&mut state, |state| state.outcome.is_none(), LONG_POLL);
-        state.outcome.clone().unwrap_or(Ok(Transferred::Working(state.progress)))
-    }
-}
-
-/// Keeps a caller or a destination that has gone quiet from holding up training.
 fn watch(service: &Weak<Service>) {
     while let Some(service) = service.upgrade() {
         let jobs = service.jobs.lock().clone();
         for (id, job) in jobs {
-            let state = job.state.lock();
-            let (unheard, untaken) = (state.heard_at.elapsed(), state.taken_at.elapsed());
-            drop(state);
-            if unheard > ABANDONED_AFTER {
+            job.drop_snapshot_if_stalled();
+            if job.is_abandoned() {
                 service.end(id);
-            } else if untaken > STALLED_AFTER
-                && job.snapshot.lock().take_if(|it| it.is_holding_pushes()).is_some()
-            {
-                tracing::warn!("dropped a snapshot whose reader had stalled");
             }
         }
         drop(service);
-        std::thread::sleep(STALLED_AFTER / 4);
+        std::thread::sleep(BETWEEN_ROUNDS);
     }
 }
 

@@ -1,0 +1,172 @@
+//! One transfer that outlasts a call: its snapshot, its pace, and its thread.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use embank_shard::{Shard, Snapshot};
+use embank_wire::LogIndex;
+use embank_wire::transfer::{Progress, Taken, Transferred};
+use parking_lot::{Condvar, Mutex};
+
+use super::{Primary, explain, visit};
+use crate::row_file::Report;
+use crate::{Error, Result};
+
+const BLOCKS_A_VISIT: usize = 4;
+
+/// While its shard is being trained, a job rests this many times as long as it works. Whatever it shares with
+/// training, be that the disk, the link or the processors, it then takes only a small part of.
+const REST_PER_WORK: u32 = 7;
+/// A shard counts as being trained for this long after its log last moved.
+const TRAINED_FOR: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_millis(500);
+/// A job stops resting once its snapshot's saved rows fill this share of their bound. It looks this often.
+const URGENT_BACKLOG: f32 = 0.5;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+
+/// How long a call waits for its job to finish before it reports progress instead.
+const LONG_POLL: Duration = Duration::from_millis(100);
+/// A job ends when its caller has been silent for this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) struct Job {
+    /// Gone once the job has ended, or if it never had one.
+    sweep: Mutex<Option<Sweep>>,
+    /// The latest call for rows and its answer, in case that is lost.
+    last_taken: Mutex<Option<(u64, Taken)>>,
+    state: Mutex<State>,
+    finished: Condvar,
+}
+
+/// A snapshot that is being read.
+pub(super) struct Sweep {
+    snapshot: Snapshot,
+    rows: u64,
+    /// When rows were last taken, and where the log stood then.
+    taken_at: Instant,
+    position: LogIndex,
+    trained_until: Instant,
+}
+
+struct State {
+    heard_at: Instant,
+    has_thread: bool,
+    is_ended: bool,
+    progress: Progress,
+    outcome: Option<Result<Transferred>>,
+}
+
+impl Job {
+    pub fn new(sweep: Option<Sweep>) -> Self {
+        let (heard_at, progress) = (Instant::now(), Progress::default());
+        let state =
+            Mutex::new(State { heard_at, has_thread: false, is_ended: false, progress, outcome: None });
+        Self { sweep: Mutex::new(sweep), last_taken: Mutex::default(), state, finished: Condvar::new() }
+    }
+
+    /// The snapshot's next rows.
+    pub fn take(&self, primary: &dyn Primary) -> Result<Taken> {
+        self.rest();
+        let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
+        visit(primary, |shard| {
+            self.sweep.lock().as_mut().ok_or_else(|| Error::Unavailable(dropped.into()))?.take(shard)
+        })
+    }
+
+    /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.
+    pub fn take_once(&self, primary: &dyn Primary, call: u64) -> Result<Taken> {
+        self.state.lock().heard_at = Instant::now();
+        let mut last = self.last_taken.lock();
+        match &*last {
+            Some((answered, taken)) if *answered == call => Ok(taken.clone()),
+            _ if call == last.as_ref().map_or(0, |(answered, _)| answered + 1) => {
+                Ok(last.insert((call, self.take(primary)?)).1.clone())
+            }
+            _ => Err(Error::Unavailable("rows were asked for out of turn".into())),
+        }
+    }
+
+    /// Starts `work` unless an earlier call has, and says how it stands.
+    pub fn in_background(
+        self: Arc<Self>,
+        work: impl FnOnce(Report<'_>) -> Result<Transferred> + Send + 'static,
+    ) -> Result<Transferred> {
+        let mut state = self.state.lock();
+        state.heard_at = Instant::now();
+        if !state.has_thread {
+            let job = self.clone();
+            let thread = std::thread::Builder::new().name("transfer".into()).spawn(move || {
+                let outcome = work(&|progress| {
+                    let mut state = job.state.lock();
+                    state.progress = progress;
+                    if state.is_ended { Err(Error::Interrupted) } else { Ok(()) }
+                });
+                *job.sweep.lock() = None;
+                job.state.lock().outcome = Some(outcome);
+                job.finished.notify_all();
+            });
+            thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+            state.has_thread = true;
+        }
+        self.finished.wait_while_for(&mut state, |state| state.outcome.is_none(), LONG_POLL);
+        state.outcome.clone().unwrap_or(Ok(Transferred::Working(state.progress)))
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.state.lock().heard_at.elapsed() > ABANDONED_AFTER
+    }
+
+    /// Keeps a caller or a destination that has gone quiet from holding up training.
+    pub fn drop_snapshot_if_stalled(&self) {
+        let is_stalled =
+            |sweep: &mut Sweep| sweep.taken_at.elapsed() > STALLED_AFTER && sweep.snapshot.backlog() > 1.0;
+        if self.sweep.lock().take_if(is_stalled).is_some() {
+            tracing::warn!("dropped a snapshot whose reader had stalled");
+        }
+    }
+
+    pub fn end(&self) {
+        self.state.lock().is_ended = true;
+        *self.sweep.lock() = None;
+    }
+
+    fn rest(&self) {
+        let began = Instant::now();
+        let rest_left = |sweep: &Sweep| {
+            let may_rest = began < sweep.trained_until && sweep.snapshot.backlog() < URGENT_BACKLOG;
+            let rest = ((began - sweep.taken_at) * REST_PER_WORK).min(LONGEST_REST);
+            rest.checked_sub(began.elapsed()).filter(|_| may_rest)
+        };
+        loop {
+            let Some(left) = self.sweep.lock().as_ref().and_then(rest_left) else { return };
+            std::thread::sleep(left.min(BETWEEN_LOOKS));
+        }
+    }
+}
+
+impl Sweep {
+    /// Reads `snapshot`, which was taken at `position`.
+    pub fn new(snapshot: Snapshot, position: LogIndex) -> Self {
+        let now = Instant::now();
+        Self { rows: snapshot.rows_left(), snapshot, taken_at: now, position, trained_until: now }
+    }
+
+    fn take(&mut self, shard: &Shard) -> Result<Taken> {
+        self.taken_at = Instant::now();
+        if std::mem::replace(&mut self.position, shard.applied()) != shard.applied() {
+            self.trained_until = self.taken_at + TRAINED_FOR;
+        }
+        let mut taken = Taken::default();
+        for _ in 0..BLOCKS_A_VISIT {
+            match shard.next_rows(&self.snapshot).map_err(explain)? {
+                Some((table, block)) if block.bytes() > 0 => taken.blocks.push((table, block.into_bytes())),
+                Some(_) => {}
+                None => taken.is_last = true,
+            }
+        }
+        taken.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
+        Ok(taken)
+    }
+}
