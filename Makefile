@@ -90,6 +90,20 @@ bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primar
 bench-checkpoint: ## Measure checkpoints of 20 million rows, idle and under load (needs 20 GB of memory, 60 of disk)
 	cargo bench -p embank-cli --bench checkpoint -- $(ARGS)
 
+# No sanitizer, since no decoder has unsafe code; so a stable compiler will do. libFuzzer needs a C++ one.
+.PHONY: fuzz
+FUZZ_SECONDS ?= 60
+FUZZERS := $(basename $(notdir $(wildcard fuzz/targets/*.rs)))
+fuzz: $(addprefix fuzz-,$(FUZZERS)) ## Fuzz every decoder for FUZZ_SECONDS each; -j runs several at once
+
+fuzz-%: .tools/bin/cargo-fuzz
+	mkdir -p fuzz/corpus/$*
+	nice .tools/bin/cargo-fuzz run --sanitizer none $* fuzz/corpus/$* $(wildcard fuzz/seeds/$*) -- \
+		-max_total_time=$(FUZZ_SECONDS) -timeout=20 -use_value_profile=1 -verbosity=0 -print_final_stats=1
+
+.tools/bin/cargo-fuzz:
+	cargo install --quiet --locked --root .tools cargo-fuzz
+
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so
 

@@ -1,0 +1,14 @@
+//! A checkpoint's row file, under a manifest that is right about its length.
+#![no_main]
+
+use embank_checkpoint::{Audience, Checkpoint, Place, verify};
+use embank_fuzz::folder_with;
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let file = [b"embank rows 1\n", data].concat();
+    let manifest = include_str!("../seeds/manifest/checkpoint.json").replace("66", &file.len().to_string());
+    Checkpoint::parse(manifest.as_bytes()).expect("the seed is a sound manifest");
+    let folder = folder_with(&[("checkpoint-000001.json", manifest.as_bytes()), ("rows/only.rows", &file)]);
+    let place = Place::open(folder.to_str().unwrap()).unwrap();
+    let _ = verify(&place, None, Audience { wants_progress: false, interrupted: || false });
+});
