@@ -30,6 +30,10 @@ fn member(server: u32) -> Member {
 
 impl Pair {
     fn new() -> Self {
+        Self::on(["one", "other"])
+    }
+
+    fn on(machines: [&str; 2]) -> Self {
         let open = |server| {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskSettings { log_file_bytes: 1024, reserve_bytes: 0 })
@@ -60,7 +64,7 @@ impl Pair {
         };
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {
-            let contact = Contact { machine: server.to_string(), ..Contact::default() };
+            let contact = Contact { machine: machines[server.0 as usize].into(), ..Contact::default() };
             map.servers
                 .insert(server, ServerEntry { incarnation, contact, state: ServerState::Up, drained: false });
         }
@@ -176,6 +180,12 @@ fn a_retry_is_never_taken_for_new_however_late_it_comes() {
     pair.ask(Ask::Close(other));
     assert_eq!(refusal(pair.push(writer, 1, 1.0)), Some(Refusal::UnknownWriter));
     assert_eq!(pair.updates(), 2);
+}
+
+#[test]
+fn two_copies_on_one_machine_serve_nobody() {
+    let mut pair = Pair::on(["one", "one"]);
+    assert_eq!((pair.ask(Ask::Open(RequestId(0))), pair.read(false)), (None, None));
 }
 
 #[test]

@@ -315,6 +315,7 @@ impl Hosted {
         env.count("duplicate pushes", stats.duplicates);
         env.count("writes refused as full", stats.refused_full);
         env.count("writers expired", stats.writers_expired);
+        env.count("bytes of rows copied", stats.bytes_copied);
         env.count("segments written", stats.segments_written);
         env.count("digests compared by backups", stats.digests_compared);
     }
