@@ -84,17 +84,10 @@ pub(crate) fn found(map: &mut ClusterMap, watch: &Watch) {
 pub(crate) fn balance(map: &mut ClusterMap, watch: &Watch) {
     for shard in (0..map.settings.shards).map(ShardId) {
         end_move(map, watch, shard);
-        if !embank_planted::is_on("no-keeper-recall") {
-            recall_keeper(map, watch, shard);
-        }
+        recall_keeper(map, watch, shard);
     }
     while let Some((shard, learner)) = next_move(map, watch) {
-        let placement = &mut map.shards[shard.0 as usize];
-        let stays = placement.members().find(|member| member.server != learner.replaces);
-        match stays.filter(|_| embank_planted::is_on("move-without-learner")) {
-            Some(stays) => placement.form(stays, Some(learner.member)),
-            None => placement.learner = Some(learner),
-        }
+        map.shards[shard.0 as usize].learner = Some(learner);
     }
     let is_changing = |placement: &Placement| {
         placement.learner.is_some()

@@ -45,7 +45,7 @@ impl Lead {
 
     /// Ends the epoch, and tells the backup that it need not wait out the lease.
     pub fn resign(self, core: &mut Core) {
-        if let Some(backup) = self.backup.filter(|_| !is_on("no-release")) {
+        if let Some(backup) = self.backup {
             core.out.send(backup.member.server, self.epoch, Message::Release);
         }
     }
@@ -117,8 +117,7 @@ impl Lead {
     /// Whether writes must wait for a follower to catch up.
     pub fn is_held_back(&self, core: &Core) -> bool {
         let mut followers = self.backup.iter().chain(&self.learner);
-        !is_on("no-brake")
-            && followers.any(|progress| progress.lag.holds_back_writes(core) && !progress.is_stalled(core))
+        followers.any(|progress| progress.lag.holds_back_writes(core) && !progress.is_stalled(core))
     }
 
     /// Refuses if either holder is short of memory or disk.

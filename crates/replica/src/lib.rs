@@ -163,9 +163,6 @@ impl Replica {
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.core.now = now;
         match &mut self.role {
-            Role::Lead(lead, _) if is_on("refuse-while-forming") && !lead.is_open(&self.core) => {
-                self.core.out.push(Output::Reply(from, request.refuse(Refusal::Busy)));
-            }
             Role::Lead(_, service) => service.take_request(from, request, &mut self.core),
             _ => self.core.out.push(Output::Reply(from, request.refuse(Refusal::NotPrimary))),
         }
