@@ -35,6 +35,6 @@ pub use embank_wire::Histogram;
 pub use error::{Error, Lost};
 pub use exact::ExactRead;
 pub use flush::Flush;
-pub use lookup::Lookup;
+pub use lookup::{Awaited, Lookup};
 pub use settings::Settings;
 pub use stats::Stats;

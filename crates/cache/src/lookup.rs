@@ -13,7 +13,7 @@ use embank_wire::{Time, WantedRows, WantedRowsBuilder};
 use crate::cache::Cache;
 use crate::entry::{AHEAD, Entry, Slot, Standing};
 use crate::error::Error;
-use crate::reader::{Purpose, Question};
+use crate::reader::{Purpose, Question, Ticket};
 use crate::rules;
 use crate::steps::{self, Step};
 use crate::update::Cause;
@@ -23,6 +23,17 @@ use crate::update::Cause;
 pub struct Lookup {
     step: Option<Step>,
     began: Time,
+}
+
+/// An answer without which a pending lookup cannot be ready.
+#[derive(Clone, Copy)]
+pub struct Awaited(ShardId, Ticket);
+
+impl Lookup {
+    /// After a poll that was pending: there is no need to poll again before [`Cache::has_heard`] this.
+    pub fn awaited(&self) -> Option<Awaited> {
+        self.step.as_ref()?.awaited.last().map(|&(shard, ticket)| Awaited(shard, ticket))
+    }
 }
 
 /// What one step wants of each shard.
@@ -118,6 +129,11 @@ impl Cache {
         self.steps.served.extend(lookup.step.take());
         self.release_abandoned();
         Poll::Ready(Ok(()))
+    }
+
+    /// Whether the answer has come, or never will.
+    pub fn has_heard(&self, Awaited(shard, ticket): Awaited) -> bool {
+        self.shards[shard.0 as usize].reader.is_done_with(ticket) || self.check_readable().is_err()
     }
 
     /// Gives up on a lookup. Does nothing if it was ready.

@@ -83,9 +83,9 @@ impl Router {
         let planned = state.router_due.filter(|&planned| planned > now).unwrap_or(now + LONGEST_SLEEP);
         let due = state.next_timer().map_or(planned, |due| due.min(planned));
         state.router_due = Some(due);
-        let is_stopped = state.is_stopped;
+        let (is_stopped, wake) = (state.is_stopped, has_news && state.take_sleepers());
         drop(state);
-        if has_news {
+        if wake {
             shared.wake_callers.notify_all();
         }
         (!is_stopped).then_some(due)

@@ -70,9 +70,11 @@ impl Shared {
                 return result;
             }
             self.send(state);
+            let needed = state.needed.take();
             if now >= deadline {
                 return Err(Error::timed_out(timeout, &state.blame()));
             } else if now < next_check {
+                state.sleepers.push(needed);
                 self.wake_callers.wait_for(state, next_check.min(deadline) - now);
             } else if MutexGuard::unlocked(state, self.options.interrupted) {
                 return Err(Error::Interrupted);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
-use embank_cache::{Cache, Lost, Settings, Stats};
+use embank_cache::{Awaited, Cache, Lost, Settings, Stats};
 use embank_rows::{ShardId, TableId};
 use embank_wire::{Ask, ClusterId, History, Refusal, Reply, Request, Routes, Table, Target, Time};
 
@@ -40,6 +40,10 @@ pub(crate) struct State {
     is_closing: bool,
     /// The writers that were asked to close since then, and have not been heard from.
     parting: BTreeSet<Target>,
+    /// For each caller that sleeps, the one answer that it needs first, or `None` if any may help.
+    pub sleepers: Vec<Option<(Handle, Awaited)>>,
+    /// What the poll in progress has found that it needs.
+    pub needed: Option<(Handle, Awaited)>,
     pub coordinator_trouble: Option<String>,
     /// When the router will next run of its own accord.
     pub router_due: Option<Time>,
@@ -66,6 +70,8 @@ impl State {
             lingering_until: None,
             is_closing: false,
             parting: BTreeSet::new(),
+            sleepers: Vec::new(),
+            needed: None,
             coordinator_trouble: None,
             router_due: None,
             is_stopped: false,
@@ -210,6 +216,18 @@ impl State {
                 }
             }
         }
+    }
+
+    /// Whether to wake the callers. With a hundred servers, waking them for every frame adds up.
+    pub fn take_sleepers(&mut self) -> bool {
+        let has_heard = |(handle, it): (Handle, Awaited)| {
+            self.open.get(&handle).is_none_or(|open| open.cache.has_heard(it))
+        };
+        let wake = self.sleepers.iter().any(|sleeper| sleeper.is_none_or(has_heard));
+        if wake {
+            self.sleepers.clear();
+        }
+        wake
     }
 
     /// Why calls are still waiting, for a person.

@@ -137,12 +137,11 @@ fn lookup_in_one_client(lookups: &mut [Lookup<'_>]) -> Result<()> {
     let mut served = 0;
     let result = shared.wait(&mut state, shared.options.timeout, |state, now| {
         for (it, lookup) in lookups.iter_mut().zip(&mut begun).skip(served) {
-            ready!(state.cache(it.table.handle)?.poll_lookup(
-                now,
-                lookup,
-                it.values,
-                it.versions.as_deref_mut()
-            ))?;
+            let cache = state.cache(it.table.handle)?;
+            if cache.poll_lookup(now, lookup, it.values, it.versions.as_deref_mut())?.is_pending() {
+                state.needed = lookup.awaited().map(|awaited| (it.table.handle, awaited));
+                return Poll::Pending;
+            }
             served += 1;
         }
         Poll::Ready(Ok(()))
