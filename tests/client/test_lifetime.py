@@ -2,11 +2,16 @@
 
 import os
 import pickle
+import select
 import signal
+import socket
+import socketserver
 import subprocess
 import sys
 import textwrap
+import threading
 import time
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -189,3 +194,43 @@ def test_ctrl_c_ends_a_blocked_call_which_did_not_hold_the_gil(tmp_path, call):
         os.kill(program.pid, signal.SIGINT)
         _, errors = program.communicate(timeout=PATIENCE_S)
         assert "KeyboardInterrupt" in errors and "UpdatesLost" in errors
+
+
+class Relay(socketserver.ThreadingTCPServer):
+    """Passes connections on to `port`. Those made before `fall_silent` then carry nothing, but stay open."""
+
+    daemon_threads = True
+
+    def __init__(self, port):
+        super().__init__(("127.0.0.1", 0), None)
+        self.port, self.generation = port, 0
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def fall_silent(self):
+        self.generation += 1
+
+    def finish_request(self, caller, _address):
+        generation = self.generation
+        with socket.create_connection(("127.0.0.1", self.port)) as server, suppress(OSError):
+            while True:
+                source = select.select([caller, server], [], [])[0][0]
+                if not (data := source.recv(1 << 16)):
+                    return
+                if generation == self.generation:
+                    (server if source is caller else caller).sendall(data)
+
+
+def test_a_connection_that_falls_silent_is_replaced_though_the_routes_do_not_change(tmp_path, new_table):
+    with Relay(free_port()) as relay:
+        flags = ["--listen", f"127.0.0.1:{relay.port}", "--advertise", f"127.0.0.1:{relay.server_address[1]}"]
+        with (
+            Cluster(tmp_path, 1, 2, server_flags=flags) as cluster,
+            embank.connect(cluster.address) as client,
+        ):
+            table = new_table(client, cache_bytes=0)
+            for _ in range(2):
+                table.update(EVERY_SHARD, ONES)
+                table.flush()
+                relay.fall_silent()
+            assert client.census(table.name) == (100, 200)
+        relay.shutdown()

@@ -1,5 +1,6 @@
 """What the calls on a table return."""
 
+import doctest
 import threading
 
 import numpy as np
@@ -9,6 +10,13 @@ import embank
 from harness import wait_until
 
 cached_or_not = pytest.mark.parametrize("cache_bytes", [0, 1 << 24])
+
+
+def refusal(table):
+    try:
+        table.lookup([1])
+    except embank.Refused as error:
+        return str(error)
 
 
 @cached_or_not
@@ -121,14 +129,7 @@ def test_a_dropped_table_refuses_its_workers_and_its_name_starts_afresh(client, 
         table.update([1], [[1, 1]])
         table.flush()
         client.drop_table(name)
-
-        def refused():
-            try:
-                table.lookup([1])
-            except embank.Refused as error:
-                return "dropped" in str(error)
-
-        wait_until(refused, "the worker hears of it")
+        assert "dropped" in wait_until(lambda: refusal(table), "the worker hears of it")
     assert new_table(dim=3).lookup([1]).tolist() == [[0, 0, 0]]
 
 
@@ -159,3 +160,20 @@ def test_threads_can_share_a_table(new_table, cache_bytes):
     table.flush()
     assert (seen == np.arange(100)).all()
     assert (table.read(ids)[0] == 100).all()
+
+
+def test_a_worker_whose_bounds_were_changed_stops_reading_until_it_reopens(client, new_table):
+    with embank.connect(client.address) as worker:
+        table = new_table(worker, freshness=0)
+        table.update([1], [[1, 1]])
+        new_table(read_bound=3)
+        assert "bounds" in wait_until(lambda: refusal(table), "the worker hears of it")
+        worker.flush()
+        table.reopen()
+        assert (table.info.read_bound, table.lookup([1]).tolist()) == (3, [[-1, -1]])
+
+
+@pytest.mark.parametrize("module", [embank, embank._batch])
+def test_the_docstrings_examples_print_what_they_say(module):
+    failed, attempted = doctest.testmod(module)
+    assert attempted and not failed
