@@ -115,6 +115,13 @@ class Cluster:
         address = f"{server.host.address}:{_PORT}"
         return next(s["id"] for s in listed if s["address"] == address and s["state"] == "up")
 
+    def holders(self) -> dict[int, list[Process]]:
+        """The servers that hold each shard."""
+        status = self.operator.status()
+        at = {f"{server.host.address}:{_PORT}": server for server in self.servers}
+        by_id = {listed["id"]: at[listed["address"]] for listed in status["servers"]}
+        return {shard["id"]: [by_id[each] for each in shard["in_sync"]] for shard in status["shards"]}
+
     def _note_exit(self, process: Process, status: int | None, excused: bool) -> None:
         last_words = process.log.read_text().strip().rpartition("\n")[2]
         name = f"{process.name} with status {status}: {last_words}"

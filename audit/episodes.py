@@ -174,7 +174,10 @@ class Episode:
     def outage(self) -> None:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
         cluster, kill = self._cluster, self._faults.kill
-        with kill(*cluster.coordinators), kill(self._server), cluster.recorder.call("outage"):
+        # After failovers one server may hold a copy of every shard, leaving none to go on serving.
+        holders = cluster.holders()
+        server = min(cluster.servers, key=lambda server: sum(server in pair for pair in holders.values()))
+        with kill(*cluster.coordinators), kill(server), cluster.recorder.call("outage"):
             time.sleep(_LONG_S + 2)
 
     # Workers. Their trouble lasts long enough for a wait on them to show.

@@ -91,6 +91,7 @@ class Worker:
                     with suppress(embank.Unavailable, embank.HistoryChanged):
                         getattr(self, self._role.job)()
                 time.sleep(self._random.uniform(0, 2 * self._role.pause_s / self._haste))
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Python drops its handlers as it exits.
         print("leaving", flush=True)
         while True:
             try:
