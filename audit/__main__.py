@@ -37,7 +37,7 @@ def _judge(options: argparse.Namespace) -> bool:
                 campaign.Plan(
                     options.out / f"seed-{seed}",
                     seed,
-                    options.story or chaos.stories_for(seed, options.episodes),
+                    options.story or chaos.stories_for(seed),
                     options.haste,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
@@ -66,7 +66,6 @@ def _parser() -> argparse.ArgumentParser:
     runs = command("chaos", "inject faults under load, and judge every promise")
     runs.add_argument("--runs", type=int, default=1, help="with one seed after another")
     runs.add_argument("--jobs", type=int, default=1, help="runs side by side")
-    runs.add_argument("--episodes", type=int, default=len(STORIES), help="in each run")
     runs.add_argument("--story", action="append", choices=STORIES, help="tell only these")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)

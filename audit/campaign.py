@@ -52,6 +52,7 @@ class Outcome:
     checked: Counter[str] = field(default_factory=Counter)
     broken: Counter[str] = field(default_factory=Counter)
     faults: Counter[str] = field(default_factory=Counter)
+    amid: Counter[str] = field(default_factory=Counter)
     recoveries_s: list[float] = field(default_factory=list)
     losses_reported: int = 0
 
@@ -59,14 +60,16 @@ class Outcome:
         self.checked += other.checked
         self.broken += other.broken
         self.faults += other.faults
+        self.amid += other.amid
         self.recoveries_s += other.recoveries_s
         self.losses_reported += other.losses_reported
 
     def summary(self) -> str:
         kinds = ", ".join(f"{count} {kind}" for kind, count in self.faults.most_common())
+        amid = ", ".join(f"{count} amid {what}" for what, count in sorted(self.amid.items()))
         waits = self.recoveries_s or [0.0]
         return (
-            f"  {self.faults.total()} faults: {kinds}\n"
+            f"  {self.faults.total()} faults: {kinds}; {amid or 'none amid other work'}\n"
             f"  full redundancy {np.median(waits):.1f} s after healing, {max(waits):.1f} s at worst; "
             f"{self.losses_reported} workers reported lost updates"
         )
@@ -80,6 +83,7 @@ def judge(directory: Path) -> Outcome:
     liveness.check(history, verdict)
     outcome = Outcome(
         faults=Counter(call.data["fault"] for call in history.of("fault")),
+        amid=_faults_amid_other_work(history),
         recoveries_s=[call.seconds for call in history.of("recovery") if call.error is None],
         losses_reported=len({call.who for call in history.calls if call.error == "UpdatesLost"}),
     )
@@ -91,6 +95,14 @@ def judge(directory: Path) -> Outcome:
     (directory / "events.txt").write_text("".join(f"{call}\n" for call in events))
     timeline.draw(history, directory.name, directory / "timeline.png")
     return outcome
+
+
+def _faults_amid_other_work(history: History) -> Counter[str]:
+    amid = Counter(call.data["name"] for call in history.of("copying"))
+    starts = [fault.earliest for fault in history.of("fault")]
+    for call in history.of("checkpoint", "restore"):
+        amid[f"a {call.kind}"] += sum(call.earliest < start < call.latest for start in starts)
+    return +amid
 
 
 def carry_out(plan: Plan) -> Outcome:

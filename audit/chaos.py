@@ -9,11 +9,13 @@ import random
 import signal
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit import clocks, oracle, workers
 from audit.cluster import BEACON, Cluster
 from audit.episodes import STORIES, Episode
+from audit.faults import Faults
 from audit.hosts import Network
 from audit.liveness import SLACK_S
 from audit.record import Recorder
@@ -30,11 +32,8 @@ def bounds_for(seed: int) -> oracle.Bounds:
     return _BOUNDS[seed % len(_BOUNDS)]
 
 
-def stories_for(seed: int, count: int) -> list[str]:
-    """Deals from a shuffled deck, so that a long run tells every story."""
-    draw = random.Random(seed)
-    decks = (draw.sample(STORIES, len(STORIES)) for _ in range(count // len(STORIES) + 1))
-    return [story for deck in decks for story in deck][:count]
+def stories_for(seed: int) -> list[str]:
+    return random.Random(seed).sample(STORIES, len(STORIES))
 
 
 def run(out: Path, seed: int, stories: Sequence[str], haste: float) -> None:
@@ -51,23 +50,43 @@ def run(out: Path, seed: int, stories: Sequence[str], haste: float) -> None:
             Episode(cluster, random.Random(f"{seed} {index}")).play(story)
             time.sleep(0.5)
             cluster.replace_leavers()
-        _finish(cluster, bounds)
+        _close_the_books(cluster, bounds)
+        _change_history(cluster, bounds, random.Random(seed))
 
 
-def _finish(cluster: Cluster, bounds: oracle.Bounds) -> None:
-    operator = cluster.operator
-    saved = operator.checkpoint()
+def _close_the_books(cluster: Cluster, bounds: oracle.Bounds) -> None:
+    if not cluster.operator.checkpoint():
+        raise RuntimeError("a calm cluster failed to save a checkpoint")
     # Trainers fall idle with updates in hand, which must leave without a flush.
     for role in workers.TRAINERS:
         cluster.workers[role].send(signal.SIGUSR1)
     time.sleep(max(role.max_age for role in workers.ROLES.values()) + SLACK_S + 0.3)
-    operator.read_everything(bounds)
-    cluster.dismiss(*workers.TRAINERS, "bulk", "sentry", "observer")
-    operator.read_everything(bounds)
-    # A trainer and the reader carry on through the restores, and must be told.
+    cluster.operator.read_everything(bounds)
+    cluster.dismiss(*workers.TRAINERS, "bulk")
+    cluster.operator.read_everything(bounds)
+
+
+def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random) -> None:
+    """Restores each checkpoint under workers that carry on, half the time after a disaster."""
+    operator, faults = cluster.operator, Faults(cluster)
     cluster.hire("cached")
-    operator.restore_each(bounds, settle_s=SLACK_S)
-    cluster.dismiss("cached", "reader")
-    operator.await_redundancy(cluster.supervise)
-    if not saved:
-        raise RuntimeError("a calm cluster failed to save a checkpoint")
+    with cluster.recorder.call("episode", name="change_history"):
+        if draw.random() < 0.5:
+            # Both copies go. Workers keep asking, and must not be served an empty shard.
+            with faults.wipe(*draw.choice(list(cluster.holders().values()))):
+                pass
+            time.sleep(4.0)
+            lost = [shard["id"] for shard in operator.status()["shards"] if shard["state"] == "lost"]
+            operator.command("accept-loss", *lost)
+        for checkpoint in operator.saved:
+            with ThreadPoolExecutor(1) as background:
+                restoring = background.submit(operator.restore, checkpoint)
+                time.sleep(draw.uniform(0, 0.2))
+                if checkpoint != operator.saved[0]:
+                    with faults.kill(draw.choice(cluster.servers)):
+                        time.sleep(draw.uniform(0, 2))
+                restoring.result()
+            time.sleep(SLACK_S)  # Time for a stray retry to cross over, if it can.
+            operator.read_everything(bounds, restored=checkpoint)
+            operator.await_redundancy(cluster.supervise)
+        cluster.dismiss(*cluster.workers)

@@ -34,7 +34,7 @@ class Cluster:
         self._lives = 0
         self.recorder = recorder
         self.scratch = Disk(out / "disks" / "scratch").data
-        """Memory for etcd, checkpoints and copies of disks."""
+        """Memory for checkpoints and copies of disks."""
         self.scratch.mkdir()
         self.disks: dict[str, Disk] = {}
         self.etcd = self._add_etcd(self._hosts("etcd", 3))
@@ -130,12 +130,16 @@ class Cluster:
     def _hosts(self, kind: str, count: int) -> list[Host]:
         return [self._network.add_host(f"{kind}-{index}") for index in range(count)]
 
+    def _add_disk(self, host: Host) -> Path:
+        self.disks[host.name] = Disk(self._out / "disks" / host.name)
+        return self.disks[host.name].data
+
     def _add_etcd(self, hosts: list[Host]) -> list[Process]:
         members = ",".join(f"{host.name}=http://{host.address}:2380" for host in hosts)
         processes = []
         for host in hosts:
             peer, client = f"http://{host.address}:2380", f"http://{host.address}:2379"
-            command = ["etcd", "--name", host.name, "--data-dir", str(self.scratch / host.name)]
+            command = ["etcd", "--name", host.name, "--data-dir", str(self._add_disk(host))]
             command += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
             command += ["--listen-client-urls", client, "--advertise-client-urls", client]
             command += ["--initial-cluster", members]
@@ -148,11 +152,10 @@ class Cluster:
         return self._node(host, "coordinator", "--etcd", urls, *shape)
 
     def _server(self, host: Host) -> Process:
-        disk = self.disks[host.name] = Disk(self._out / "disks" / host.name)
         return self._node(
             host,
             "server",
-            *("--data", str(disk.data), "--coordinator", self.operator.address),
+            *("--data", str(self._add_disk(host)), "--coordinator", self.operator.address),
             *("--machine", host.name, "--threads", "2", "--memory", "1GiB"),
             *("--disk-reserve", "16MiB", *self._checkpoint_flags),
         )

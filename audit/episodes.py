@@ -9,7 +9,7 @@ import random
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 
 from audit import workers
@@ -17,6 +17,7 @@ from audit.cluster import Cluster
 from audit.faults import Faults
 from audit.hosts import Process
 from audit.liveness import SLACK_S
+from audit.operations import CommandFailed
 
 _LONG_S = 3.0
 """Long enough for a failover to finish."""
@@ -171,6 +172,17 @@ class Episode:
         with self._faults.lose_replies(self._cluster.etcd, self._cluster.coordinators):
             self._hold_long(self._stumble(self._server))
 
+    def lose_control_plane(self) -> None:
+        with self._faults.kill(*self._control), self._cluster.recorder.call("unwatched"):
+            time.sleep(SLACK_S + 2)
+
+    def lose_etcd_data(self) -> None:
+        """The one story in which the operator helps, as the runbook says."""
+        self._hold(self._faults.wipe(*self._cluster.etcd), 1.0)
+        time.sleep(_LONG_S)
+        self._cluster.operator.command("rewrite-map")
+        self._hold_long(self._stumble(self._server))
+
     def outage(self) -> None:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
         cluster, kill = self._cluster, self._faults.kill
@@ -199,29 +211,40 @@ class Episode:
     # Faults in the middle of something else.
 
     def fault_during_catch_up(self) -> None:
-        self._hold(self._faults.wipe(self._server), 0.0)
-        self._wait(2.5)
-        self._hold(self._stumble(self._draw.choice([self._server, self._second])))
+        with self._slow_copies():
+            self._hold(self._faults.wipe(self._server), 0.0)
+            self._strike_while_copying(self._server, self._second)
 
     def fault_during_checkpoint(self) -> None:
-        with ThreadPoolExecutor(1) as background:
+        with self._slow_copies(), ThreadPoolExecutor(1) as background:
             saving = background.submit(self._cluster.operator.checkpoint)
-            self._wait(0.6)
+            self._wait(0.05)
             self._hold(self._stumble(self._server))
             saving.result()
 
     def fault_during_shard_moves(self) -> None:
         """A server is drained; then it returns to service, and shards move back."""
-        drained = self._cluster.server_id(self._server)
-        with ThreadPoolExecutor(1) as background:
-            draining = background.submit(self._cluster.operator.drain, drained)
-            self._wait(1.0)
-            victim = self._draw.choice([self._server, self._second, *self._cluster.coordinators])
-            self._hold(self._stumble(victim))
-            draining.result()
-        self._cluster.operator.undo_drain(drained)
-        self._wait(1.0)
-        self._hold(self._stumble(self._draw.choice([self._server, self._second])))
+        operator, drained = self._cluster.operator, self._cluster.server_id(self._server)
+        with self._slow_copies(), ThreadPoolExecutor(1) as background:
+            draining = background.submit(operator.command, "drain", drained)
+            self._strike_while_copying(self._server, self._second, *self._cluster.coordinators)
+            with suppress(CommandFailed):  # It may lose patience; the recovery must not.
+                draining.result()
+            operator.command("drain", drained, "--undo")
+            self._strike_while_copying(self._server, self._second)
+
+    def _strike_while_copying(self, *candidates: Process) -> None:
+        self._cluster.operator.await_copying()
+        self._wait(0.3)
+        self._hold(self._stumble(self._draw.choice(candidates)))
+
+    @contextmanager
+    def _slow_copies(self) -> Iterator[None]:
+        """At full speed a copy would be over before any fault could hit it."""
+        with ExitStack() as throttles:
+            for server in self._cluster.servers:
+                throttles.enter_context(server.host.throttled(mbit_s=30))
+            yield
 
     @contextmanager
     def _stumble(self, node: Process) -> Iterator[None]:

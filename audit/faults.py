@@ -78,9 +78,10 @@ class Faults:
             yield
 
     @contextmanager
-    def wipe(self, server: Process) -> Iterator[None]:
-        with self._down("wipe", [server], signal.SIGKILL):
-            shutil.rmtree(self._data(server))
+    def wipe(self, *nodes: Process) -> Iterator[None]:
+        with self._down("wipe", nodes, signal.SIGKILL):
+            for node in nodes:
+                shutil.rmtree(self._data(node))
             yield
 
     def copy_disk(self, server: Process) -> Path:

@@ -97,8 +97,9 @@ class History:
         self.latest = np.array([call.latest for call in calls])
         self.settings = {call.who: call.data for call in self.of("start")}
         self.names = sorted({call.who for call in calls})
-        self.ends = min((call.earliest for call in self.of("restore")), default=NEVER)
-        """When the first restore may have begun, and with it another history."""
+        self.ends = min((call.earliest for call in self.of("accept-loss", "restore")), default=NEVER)
+        """When a restore or an accepted loss may have begun another history."""
+        self.checkpoints = {call.data["name"]: call for call in self.of("checkpoint") if not call.error}
 
     def of(self, *kinds: str) -> list[Call]:
         return [call for call in self.calls if call.kind in kinds]

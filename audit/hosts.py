@@ -8,7 +8,8 @@ import os
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 OPERATOR = "10.213.0.1"
@@ -84,6 +85,13 @@ class Host:
     def unfilter(self, rule: str) -> None:
         self._rules.remove(rule)
         self._load_rules()
+
+    @contextmanager
+    def throttled(self, mbit_s: int) -> Iterator[None]:
+        limit = f"dev eth0 root tbf rate {mbit_s}mbit burst 32k latency 50ms"
+        _run(f"tc -netns {self.name} qdisc add {limit}")
+        yield
+        _run(f"tc -netns {self.name} qdisc delete {limit}")
 
     def _load_rules(self) -> None:
         _batch(

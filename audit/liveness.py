@@ -26,7 +26,7 @@ def check(history: History, verdict: Verdict) -> None:
         _updates_leave_within_max_age(history, verdict, writer)
     _calls_end_at_their_timeout(history, verdict, calls)
     _other_shards_serve(history, verdict, calls)
-    _nobody_waits_for_a_worker(history, verdict, calls)
+    _nobody_waits_for_bystanders(history, verdict, calls)
     _old_workers_get_an_error(history, verdict, calls)
     for call in history.of("run", "recovery", "restore", "final read"):
         verdict.calls("R", f"every {call.kind} succeeds", call.error is not None, call)
@@ -86,15 +86,19 @@ def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -
             verdict.calls("6", "other shards go on serving", not served, outage, failed, why=why)
 
 
-def _nobody_waits_for_a_worker(history: History, verdict: Verdict, calls: list[Call]) -> None:
-    """While only one worker is in trouble, no other goes long without a call that succeeds."""
+def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list[Call]) -> None:
+    """While only a worker or the control plane is in trouble, others' calls keep succeeding."""
     deaths = {death.data["name"]: death.earliest for death in history.of("death")}
-    for episode in history.of("episode"):
-        if "worker" not in episode.data:
+    for episode in history.of("episode", "unwatched"):
+        if episode.kind == "unwatched":
+            promise, claim = "6", "training goes on without coordinators and etcd"
+        elif "worker" in episode.data:
+            promise, claim = "9", "a worker's trouble delays no other"
+        else:
             continue
         stuck_since: dict[str, Call] = {}
         for call in calls:
-            if _disturbs(episode, call.who) or _overlap(episode, call) <= 0:
+            if call.who == episode.data.get("worker") or _overlap(episode, call) <= 0:
                 continue
             if deaths.get(call.who, NEVER) < episode.earliest:  # Its last call stays open for ever.
                 continue
@@ -103,13 +107,12 @@ def _nobody_waits_for_a_worker(history: History, verdict: Verdict, calls: list[C
             if call.error == "Unavailable":
                 stuck_since[key] = first
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
-            claim, why = "a worker's trouble delays no other", f"it waited {waited:.1f} s"
-            verdict.calls("9", claim, waited > SLACK_S, episode, call, why=why)
+            verdict.calls(promise, claim, waited > SLACK_S, episode, call, why=f"it waited {waited:.1f} s")
 
 
 def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Call]) -> None:
     """Within D of a restore an old copy may still be served. After that, nothing may succeed."""
-    for restore in history.of("restore")[:1]:
+    for restore in history.of("accept-loss", "restore")[:1]:
         told = {call.who for call in calls if call.error == "HistoryChanged"}
         for call in calls:
             since = restore.latest + 1.01 * history.settings[call.who]["freshness"]

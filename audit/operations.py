@@ -35,8 +35,8 @@ class Operator:
     def __init__(self, recorder: Recorder, address: str, servers: int, checkpoints: str) -> None:
         self.recorder, self.address = recorder, address
         self._servers, self._checkpoints = servers, checkpoints
-        self._attempts = 0
-        self._saved: list[str] = []
+        self.saved: list[int] = []
+        """The checkpoints that were taken."""
 
     def status(self) -> dict[str, Any]:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
@@ -61,34 +61,47 @@ class Operator:
                 time.sleep(0.3)
             raise NotRecovered(f"after {_RECOVERY_S:g} s: {trouble}")
 
-    def drain(self, server: Any) -> None:
-        with suppress(CommandFailed), self.recorder.call("drain", name=server):
-            self._command("drain", str(server))
+    def await_copying(self) -> None:
+        """Returns as soon as some shard is being copied, and notes it; or after a few seconds."""
+        deadline = time.monotonic() + _PROBE_S / 2
+        with embank.connect(self.address, timeout=_PROBE_S) as client:
+            while time.monotonic() < deadline:
+                states = {shard["state"] for shard in client.status()["shards"]}
+                if copying := states & {"rebuilding", "moving"}:
+                    return self.recorder.note("copying", name=min(copying))
+                time.sleep(0.02)
 
-    def undo_drain(self, server: Any) -> None:
-        self._command("drain", str(server), "--undo")
+    def command(self, verb: str, *arguments: object) -> None:
+        words = [str(argument) for argument in arguments]
+        with self.recorder.call(verb, name=" ".join(words)):
+            command = [*EMBANK, verb, self.address, *words]
+            done = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_S, check=False)
+            if done.returncode:
+                raise CommandFailed(done.stderr.strip()[-500:])
 
     def checkpoint(self) -> bool:
-        """Tries to save one. A fault may make it fail, but one that succeeds must be right."""
-        self._attempts += 1
-        name = f"checkpoint-{self._attempts}"
-        with suppress(CommandFailed), self.recorder.call("checkpoint", name=name):
-            self._command("checkpoint", f"{self._checkpoints}/{name}")
-            self._saved.append(name)
-        return name in self._saved
+        """Tries to save one, on top of the last. A fault may make it fail, but not be wrong."""
+        with (
+            suppress(embank.Unavailable),
+            embank.connect(self.address, timeout=_RECOVERY_S) as client,
+            self.recorder.call("checkpoint") as got,
+        ):
+            got["name"] = client.checkpoint(self._checkpoints, progress=False).id
+            self.saved.append(got["name"])
+            return True
+        return False
 
-    def read_everything(self, bounds: oracle.Bounds) -> None:
+    def restore(self, checkpoint: int) -> None:
+        with (
+            embank.connect(self.address, timeout=_RECOVERY_S) as client,
+            self.recorder.call("restore", name=checkpoint),
+        ):
+            client.restore(self._checkpoints, checkpoint=checkpoint, overwrite=True, progress=False)
+
+    def read_everything(self, bounds: oracle.Bounds, restored: int | None = None) -> None:
+        facts = {} if restored is None else {"name": restored}
         with self.recorder.call("final read"):
-            workers.read_everything(self.recorder, self.address, bounds)
-
-    def restore_each(self, bounds: oracle.Bounds, settle_s: float) -> None:
-        """Restores every checkpoint in turn, giving old workers time to spoil the first."""
-        for name in self._saved:
-            with self.recorder.call("restore", name=name):
-                self._command("restore", f"{self._checkpoints}/{name}", "--overwrite")
-            time.sleep(settle_s if name == self._saved[0] else 0)
-            with self.recorder.call("final read"):
-                workers.read_everything(self.recorder, self.address, bounds, name=name)
+            workers.read_everything(self.recorder, self.address, bounds, **facts)
 
     def _probe(self) -> bool:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
@@ -108,13 +121,3 @@ class Operator:
             if shard["state"] != "healthy" or len(up & {shard["primary"], *shard["in_sync"]}) < 2
         ]
         return f"shards without two copies: {short}" if short else ""
-
-    def _command(self, verb: str, *arguments: str) -> str:
-        command = [*EMBANK, verb, self.address, *arguments]
-        try:
-            done = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_S, check=False)
-        except subprocess.TimeoutExpired as error:
-            raise CommandFailed(f"embank {verb} took over {_COMMAND_S:g} s") from error
-        if done.returncode:
-            raise CommandFailed(f"embank {verb}: {done.stderr.strip()[-500:]}")
-        return done.stdout

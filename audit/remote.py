@@ -39,7 +39,9 @@ def attend(out: Path, address: str, beacon: clocks.Address, servers: int, bounds
                 if signals.pop(0) == signal.SIGTERM:
                     ending.set()
         saver.join()
-        operator.restore_each(bounds, settle_s=0)
+        for checkpoint in operator.saved:
+            operator.restore(checkpoint)
+            operator.read_everything(bounds, restored=checkpoint)
 
 
 def with_listed_faults(calls: list[Call], directory: Path) -> list[Call]:

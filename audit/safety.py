@@ -26,7 +26,7 @@ def check(history: History, verdict: Verdict) -> None:
     _read_bound(history, verdict)
     _lookups_never_go_back(history, verdict)
     _bulk_table(history, verdict)
-    for checkpoint in history.of("checkpoint"):
+    for checkpoint in history.checkpoints.values():
         _checkpoint(history, verdict, checkpoint)
 
 
@@ -258,11 +258,10 @@ def _checkpoint(history: History, verdict: Verdict, checkpoint: Call) -> None:
 
 def _bulk_table(history: History, verdict: Verdict) -> None:
     """Replays the bulk table's updates, and holds every read of that table against it."""
-    checkpoints = {call.data["name"]: call for call in history.of("checkpoint")}
     reads = [call for call in history.of("bulk read") if call.error is None]
     begun, flushed = _bulk_versions(history)
     for read in reads:
-        restored = checkpoints.get(read.data.get("name"))
+        restored = history.checkpoints.get(read.data.get("name"))
         if not restored and read.latest >= history.ends:
             continue
         rows, versions = read.data["rows"], read.data["versions"]

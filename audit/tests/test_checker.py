@@ -218,6 +218,12 @@ def a_call_that_never_returns_is_a_wait_unless_its_maker_died(story: Story, wron
     return "9"
 
 
+def training_stops_with_the_coordinators(story: Story, wrong: bool) -> str:
+    story.add("operator", "unwatched").latest += 5
+    story.serve("bob", "lookup", 0, seconds=4 if wrong else 1)
+    return "6"
+
+
 def redundancy_does_not_return(story: Story, wrong: bool) -> str:
     story.add("operator", "recovery", error="NotRecovered" if wrong else None)
     return "R"
