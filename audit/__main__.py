@@ -23,7 +23,7 @@ def main() -> bool:
             worker.run(options.address, options.bounds)
             return True
         case "attend":
-            remote.attend(options.out, options.address, options.beacon, options.servers, options.bounds)
+            remote.attend(options.out, options.address, options.beacon, options.bounds)
             return True
     return _judge(options)
 
@@ -80,7 +80,6 @@ def _parser() -> argparse.ArgumentParser:
     work.add_argument("--writer", type=int, help="a trainer's columns, unique in the run")
 
     attend = command("attend", "be the beacon and watch redundancy, until SIGTERM", loaded=False)
-    attend.add_argument("--servers", type=int, required=True, help="in the whole cluster")
 
     for each in (work, attend):
         each.add_argument("--address", required=True, help="of the coordinators")

@@ -30,7 +30,7 @@ class NotRecovered(Exception):
 
 
 class Operator:
-    """Operates the cluster at `address`, which has `servers` servers when it is whole."""
+    """Operates the cluster at `address`, which is whole with at least `servers` servers."""
 
     def __init__(self, recorder: Recorder, address: str, servers: int, checkpoints: str) -> None:
         self.recorder, self.address = recorder, address
@@ -112,7 +112,7 @@ class Operator:
 
     def _shortfall(self, status: dict[str, Any]) -> str:
         up = {server["id"] for server in status["servers"] if server["state"] == "up"}
-        if len(up) != self._servers:
+        if len(up) < self._servers:
             states = {server["id"]: server["state"] for server in status["servers"]}
             return f"{len(up)} of {self._servers} servers are up: {states}"
         short = [

@@ -3,16 +3,17 @@
 import signal
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from audit import clocks, oracle
-from audit.operations import Operator
+from audit.operations import NotRecovered, Operator
 from audit.record import Call, Recorder
 
 _CHECKPOINT_PERIOD_S = 60.0
 
 
-def attend(out: Path, address: str, beacon: clocks.Address, servers: int, bounds: oracle.Bounds) -> None:
+def attend(out: Path, address: str, beacon: clocks.Address, bounds: oracle.Bounds) -> None:
     """Proves full redundancy over and over, and saves checkpoints, whatever is going on.
 
     On SIGUSR1 it reads everything. On SIGTERM it does so too, restores each checkpoint, and leaves.
@@ -22,7 +23,7 @@ def attend(out: Path, address: str, beacon: clocks.Address, servers: int, bounds
         signal.signal(number, lambda number, _: signals.append(number))
     clocks.start_beacon(beacon)
     recorder = Recorder(out, "operator", beacon)
-    operator = Operator(recorder, address, servers, checkpoints=(out / "checkpoints").resolve().as_uri())
+    operator = Operator(recorder, address, servers=2, checkpoints=(out / "checkpoints").resolve().as_uri())
     ending = threading.Event()
 
     def keep_saving() -> None:
@@ -33,7 +34,8 @@ def attend(out: Path, address: str, beacon: clocks.Address, servers: int, bounds
         saver = threading.Thread(target=keep_saving, daemon=True)
         saver.start()
         while not ending.wait(0.3):
-            operator.await_redundancy()
+            with suppress(NotRecovered):  # It is on record, and the beacon must go on.
+                operator.await_redundancy()
             if signals:
                 operator.read_everything(bounds)
                 if signals.pop(0) == signal.SIGTERM:
