@@ -230,7 +230,8 @@ class Episode:
             self._strike_while_copying(self._server, self._second, *self._cluster.coordinators)
             with suppress(CommandFailed):  # It may lose patience; the recovery must not.
                 draining.result()
-            operator.command("drain", drained, "--undo")
+            with suppress(CommandFailed):  # A drained server that seemed dead has been forgotten.
+                operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
 
     def _strike_while_copying(self, *candidates: Process) -> None:
