@@ -88,3 +88,10 @@ groups:
         annotations:
           summary: "Workers have reported updates as refused, or as of unknown outcome."
           runbook: docs/runbook.md#a-trainer-got-an-error
+
+      - alert: EmbankStalenessHurts
+        expr: sum(increase(embank_worker_swaying_steps_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The hottest rows keep overshooting, which hurts the model."
+          runbook: docs/tuning.md#when-embank-warns

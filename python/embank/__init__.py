@@ -16,7 +16,7 @@ from types import ModuleType
 from embank._batch import Batch
 from embank._checkpoints import Checkpoint, list_checkpoints, prune_checkpoints, verify_checkpoint
 from embank._client import Client, connect
-from embank._errors import Denied, Error, HistoryChanged, Refused, Unavailable, UpdatesLost
+from embank._errors import Denied, Error, HistoryChanged, Refused, StalenessWarning, Unavailable, UpdatesLost
 from embank._local import local
 from embank._native import __version__
 from embank._settings import Adagrad, Adam, Normal, RowwiseAdagrad, Sgd, TableInfo, Uniform, Zeros
@@ -37,6 +37,7 @@ __all__ = [
     "Refused",
     "RowwiseAdagrad",
     "Sgd",
+    "StalenessWarning",
     "Stats",
     "Table",
     "TableInfo",

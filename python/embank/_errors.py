@@ -55,3 +55,9 @@ class UpdatesLost(Error):
 
     def __str__(self) -> str:
         return str(self.args[0])
+
+
+class StalenessWarning(RuntimeWarning):
+    """The hottest rows are swinging because workers act on stale values, which hurts the model."""
+
+    __module__ = "embank"

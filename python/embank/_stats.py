@@ -93,6 +93,13 @@ class Stats:
     pushed_flushed: int
     """Those sent by a flush, or before a large change of rate."""
 
+    sway_steps: int
+    """Steps after which `sway` was measured."""
+    sway_hundredths: int
+    """The sum of those measures, in hundredths."""
+    swaying_steps: int
+    """Of those steps, the ones in which staleness had been shaking the hot rows for long enough to hurt."""
+
     requests: int
     """Requests sent, retries included."""
     retries: int
@@ -134,6 +141,14 @@ class Stats:
         return max(1 - self.rows_pulled / self.lookups, 0.0) if self.lookups else 0.0
 
     @property
+    def sway(self) -> float:
+        """How far the hottest rows have moved, against how far noise alone would take them, on average.
+
+        About 1 or 2 in healthy training, and 0 if no row is hot. See `docs/tuning.md`.
+        """
+        return self.sway_hundredths / 100 / max(self.sway_steps, 1)
+
+    @property
     def wait_seconds(self) -> float:
         """The time that lookups have waited for rows, in all."""
         return self.lookup_wait_us.sum / 1e6
@@ -152,7 +167,8 @@ class Stats:
             f"{self.updates_refused + self.updates_unknown:,} lost, {self.rows_pushed:,} rows pushed\n"
             f"wait     mean {wait.mean / 1e3:.2f} ms, p99 at most {wait.quantile(0.99) / 1e3:.2f} ms, "
             f"longest {wait.max / 1e3:.2f} ms\n"
-            f"stale    mean {self.staleness.mean:.1f} updates, most {self.staleness.max:,}\n"
+            f"stale    mean {self.staleness.mean:.1f} updates, most {self.staleness.max:,}; "
+            f"sway {self.sway:.1f}, harmful in {self.swaying_steps:,} steps\n"
             f"cache    {self.cached_rows:,} rows, {self.dirty_rows:,} dirty, {self.bytes / 2**20:,.1f} MiB"
         )
 

@@ -1,5 +1,6 @@
 """One worker's view of one table."""
 
+import warnings
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
@@ -8,12 +9,14 @@ from numpy.typing import ArrayLike
 
 from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
-from embank._errors import Refused
+from embank._errors import Refused, StalenessWarning
 from embank._settings import CacheSettings, Init, Optimizer, TableInfo
 from embank._stats import Stats, parse_stats
 
 if TYPE_CHECKING:
     from embank._client import Client
+
+_UPDATES_BETWEEN_CHECKS = 64
 
 
 class Table:
@@ -31,6 +34,8 @@ class Table:
         self._info = info
         self._cache = cache
         self._opened: _native.Table | None = None
+        self._updates = 0
+        self._has_warned = False
 
     @property
     def client(self) -> "Client":
@@ -98,8 +103,8 @@ class Table:
         """Accept one step's gradients: all of them or, if this raises, none.
 
         The gradients of equal ids are summed into one update. Each update reaches its shard exactly
-        once, in the background. The call waits only while a row is at its write bound or the buffers
-        are full.
+        once, in the background. The call waits only while a row is at its write bound (or, under
+        `adaptive`, too far beyond its budget) or the buffers are full.
 
         Args:
             ids: The rows to update.
@@ -113,6 +118,9 @@ class Table:
         batch = as_batch(ids)
         flat = as_gradients(gradients, (*_lines(ids, batch), self.dim))
         self._open().update(batch._native, flat, not isinstance(ids, Batch), lr)
+        self._updates += 1
+        if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
+            self._warn_of_sway()
 
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by two machines.
@@ -147,6 +155,16 @@ class Table:
         self._open()
         if old is not None:
             self._client._connect().forget_if_superseded(old)
+
+    def _warn_of_sway(self) -> None:
+        if not self._has_warned and self.stats().swaying_steps:
+            self._has_warned = True
+            warnings.warn(
+                f"staleness is hurting table {self.name!r}: its hottest rows keep overshooting. Leave "
+                "`adaptive` and `window_rows` at their defaults; if they are, halve `safety` or else `lr`.",
+                StalenessWarning,
+                stacklevel=3,
+            )
 
     def _open(self) -> _native.Table:
         if self._opened is None:

@@ -15,6 +15,7 @@ use crate::rules::Rules;
 use crate::settings::Settings;
 use crate::stats::Stats;
 use crate::steps::{CallId, Steps};
+use crate::sway::Sway;
 use crate::sweep::Sweep;
 use crate::update::Cause;
 use crate::writer::Writer;
@@ -47,6 +48,9 @@ pub struct Cache {
     pub(crate) steps: Steps,
     pub(crate) exact_reads: BTreeMap<CallId, Gathered>,
     pub(crate) sweep: Sweep,
+    pub(crate) sway: Sway,
+    /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
+    pub(crate) had_late_rows: bool,
     /// The rate at which gradients are pushed.
     pub(crate) rate: f32,
 
@@ -109,6 +113,8 @@ impl Cache {
             policy: Policy::new(capacity, seed),
             steps: Steps::default(),
             exact_reads: BTreeMap::new(),
+            sway: Sway::new(table.spec.optimizer.is_linear(), settings.wire),
+            had_late_rows: false,
             sweep: Sweep::new(settings.max_age),
             rate: if spec.optimizer.is_linear() { 1.0 } else { spec.optimizer.lr() },
             shards: (0..shards).map(|_| Shard::default()).collect(),

@@ -26,6 +26,7 @@ mod rules;
 mod settings;
 mod stats;
 mod steps;
+mod sway;
 mod sweep;
 mod update;
 mod writer;

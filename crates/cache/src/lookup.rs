@@ -90,7 +90,7 @@ impl Cache {
                 let mut step = self.begin_step(batch);
                 // A lone uncached worker then computes just what one process would, with no previews.
                 let is_exact = self.capacity == 0 && self.workers == 1 && self.steps.prefetched.is_empty();
-                self.ask_for_spent(&mut step, is_exact);
+                self.ask_for_spent(&mut step, is_exact || self.had_late_rows);
                 step
             }
         };
@@ -236,7 +236,8 @@ impl Cache {
 
     /// Asks again for the prefetched rows that cannot bear having been read a step ago.
     fn ask_for_late(&mut self, step: &mut Step) {
-        let mut wants = self.wants(self.capacity > 0);
+        // A read that overtook the worker's last push would be early again by a whole round.
+        let mut wants = Wants { after_own_pushes: self.workers > 1, ..self.wants(self.capacity > 0) };
         for (place, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
             self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
             let entry = &self.entries[slot];
@@ -309,6 +310,7 @@ impl Cache {
     }
 
     fn serve(&mut self, step: &Step, values: &mut [f32], mut versions: Option<&mut [Version]>) {
+        let mut had_late_rows = false;
         let falls = embank_planted::is_on("version-falls") && step.id.0.is_multiple_of(7);
         for (place, (&slot, line)) in
             step.slots.iter().zip(values.chunks_exact_mut(self.spec.dim)).enumerate()
@@ -317,6 +319,11 @@ impl Cache {
             line.copy_from_slice(self.entries.values(slot));
             let entry = &mut self.entries[slot];
             entry.read_at = rules::read_at(entry);
+            let count = step.batch.counts()[place];
+            had_late_rows |= self.rules.is_read_late(entry, count);
+            if self.sway.wants(count) {
+                self.sway.served(entry, count, line);
+            }
             if let Some(versions) = &mut versions {
                 versions[place] = Version(entry.version.0.saturating_sub(falls.into()));
             }
@@ -324,6 +331,8 @@ impl Cache {
         self.stats.lookups += step.batch.inverse().len() as u64;
         self.stats.distinct_rows += step.slots.len() as u64;
         self.stats.hits += step.hits as u64;
+        self.had_late_rows = had_late_rows && self.workers > 1;
+        self.sway.end_step(step.batch.counts(), &mut self.stats);
         self.record_uses(step);
     }
 }

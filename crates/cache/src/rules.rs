@@ -3,7 +3,7 @@
 //! The shard's half is [`embank_rows::Staleness`]. Nothing here can break a promise: the bounds are
 //! enforced elsewhere, whatever these rules say.
 
-use embank_rows::{Allowance, Bounds, Staleness, TableSpec, Version, mix};
+use embank_rows::{Allowance, Bounds, Crowd, Staleness, TableSpec, Version, mix};
 
 use crate::entry::Entry;
 
@@ -13,6 +13,9 @@ const SHARE_OF_WRITE_BOUND: f32 = 0.875;
 
 /// What a gradient that was computed on no copy is said to have read: it has missed nothing.
 pub(crate) const READ_NOTHING: Version = Version(u64::MAX);
+
+/// How many updates to a row may be in flight beyond its budget, so that pushes are still pipelined.
+const UNEARNED_IN_FLIGHT: u32 = 2;
 
 /// The rules for one table while a given number of workers train it.
 #[derive(Clone, Copy)]
@@ -30,7 +33,8 @@ impl Rules {
             workers: workers.max(1),
             most_buffered: bounds.write_bound.min(u16::MAX.into()) as f32 * SHARE_OF_WRITE_BOUND,
             seed,
-            unwritten: Staleness::new(&spec.optimizer, bounds, workers).allowance(Version(0), 0.0),
+            unwritten: Staleness::new(spec, bounds, &Crowd { workers, ..Crowd::default() })
+                .allowance(Version(0), 0.0),
         }
     }
 
@@ -45,6 +49,15 @@ impl Rules {
     #[inline]
     pub fn is_promising(&self, entry: &Entry) -> bool {
         entry.budget >= self.workers
+    }
+
+    /// Whether a hot row has so many updates in flight that the worker should wait for them.
+    ///
+    /// They are staleness like any other. If only the write bound held workers back, a slow shard
+    /// would let them all run that many steps ahead of the rows that they read.
+    #[inline]
+    pub fn is_too_far_ahead(&self, entry: &Entry, count: u32) -> bool {
+        count >= 2 && self.workers > 1 && entry.in_flight >= UNEARNED_IN_FLIGHT + entry.budget / self.workers
     }
 
     /// Whether a row's gradient is sent now that it sums `updates`.

@@ -57,6 +57,14 @@ pub struct Stats {
     /// Those sent by a flush, or before a large change of rate.
     pub pushed_flushed: u64,
 
+    /// Steps after which sway was measured: how far the hottest rows move, against how far noise alone
+    /// would take them. Near 1 in healthy training.
+    pub sway_steps: u64,
+    /// The sum of those measures, in hundredths.
+    pub sway_hundredths: u64,
+    /// Of those steps, the ones in which the rows had been swinging for long enough to hurt the model.
+    pub swaying_steps: u64,
+
     /// Requests sent, retries included.
     pub requests: u64,
     /// Requests sent again.

@@ -117,6 +117,7 @@ impl Cache {
             if is_any_full && self.shards[self.shard_of(entry.id).0 as usize].writer.rows() >= window {
                 return false;
             }
+            has_room &= !self.rules.is_too_far_ahead(entry, step.batch.counts()[place]);
             if in_flight + u32::from(entry.buffered) >= self.bounds.write_bound {
                 self.make_due(slot, Cause::AtBound);
                 has_room = false;
@@ -143,6 +144,9 @@ impl Cache {
             if scale != 1.0 {
                 scaled.iter_mut().zip(gradient).for_each(|(scaled, g)| *scaled = scale * g);
                 gradient = &scaled;
+            }
+            if self.sway.wants(counts[place]) {
+                self.sway.updated(&self.entries[slot], gradient, self.rate);
             }
             if let Some(cause) = self.absorb(slot, counts[place], gradient) {
                 let shard = self.shard_of(self.entries[slot].id);

@@ -6,6 +6,7 @@
 //! A *row* is `dim` values followed by its optimizer's state: [`TableSpec::row_floats`] in all.
 
 mod batch;
+mod crowd;
 mod format;
 mod ids;
 mod init;
@@ -16,6 +17,7 @@ mod table;
 mod window;
 
 pub use batch::Batch;
+pub use crowd::Crowd;
 pub use format::Format;
 pub use ids::{RowId, ShardId, TableId, Version, mix};
 pub use init::Init;

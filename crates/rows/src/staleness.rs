@@ -7,14 +7,19 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crowd::Crowd;
 use crate::ids::{RowId, Version};
 use crate::optimizer::Optimizer;
-use crate::table::{Invalid, require};
+use crate::table::{Invalid, TableSpec, require};
 
 /// An announcement goes to every worker, so it pays only if marks are this many rounds apart.
 const ROUNDS_WORTH_ANNOUNCING: u64 = 2;
-/// An unearned row is read late if a batch that holds it does so this many times, on average.
+/// A row that cannot bear a round of delay is read late, if it occurs this often in a batch that has it.
 const LATE_OCCURRENCES: f32 = 1.5;
+/// The least share of `safety` that a row gets, however hot.
+const HOT_SHARE: f32 = 0.5;
+/// The more workers, the more delay there is anyway, and the less a cold row's budget adds to it.
+const COLD_GROWTH: f32 = 0.15;
 const MARK_SALT: u64 = 0x6d61_726b;
 
 /// A table's limits on staleness. They can be changed between training runs.
@@ -60,42 +65,67 @@ pub struct Allowance {
     pub late: bool,
 }
 
-/// The rules for one table while a given number of workers train it.
+/// The rules for one table while a given crowd trains it.
 #[derive(Clone, Copy, Debug)]
 pub struct Staleness {
     read_bound: u32,
-    /// `None` if budgets are not earned.
-    safety: Option<f32>,
-    worth_announcing: u64,
+    earning: Earning,
+    workers: u32,
+}
+
+/// How a row's counts turn into a budget.
+///
+/// Training is stable while rate x curvature x delay stays small, and a row's curvature per update is
+/// in proportion to how often it occurs in a batch.
+#[derive(Clone, Copy, Debug)]
+enum Earning {
+    /// Every row has the read bound from the start.
+    Nothing,
+    /// The rate falls as 1 / sqrt(samples), so budgets grow. Hot rows share their samples and so their
+    /// errors, which add up; a row that occurs once in a batch gets `cold` times as much.
+    WithAge { safety: f32, cold: f32 },
+    /// The rate is constant. If the hottest row bears a round of delay, a rarer one bears more.
+    WithRarity { of_rarest: f32 },
 }
 
 impl Staleness {
-    /// The rules for a table that `workers` push to.
-    pub fn new(optimizer: &Optimizer, bounds: &Bounds, workers: u32) -> Self {
-        Self {
-            read_bound: bounds.read_bound,
-            safety: bounds.adaptive.then(|| bounds.safety.unwrap_or_else(|| default_safety(optimizer))),
-            worth_announcing: ROUNDS_WORTH_ANNOUNCING * u64::from(workers.max(1)),
-        }
+    /// The rules for a table that `crowd` pushes to.
+    pub fn new(spec: &TableSpec, bounds: &Bounds, crowd: &Crowd) -> Self {
+        let workers = crowd.workers.max(1);
+        let safety = bounds.safety.unwrap_or_else(|| default_safety(spec));
+        let earning = match spec.optimizer {
+            _ if !bounds.adaptive => Earning::Nothing,
+            Optimizer::Sgd { .. } => {
+                Earning::WithRarity { of_rarest: safety * crowd.hottest * workers as f32 }
+            }
+            _ => Earning::WithAge { safety, cold: libm::powf(workers as f32, COLD_GROWTH) },
+        };
+        Self { read_bound: bounds.read_bound, earning, workers }
     }
 
     /// Whether the table has a feed at all. Under a tight read bound it would cost more than asking.
     pub fn has_feed(&self) -> bool {
-        u64::from(self.read_bound) >= self.worth_announcing
+        self.is_worth_announcing(self.read_bound)
     }
 
     /// The allowance of a row that has had `version` updates from `samples` occurrences.
     #[inline]
     pub fn allowance(&self, version: Version, samples: f32) -> Allowance {
-        // Training is stable while rate x curvature x delay stays small. Curvature per update grows
-        // as samples / version, and Adagrad's rate falls as 1 / sqrt(samples).
-        let earned = self.safety.map(|safety| (safety * version.0 as f32 / (samples + 1.0).sqrt()) as u32);
-        let budget = earned.map_or(self.read_bound, |earned| earned.min(self.read_bound));
-        let unearned = earned.is_some_and(|earned| u64::from(earned) < self.worth_announcing);
+        let updates = version.0 as f32;
+        let rarity = updates / samples.max(1.0);
+        // What the row could bear if its errors were its own alone, and the share of that which it gets.
+        let (bearable, share) = match self.earning {
+            Earning::Nothing => (f32::INFINITY, 1.0),
+            Earning::WithAge { safety, cold } => {
+                (safety * (updates * rarity).sqrt(), (cold * rarity.sqrt()).max(HOT_SHARE))
+            }
+            Earning::WithRarity { of_rarest } => ((of_rarest * rarity).min(updates), 1.0),
+        };
+        let budget = ((bearable * share) as u32).min(self.read_bound);
         Allowance {
             budget,
-            watched: u64::from(budget) >= self.worth_announcing,
-            late: unearned && samples > LATE_OCCURRENCES * version.0 as f32,
+            watched: self.is_worth_announcing(budget),
+            late: bearable < self.workers as f32 && samples > LATE_OCCURRENCES * updates,
         }
     }
 
@@ -117,12 +147,22 @@ impl Staleness {
         version.0.checked_sub(held.0).is_some_and(|lag| lag <= u64::from(allowance.budget))
             && !self.passed_mark(id, held, version, allowance)
     }
+
+    #[inline]
+    fn is_worth_announcing(&self, budget: u32) -> bool {
+        u64::from(budget) >= ROUNDS_WORTH_ANNOUNCING * u64::from(self.workers)
+    }
 }
 
-fn default_safety(optimizer: &Optimizer) -> f32 {
-    match optimizer {
-        Optimizer::Adagrad { lr, .. } | Optimizer::RowwiseAdagrad { lr, .. } => (0.5 / lr).min(1e3),
-        Optimizer::Sgd { .. } | Optimizer::Adam { .. } => 1.0,
+/// Each value is measured: see `journal/quality.md`.
+fn default_safety(spec: &TableSpec) -> f32 {
+    match spec.optimizer {
+        // A first step has the length lr x sqrt(dim).
+        Optimizer::Adagrad { lr, .. } | Optimizer::RowwiseAdagrad { lr, .. } => {
+            (1.1 / (lr * (spec.dim as f32).sqrt())).min(7.0)
+        }
+        Optimizer::Adam { .. } => 1.5,
+        Optimizer::Sgd { .. } => 0.125,
     }
 }
 
@@ -142,7 +182,15 @@ mod tests {
 
     use super::*;
 
-    const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0 };
+    const ADAGRAD: TableSpec = TableSpec {
+        dim: 16,
+        optimizer: Optimizer::RowwiseAdagrad { lr: 0.025, eps: 1e-10, initial_accumulator: 0.0 },
+        init: crate::Init::Zeros,
+    };
+
+    fn crowd(workers: u32) -> Crowd {
+        Crowd { workers, ..Crowd::default() }
+    }
 
     proptest! {
         #[test]
@@ -155,7 +203,7 @@ mod tests {
             let bounds = Bounds { read_bound, adaptive, ..Bounds::default() };
             let (id, mut copy, mut version) = (RowId(id), Version(0), Version(0));
             for (updates, workers) in pushes {
-                let rules = Staleness::new(&ADAGRAD, &bounds, workers);
+                let rules = Staleness::new(&ADAGRAD, &bounds, &crowd(workers));
                 let before = version.0;
                 version = Version(before + updates);
                 if rules.passed_mark(id, Version(before), version, rules.allowance(version, 1.0)) {
@@ -168,8 +216,11 @@ mod tests {
 
     #[test]
     fn rows_with_equal_traffic_pass_their_marks_at_different_times() {
-        let rules =
-            Staleness::new(&ADAGRAD, &Bounds { read_bound: 99, adaptive: false, ..Bounds::default() }, 4);
+        let rules = Staleness::new(
+            &ADAGRAD,
+            &Bounds { read_bound: 99, adaptive: false, ..Bounds::default() },
+            &crowd(4),
+        );
         for version in (0..100).map(Version) {
             let allowance = rules.allowance(version, 1.0);
             let passes = |&id: &u64| rules.passed_mark(RowId(id), version, version.next(), allowance);
@@ -179,7 +230,7 @@ mod tests {
 
     #[test]
     fn a_copy_of_a_row_whose_budget_grows_never_lags_by_more_than_that_budget() {
-        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), 2);
+        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), &crowd(2));
         for id in (0..1000).map(RowId) {
             let mut copy = 0;
             for version in 1..3000 {
@@ -194,9 +245,20 @@ mod tests {
 
     #[test]
     fn young_rows_and_very_hot_rows_earn_little() {
-        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), 100);
+        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), &crowd(100));
         assert_eq!(rules.allowance(Version(0), 0.0), Allowance::default());
         assert!(rules.allowance(Version(10_000), 10_000.0).watched);
         assert!(!rules.allowance(Version(10_000), 1_000_000.0).watched);
+        assert!(rules.allowance(Version(10_000), 1_000_000.0).late);
+        assert!(!rules.allowance(Version(10), 10.0).late);
+    }
+
+    #[test]
+    fn under_sgd_a_budget_follows_from_rarity_and_stops_growing() {
+        let spec = TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..ADAGRAD };
+        let rules = Staleness::new(&spec, &Bounds::default(), &Crowd { hottest: 80.0, ..crowd(10) });
+        let budget = |version, samples| rules.allowance(Version(version), samples).budget;
+        assert_eq!([budget(8, 8.0), budget(1000, 1e3), budget(1 << 20, 1048576.0)], [8, 100, 100]);
+        assert_eq!(budget(1000, 8e4), 1);
     }
 }

@@ -114,7 +114,7 @@ impl Shard {
     /// The size of a table, if the shard has it.
     pub fn census(&self, table: TableId) -> Option<Census> {
         let table = self.tables.get(&table)?;
-        let (rows, workers) = (table.rows.count().into(), table.traffic.workers);
+        let (rows, workers) = (table.rows.count().into(), table.traffic.crowd.workers);
         Some(Census { rows, versions: table.versions, bytes: table.bytes(), workers })
     }
 
@@ -200,7 +200,7 @@ impl Shard {
             id: read.id,
             position: self.applied,
             applied,
-            workers: table.traffic.workers,
+            workers: table.traffic.crowd.workers,
             feed: cursor.map_or(Feed::Lapsed, |cursor| table.feed.since(cursor)),
             rows: table.read(&read.rows, mix(self.applied.0 ^ mix(read.id.0))),
         })
@@ -301,11 +301,11 @@ impl Shard {
         if push.sequence > writer.applied.next() {
             return Err(Refusal::Gap);
         }
-        table.traffic.pushes += 1;
-        (writer.applied, writer.last_push) = (writer.applied.max(push.sequence), table.traffic.pushes);
+        table.traffic.crowd.pushes += 1;
+        (writer.applied, writer.last_push) = (writer.applied.max(push.sequence), table.traffic.crowd.pushes);
         let applied = writer.applied;
-        if applied == Sequence(1) || table.traffic.pushes.is_multiple_of(RECOUNT_EVERY) {
-            table.traffic.workers = self.writers.count_workers(id, table.traffic.pushes);
+        if applied == Sequence(1) || table.traffic.crowd.pushes.is_multiple_of(RECOUNT_EVERY) {
+            self.writers.count(id, &mut table.traffic.crowd);
         }
         self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
         Ok(Outcome::Acknowledged { writer: push.writer, applied })
@@ -315,7 +315,7 @@ impl Shard {
         if let Some(writer) = self.writers.close(id, self.settings.tombstones)
             && let Some(table) = self.tables.get_mut(&writer.table)
         {
-            table.traffic.workers = self.writers.count_workers(writer.table, table.traffic.pushes);
+            self.writers.count(writer.table, &mut table.traffic.crowd);
         }
         match self.writer(id) {
             WriterState::Closed { applied } => Ok(Outcome::Closed { writer: id, applied }),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embank_rows::{Bounds, Overlap, RowId, Staleness, TableSpec, Version, mix};
+use embank_rows::{Bounds, Crowd, Overlap, RowId, Staleness, TableSpec, Version, mix};
 use embank_store::{Probe, Row, RowHeader, RowStore, Slot, WindowHeader, WindowSlot, Windows};
 use embank_wire::{FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRows, frame};
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,9 @@ const WINDOWS_AHEAD: usize = 4;
 /// What the log has brought a table, apart from its rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Traffic {
-    pub pushes: u64,
-    /// The rows in those pushes: the clock by which windows lapse.
+    pub crowd: Crowd,
+    /// The rows in all pushes: the clock by which windows lapse.
     pub carried: u64,
-    /// How many writers have pushed lately.
-    pub workers: u32,
 }
 
 /// Where an entry stands in the log.
@@ -62,7 +60,7 @@ impl Table {
     }
 
     pub fn staleness(&self) -> Staleness {
-        Staleness::new(&self.spec.optimizer, &self.bounds, self.traffic.workers)
+        Staleness::new(&self.spec, &self.bounds, &self.traffic.crowd)
     }
 
     /// Applies a push, showing each row to `before_change` first.
@@ -77,6 +75,8 @@ impl Table {
         let done = self.done_already(at, &probe, push.rows.ids());
         let mut gradient = vec![0.0; self.spec.dim];
         let mut marked = Vec::new();
+        let warms_up = self.bounds.adaptive && !self.spec.optimizer.is_linear();
+        let warmth = if warms_up { self.traffic.crowd.warm_up() } else { 1.0 };
 
         for (place, (pushed, line)) in push.rows.iter(self.spec.dim).enumerate() {
             self.traffic.carried += 1;
@@ -92,7 +92,8 @@ impl Table {
             if embank_planted::is_on("half-applied-push") && at.index.0.is_multiple_of(64) {
                 gradient.fill(0.0);
             }
-            let (from, header) = self.step(at.index, slot, pushed, &gradient, push.rate);
+            let (from, header) = self.step(at.index, slot, pushed, &gradient, push.rate, warmth);
+            self.traffic.crowd.see(header.version, header.samples as f32);
             if has_feed {
                 let allowance = staleness.allowance(header.version, header.samples as f32);
                 if staleness.passed_mark(pushed.id, from, header.version, allowance) {
@@ -204,7 +205,9 @@ impl Table {
         pushed: PushedRow,
         gradient: &[f32],
         rate: f32,
+        warmth: f32,
     ) -> (Version, RowHeader) {
+        let has_windows = !self.spec.optimizer.is_linear() && self.bounds.window_rows > 0;
         let Self { spec, windows, .. } = self;
         let row = self.rows.row_mut(slot);
         let (from, carried) = (row.header.version, self.traffic.carried);
@@ -212,11 +215,19 @@ impl Table {
             spec.create(pushed.id, row.floats);
         }
         let open = windows.get(row.header.window, slot, carried);
-        let has_windows = !spec.optimizer.is_linear() && self.bounds.window_rows > 0;
-        let overlap = Overlap::of(pushed.read_at, rate, from, open.map(Into::into));
+        let overlap = if pushed.read_at == from && self.traffic.crowd.expects_overlap(from, pushed.samples) {
+            Overlap::Opens
+        } else {
+            Overlap::of(pushed.read_at, rate, from, open.map(Into::into))
+        };
         match (overlap, open) {
             (Overlap::Joins, Some(open)) if has_windows => {
-                spec.join_window(row.floats, windows.floats_mut(row.header.window), gradient, open.rate);
+                spec.join_window(
+                    row.floats,
+                    windows.floats_mut(row.header.window),
+                    gradient,
+                    warmth * open.rate,
+                );
             }
             (Overlap::Opens, _) if has_windows => {
                 let header = WindowHeader {
@@ -225,12 +236,12 @@ impl Table {
                     rate,
                 };
                 row.header.window = windows.open(row.header.window, slot, header, carried);
-                spec.open_window(row.floats, windows.floats_mut(row.header.window), gradient, rate);
+                spec.open_window(row.floats, windows.floats_mut(row.header.window), gradient, warmth * rate);
             }
             _ => {
                 windows.close(row.header.window, slot);
                 row.header.window = WindowSlot::NONE;
-                spec.optimizer.step(row.floats, gradient, rate);
+                spec.optimizer.step(row.floats, gradient, warmth * rate);
             }
         }
         row.header.version = Version(from.0.saturating_add(pushed.updates.into()));

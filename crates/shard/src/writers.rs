@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embank_rows::TableId;
+use embank_rows::{Crowd, TableId};
 use embank_wire::{LogIndex, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
@@ -101,11 +101,11 @@ impl Writers {
         *self = Self { history_began: index, ..Self::default() };
     }
 
-    /// How many writers have lately pushed to `table`, which has had so many `pushes`.
-    pub fn count_workers(&self, table: TableId, pushes: u64) -> u32 {
-        let pushers =
-            || self.open.values().filter(|writer| writer.table == table && writer.applied > Sequence(0));
-        let lately = IDLE_ROUNDS * pushers().count() as u64;
-        pushers().filter(|writer| pushes.saturating_sub(writer.last_push) <= lately).count() as u32
+    /// Counts the writers of `table` anew, and those of them that have pushed lately.
+    pub fn count(&self, table: TableId, crowd: &mut Crowd) {
+        let writers = || self.open.values().filter(|writer| writer.table == table);
+        crowd.writers = writers().count() as u32;
+        let lately = crowd.pushes.saturating_sub(IDLE_ROUNDS * u64::from(crowd.writers)).max(1);
+        crowd.workers = writers().filter(|writer| writer.last_push >= lately).count() as u32;
     }
 }

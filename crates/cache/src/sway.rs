@@ -1,0 +1,115 @@
+//! Sway: the sign that staleness is hurting the model.
+//!
+//! In healthy training a hot row sits near its best value and its gradients are mostly noise, so
+//! over k updates it moves as a random walk does: the square of the distance is k squared steps.
+//! When workers act on stale values they all push the same way, overshoot, and all push back, and
+//! that square is up to k times larger. Sway is the ratio, on a few of the hottest rows. It has no
+//! unit, and depends neither on the optimizer nor on the scale of the loss.
+
+use embank_rows::{Format, RowId, Version, largest_magnitude, mix};
+
+use crate::entry::Entry;
+use crate::stats::Stats;
+
+const PROBES: usize = 16;
+/// A row's step size is a mean over about this many updates, and is trusted after as many.
+const UPDATES_REMEMBERED: u32 = 8;
+/// Healthy runs stay near 1 or 2, and under SGD reach 5.
+const ALARMING: f32 = 8.0;
+/// A new table's rows all head the same way at first, and that is no harm. It is over sooner than this.
+const ALARMING_STEPS: u32 = 96;
+
+pub(crate) struct Sway {
+    probes: [Probe; PROBES],
+    is_linear: bool,
+    wire: Format,
+    /// Rows that occur less often in a batch are not worth a look.
+    floor: u32,
+    /// The sum of the ratios found in this step, and their number.
+    found: (f32, u32),
+    /// Rises with each step of alarming sway, and falls with each of calm.
+    alarm: u32,
+}
+
+/// One watched row, as it was last served.
+#[derive(Default)]
+struct Probe {
+    id: RowId,
+    /// Fades unless the row is seen, so that another takes its place.
+    occurrences: u32,
+    version: Version,
+    values: Vec<f32>,
+    updates: u32,
+    step_squared: f32,
+}
+
+impl Sway {
+    pub fn new(is_linear: bool, wire: Format) -> Self {
+        Self { probes: Default::default(), is_linear, wire, floor: 2, found: (0.0, 0), alarm: 0 }
+    }
+
+    /// Whether to show a row that occurs `count` times in its batch to the next two methods.
+    #[inline]
+    pub fn wants(&self, count: u32) -> bool {
+        count >= self.floor
+    }
+
+    /// Sees a row served with these values.
+    pub fn served(&mut self, entry: &Entry, count: u32, values: &[f32]) {
+        let probe = &mut self.probes[place(entry.id)];
+        if probe.id != entry.id || probe.values.is_empty() {
+            if count <= 2 * probe.occurrences {
+                return;
+            }
+            *probe =
+                Probe { id: entry.id, version: entry.version, values: values.to_vec(), ..Probe::default() };
+        }
+        probe.occurrences = count;
+        if entry.version <= probe.version {
+            return;
+        }
+        // Both readings were rounded, each with a variance of a sixth of a level squared.
+        let rounding = match self.wire {
+            Format::F32 => 0.0,
+            Format::Int8 => (largest_magnitude(values) / 127.0).powi(2) / 3.0 * values.len() as f32,
+        };
+        let walk = (entry.version.0 - probe.version.0) as f32 * probe.step_squared + rounding;
+        if probe.updates == UPDATES_REMEMBERED && walk.is_normal() {
+            let moved: f32 = values.iter().zip(&probe.values).map(|(now, then)| (now - then).powi(2)).sum();
+            self.found = (self.found.0 + moved / walk, self.found.1 + 1);
+        }
+        probe.version = entry.version;
+        probe.values.copy_from_slice(values);
+    }
+
+    /// Sees a row's gradient.
+    pub fn updated(&mut self, entry: &Entry, gradient: &[f32], rate: f32) {
+        let probe = &mut self.probes[place(entry.id)];
+        let squares = if self.is_linear { 1.0 } else { entry.squares };
+        if probe.id == entry.id && entry.version > Version(0) && squares > 0.0 {
+            let squared = gradient.iter().map(|g| g * g).sum::<f32>() * rate * rate / squares;
+            probe.updates = UPDATES_REMEMBERED.min(probe.updates + 1);
+            probe.step_squared += (squared - probe.step_squared) / probe.updates as f32;
+        }
+    }
+
+    /// Counts the verdict on a lookup whose rows had these `counts`.
+    pub fn end_step(&mut self, counts: &[u32], stats: &mut Stats) {
+        self.floor = (counts.iter().copied().max().unwrap_or(0) / 4).max(2);
+        self.probes.iter_mut().for_each(|probe| probe.occurrences -= probe.occurrences.div_ceil(16));
+        let (sum, count @ 1..) = std::mem::take(&mut self.found) else { return };
+        let sway = (sum / count as f32).min(1e6);
+        self.alarm = if sway > ALARMING {
+            (self.alarm + 1).min(2 * ALARMING_STEPS)
+        } else {
+            self.alarm.saturating_sub(1)
+        };
+        stats.sway_steps += 1;
+        stats.sway_hundredths += (100.0 * sway) as u64;
+        stats.swaying_steps += u64::from(self.alarm >= ALARMING_STEPS);
+    }
+}
+
+fn place(id: RowId) -> usize {
+    mix(id.0) as usize % PROBES
+}
