@@ -41,7 +41,7 @@ struct Args {
     #[arg(long, default_value_t = 4)]
     workers: u32,
     /// How many checkpoints to take under load
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 5)]
     repeats: u32,
     /// Have the rows pass through this process
     #[arg(long)]
@@ -140,6 +140,7 @@ impl Bench {
         let measure = || {
             rest(15)?;
             let mut before = rest(8)?;
+            let (mut all_during, mut all_around) = (0.0, 0.0);
             for _ in 0..self.args.repeats {
                 fs::remove_dir_all(&self.folder)?;
                 let memory = self.server_memory()?;
@@ -151,8 +152,11 @@ impl Bench {
                     200.0 * during / (before + after),
                     100.0 * (peak / memory - 1.0),
                 );
+                (all_during, all_around) = (all_during + during, all_around + (before + after) / 2.0);
                 before = after;
             }
+            // Single figures swing, as the servers' own segments come and go.
+            println!("under load         {:.0}% kept over all", 100.0 * all_during / all_around);
             anyhow::Ok(())
         };
         std::thread::scope(|scope| {
