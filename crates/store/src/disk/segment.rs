@@ -18,8 +18,9 @@ const SEGMENT: &str = "segment";
 const DRAFT: &str = "segment.draft";
 const HEADER_BYTES: usize = size_of::<Header>() + WRAPPING_BYTES;
 
-/// Syncing as it goes keeps any one sync short, since the log waits behind it.
-const SYNC_EVERY_BYTES: u64 = 4 << 20;
+/// The log waits behind a segment's syncs. So blocks start on their way at once, and a sync this often finds
+/// little left to do, while it keeps a slow disk from falling far behind.
+const SYNC_EVERY_BYTES: u64 = 32 << 20;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -79,7 +80,7 @@ impl SegmentWriter {
             fs.sync(DRAFT)?;
             self.synced_bytes = self.cursor.offset;
         }
-        Ok(())
+        fs.write_behind(DRAFT)
     }
 
     pub fn finish(self, fs: &mut impl Fs, settled: LogIndex) -> io::Result<()> {

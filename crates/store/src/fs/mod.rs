@@ -35,6 +35,9 @@ pub trait Fs {
     /// Makes a file's contents durable.
     fn sync(&mut self, name: &str) -> io::Result<()>;
 
+    /// Starts writing a file out without waiting, and forgets what is written. It promises nothing.
+    fn write_behind(&mut self, name: &str) -> io::Result<()>;
+
     /// Renames a file, atomically replacing `to`.
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
 
@@ -83,6 +86,10 @@ impl<F: Fs> Fs for &mut F {
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
         (**self).sync(name)
+    }
+
+    fn write_behind(&mut self, name: &str) -> io::Result<()> {
+        (**self).write_behind(name)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {

@@ -116,14 +116,13 @@ impl Fs for RealFs {
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
         let file = self.file(name)?;
-        let result = file.sync_data();
         // Linux marks pages clean when writing them fails. Dropping them keeps the next process from
         // reading out of memory what the disk does not hold.
-        #[cfg(target_os = "linux")]
-        if result.is_err() {
-            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-        }
-        result
+        file.sync_data().inspect_err(|_| drop_pages(file))
+    }
+
+    fn write_behind(&mut self, name: &str) -> io::Result<()> {
+        self.file(name).map(drop_pages)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
@@ -147,4 +146,10 @@ impl Fs for RealFs {
         let disk = rustix::fs::statvfs(&self.folder)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
+}
+
+/// Starts writing a file's dirty pages, and drops its clean ones from memory. It is only advice.
+fn drop_pages(_file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
 }

@@ -169,6 +169,10 @@ impl Fs for SimFs {
         self.file(name).map(File::sync)
     }
 
+    fn write_behind(&mut self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.begin_change()?;
         let file = self.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
