@@ -27,7 +27,7 @@ const MAGIC: &[u8] = b"embank rows 1\n";
 pub(crate) const LOAD_BYTES: usize = 1 << 20;
 
 /// A load waits for two disks, so several must be on their way to keep those busy.
-const LOADS_IN_FLIGHT: usize = 4;
+const LOADS_IN_FLIGHT: usize = 8;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]

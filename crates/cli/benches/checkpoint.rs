@@ -40,7 +40,7 @@ struct Args {
     servers: u32,
     #[arg(long, default_value_t = 4)]
     workers: u32,
-    /// How many checkpoints to take under load
+    /// How often to take each figure
     #[arg(long, default_value_t = 5)]
     repeats: u32,
     /// Have the rows pass through this process
@@ -95,14 +95,8 @@ impl Bench {
         self.cluster.import_rows(TABLE, Some(&ids), &vec![0.0; ids.len() * dim], dim, &options)?;
         self.wait_until_idle()?;
 
-        let (full, saving) = timed(|| self.checkpoint(true))?;
-        let copying = self.copy_files()?;
-        let speed = |seconds: f64| {
-            format!("{:.0} MiB/s, {:.2} of a copy's speed", full as f64 / MIB / seconds, copying / seconds)
-        };
+        let full = self.checkpoint(true)?;
         println!("{} rows of {dim} floats: {:.0} MiB", ids.len(), full as f64 / MIB);
-        println!("copy of the files  {:.0} MiB/s", full as f64 / MIB / copying);
-        println!("idle checkpoint    {}", speed(saving));
 
         let (client, table) = self.open()?;
         for changed in ids.iter().copied().step_by(100).collect::<Vec<_>>().chunks(10_000) {
@@ -115,12 +109,20 @@ impl Bench {
             100.0 * added as f64 / full as f64
         );
 
+        (0..self.args.repeats).try_for_each(|_| self.race_a_copy())
+    }
+
+    fn race_a_copy(&self) -> Result<()> {
+        fs::remove_dir_all(&self.folder)?;
+        let (bytes, saving) = timed(|| self.checkpoint(true))?;
+        let copying = self.copy_files()?;
         self.operator.drop_table(TABLE)?;
-        self.wait_until_idle()?;
         forget_cached(&self.folder.join("rows"))?;
-        let options = RestoreOptions { checkpoint: Some(1), overwrite: false, relay: self.args.relay };
+        let options = RestoreOptions { checkpoint: None, overwrite: false, relay: self.args.relay };
         let (_, restoring) = timed(|| Ok(self.cluster.restore(&self.place()?, options)?))?;
-        println!("idle restore       {}", speed(restoring));
+        let speed = |seconds| format!("{:.0} ({:.2})", bytes as f64 / MIB / seconds, copying / seconds);
+        let [copy, save, restore] = [copying, saving, restoring].map(speed);
+        println!("idle, in MiB/s     copy {copy}, checkpoint {save}, restore {restore}");
         self.wait_until_idle()
     }
 
