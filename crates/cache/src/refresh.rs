@@ -88,7 +88,7 @@ impl Cache {
             (entry.held(), found)
         {
             let own = u64::from(entry.previewed).saturating_sub(unacknowledged);
-            self.stats.staleness.record(version.0.saturating_sub(held.0 + own));
+            self.stats.staleness.record(version.0.saturating_sub(held.0).saturating_sub(own));
         }
         if let Some((version, allowance, squares)) = Self::decode(&self.spec, format, entry.id, found, values)
         {

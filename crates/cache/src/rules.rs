@@ -75,5 +75,5 @@ impl Rules {
 /// own pushes that the copy previews, but not the updates that will travel with that gradient.
 #[inline]
 pub(crate) fn read_at(entry: &Entry) -> Version {
-    Version(entry.version.0 + u64::from(entry.previewed.saturating_sub(entry.buffered)))
+    Version(entry.version.0.saturating_add(u64::from(entry.previewed.saturating_sub(entry.buffered))))
 }

@@ -118,12 +118,12 @@ impl Checkpoint {
 
     /// The rows of all its tables.
     pub fn rows(&self) -> u64 {
-        self.tables.iter().map(|table| table.rows).sum()
+        self.tables.iter().map(|table| table.rows).fold(0, u64::saturating_add)
     }
 
     /// The size of all the files that it needs.
     pub fn bytes(&self) -> u64 {
-        self.files().map(|file| file.bytes).sum()
+        self.files().map(|file| file.bytes).fold(0, u64::saturating_add)
     }
 
     /// The little about it that people want to know.
