@@ -30,7 +30,7 @@ pub(crate) struct Args {
     data: PathBuf,
     /// Every coordinator's HOST:PORT, with commas
     #[arg(long, env = "EMBANK_COORDINATOR", value_name = "ADDRESS", value_delimiter = ',', required = true)]
-    #[arg(value_parser = host_and_port)]
+    #[arg(value_parser = embank_link::parse_address)]
     coordinator: Vec<String>,
     /// What fails together with it: a shard's two copies never share one. The folder remembers it
     /// [default: the host's name]
@@ -99,13 +99,4 @@ pub(crate) fn run(args: Args) -> Result<()> {
         security: args.security.load()?,
     };
     args.lifetime.run(async |wishes| embank_node::server::run(settings, wishes, announce).await)
-}
-
-fn host_and_port(text: &str) -> Result<String, &'static str> {
-    let is_address = |(host, port): (&str, &str)| !host.contains('/') && port.parse::<u16>().is_ok();
-    text.trim()
-        .rsplit_once(':')
-        .is_some_and(is_address)
-        .then(|| text.trim().into())
-        .ok_or("expected HOST:PORT")
 }

@@ -29,14 +29,7 @@ impl Default for Options {
 
 /// Splits `host:port,host:port`, and starts the list at random so that workers spread out over it.
 pub(crate) fn coordinators(address: &str) -> Result<Vec<String>> {
-    let parse = |one: &str| match one.trim().rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
-            Ok(one.trim().to_owned())
-        }
-        _ => Err(Error::Invalid(format!(
-            "{one:?} is not an address: expected HOST:PORT, or several with commas"
-        ))),
-    };
+    let parse = |one| embank_link::parse_address(one).map_err(|error| Error::at(one, error));
     let mut all = address.split(',').map(parse).collect::<Result<Vec<_>>>()?;
     let first = rand::random_range(0..all.len());
     all.rotate_left(first);

@@ -39,6 +39,18 @@ pub struct Link {
     pub peer: SocketAddr,
 }
 
+/// Checks that `text` is one `host:port`, and returns it without the spaces around it.
+pub fn parse_address(text: &str) -> Result<String, Error> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(text.trim().into())
+        }
+        _ => Err(Error::Settings(format!(
+            "{text:?} is not an address: expected HOST:PORT, or several with commas"
+        ))),
+    }
+}
+
 /// Why a connection could not be made, or ended.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
