@@ -19,6 +19,8 @@ const SLACK_BYTES: usize = 4 << 10;
 /// A buffer that one huge frame has stretched beyond this is given back.
 const KEPT_BYTES: usize = 8 << 20;
 
+/// Beyond this size, a second system call for a frame is nothing beside copying it.
+const USUAL_BYTES_AT_MOST: usize = 64 << 10;
 const PARTS_PER_WRITE: usize = 64;
 
 /// Writes frames.
@@ -67,12 +69,14 @@ impl Sender {
 pub struct Receiver {
     stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
     arrived: BytesMut,
+    /// The size of the last frame, which the next is probably like.
+    usual_bytes: usize,
     bytes_received: u64,
 }
 
 impl Receiver {
     pub(crate) fn new(stream: impl AsyncRead + Send + Sync + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), arrived: BytesMut::new(), bytes_received: 0 }
+        Self { stream: Box::new(stream), arrived: BytesMut::new(), usual_bytes: 0, bytes_received: 0 }
     }
 
     /// The value in the next frame. If it is cancelled, nothing is lost.
@@ -94,6 +98,7 @@ impl Receiver {
         let body = self.arrived.split_to(header.body_bytes).freeze();
         header.check(&body)?;
         let value = embank_wire::shared::decode(&body)?;
+        self.usual_bytes = frame_bytes.min(USUAL_BYTES_AT_MOST);
         if frame_bytes > KEPT_BYTES {
             self.arrived = BytesMut::from(&self.arrived[..]);
         }
@@ -106,7 +111,7 @@ impl Receiver {
                 // Start again from the front, so that a whole frame fits in one read.
                 let _ = self.arrived.try_reclaim(self.arrived.capacity() + 1);
             }
-            self.arrived.reserve(bytes - self.arrived.len() + SLACK_BYTES);
+            self.arrived.reserve(bytes.max(self.usual_bytes) - self.arrived.len() + SLACK_BYTES);
             match self.stream.read_buf(&mut self.arrived).await {
                 Ok(0) => return Err(Error::Closed),
                 Ok(read) => self.bytes_received += read as u64,

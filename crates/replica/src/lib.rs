@@ -231,7 +231,11 @@ impl Replica {
             Role::Idle => core.apply(),
             Role::Follow(follow) => {
                 core.flush();
-                core.apply();
+                if core.config.defer && !core.out.outputs.is_empty() {
+                    core.wake_by(now);
+                } else {
+                    core.apply();
+                }
                 follow.advance(core);
             }
             Role::Lead(lead, service) => {

@@ -58,6 +58,10 @@ impl Queue {
     }
 
     /// The write whose turn it is.
+    pub fn count(&self) -> usize {
+        self.writes.len()
+    }
+
     pub fn peek(&self) -> Option<&Write> {
         self.writes.get(&self.next()?)
     }

@@ -91,7 +91,9 @@ impl Service {
             if shard.catalog().revision >= self.catalog.revision {
                 // Reads first: they keep a worker waiting, and no write admitted now could change them.
                 self.reads.answer(lead, core);
-                self.writes.admit(lead, core);
+                if self.reads.held_bytes > 0 || !self.writes.is_gathering(core) {
+                    self.writes.admit(lead, core);
+                }
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;

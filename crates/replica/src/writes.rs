@@ -16,11 +16,15 @@ use crate::lead::Lead;
 use crate::queue::{Queue, Write};
 use crate::serve::{Caller, HOLD_PATIENCE};
 
+/// Writes are gathered until there are enough for this many commits to take one from every writer.
+const COMMITS_PER_ROUND: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct Writes {
     pub held: Queue,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
+    gathering_until: Option<Time>,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -62,6 +66,21 @@ impl Writes {
         if let Some(writer) = self.writers.get_mut(&writer) {
             writer.heard = now;
         }
+    }
+
+    /// Whether the held writes should wait for a few more, to share a commit.
+    ///
+    /// A commit costs about as much as a hundred rows, which is all that a push holds when there are many
+    /// shards. The wait is a small part of a round of pushes, so with few writers there is none.
+    pub fn is_gathering(&mut self, core: &mut Core) -> bool {
+        let is_enough = self.held.count() >= self.writers.len() / COMMITS_PER_ROUND
+            || self.held.bytes >= core.config.batch_bytes / 4;
+        let until = self.gathering_until.take().unwrap_or(core.now + core.config.gather);
+        if self.held.count() > 0 && !is_enough && core.now < until {
+            self.gathering_until = Some(until);
+            core.wake_by(until);
+        }
+        self.gathering_until.is_some()
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
