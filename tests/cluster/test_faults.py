@@ -37,6 +37,12 @@ def test_killing_one_holder_after_another(tmp_path: Path, role: int) -> None:
             cluster.wait_until_redundant()
 
 
+def test_killing_a_primary_that_gathers_the_pushes_of_many_workers(tmp_path: Path) -> None:
+    with Cluster(tmp_path, shards=2) as cluster, Load(cluster.address, 48, batch=16, pause_s=0.02) as load:
+        cluster.holders()[0].kill()
+        load.advance()
+
+
 def test_killing_everything_at_once(tmp_path: Path) -> None:
     with Cluster(tmp_path) as cluster, Load(cluster.address) as load:
         for _ in range(3):

@@ -4,10 +4,6 @@ use std::process::ExitCode;
 
 use embank_cli::Respawn;
 
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static A: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     let program = std::env::current_exe().unwrap_or_else(|_| "embank".into());
     embank_cli::run(std::env::args_os(), Respawn { program, args: Vec::new() }).into()

@@ -13,14 +13,10 @@ use crate::message::{Message, PeerMessage};
 /// A replica's bounds and paces. They may differ between servers.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Writes wait while this much of the log is uncommitted.
+    /// Writes wait while this much of the log is uncommitted. Also the most applied in one go.
     pub uncommitted_bytes: usize,
-    /// The most log applied in one go, during which reads wait.
-    pub apply_bytes: usize,
     /// How long the pushes of many writers may wait, to share a sync and a message to the backup.
     pub gather: Duration,
-    /// Whether a backup applies entries only after it has given the new ones to its disk.
-    pub defer: bool,
     /// Requests that cannot be handled yet are refused as busy beyond this.
     pub held_bytes: usize,
     /// The most log sent to one follower and not yet on its disk.
@@ -43,9 +39,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             uncommitted_bytes: 32 << 20,
-            apply_bytes: x("X_APPLY", 32768) as usize * 1024,
-            gather: Duration::from_millis(x("X_GATHER", 0)),
-            defer: x("X_DEFER", 0) > 0,
+            gather: Duration::from_millis(4),
             held_bytes: 64 << 20,
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
@@ -58,9 +52,6 @@ impl Default for Config {
     }
 }
 
-fn x(n: &str, d: u64) -> u64 {
-    std::env::var(n).map_or(d, |v| v.parse().unwrap())
-}
 /// Tells workers' connections apart, so that replies find their way back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

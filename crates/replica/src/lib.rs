@@ -231,11 +231,7 @@ impl Replica {
             Role::Idle => core.apply(),
             Role::Follow(follow) => {
                 core.flush();
-                if core.config.defer && !core.out.outputs.is_empty() {
-                    core.wake_by(now);
-                } else {
-                    core.apply();
-                }
+                core.apply();
                 follow.advance(core);
             }
             Role::Lead(lead, service) => {

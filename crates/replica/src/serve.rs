@@ -91,6 +91,7 @@ impl Service {
             if shard.catalog().revision >= self.catalog.revision {
                 // Reads first: they keep a worker waiting, and no write admitted now could change them.
                 self.reads.answer(lead, core);
+                // A read that is still held may be waiting for one of these writes.
                 if self.reads.held_bytes > 0 || !self.writes.is_gathering(core) {
                     self.writes.admit(lead, core);
                 }

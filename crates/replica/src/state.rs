@@ -157,7 +157,7 @@ impl State {
     pub fn apply(&mut self, log: &Log, config: &Config, out: &mut Outbox) -> bool {
         let Rows::Present { shard, caught_up, .. } = &mut self.rows else { return false };
         let mut bytes = 0;
-        while shard.applied() < log.committed && bytes < config.apply_bytes {
+        while shard.applied() < log.committed && bytes < config.uncommitted_bytes {
             let index = shard.applied().next();
             let Some(record) = self.cursor.read(log, index, config, out) else { return false };
             bytes += weight(&record);

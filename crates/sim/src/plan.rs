@@ -72,9 +72,7 @@ impl Plan {
             },
             replica: Config {
                 uncommitted_bytes: 4096,
-                apply_bytes: 4096,
                 gather: Duration::from_millis(4),
-                defer: false,
                 held_bytes: 8192,
                 window_bytes: 2048,
                 recent_bytes: 4096,

@@ -66,7 +66,7 @@ impl Hosted {
         };
         let running = Mutex::new(Some(running));
         let hosted = Arc::new(Hosted { shard, server, running, summary, sooner: Notify::new() });
-        hosted.server.peer_threads.spawn(hosted.clone().keep_time());
+        hosted.server.data_threads.spawn(hosted.clone().keep_time());
         hosted
     }
 

@@ -84,7 +84,6 @@ struct Server {
     home: Home,
     security: Security,
     data_threads: Handle,
-    peer_threads: Handle,
     /// The newest map that replicas may obey: none until one names this run of the server.
     map: watch::Sender<Option<Arc<ClusterMap>>>,
     /// `None` for a replica whose disk is being opened.
@@ -108,7 +107,6 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
         tokio::runtime::Builder::new_multi_thread()
             .worker_threads(settings.threads)
             .thread_name("data")
-            .event_interval(std::env::var("X_EVENT").map_or(61, |v| v.parse().unwrap()))
             .enable_all()
             .build()?,
     ));
@@ -146,19 +144,6 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
         home,
         security: settings.security,
         data_threads: runtime.handle().clone(),
-        peer_threads: if std::env::var("X_PEERS").is_ok() {
-            Box::leak(Box::new(
-                tokio::runtime::Builder::new_multi_thread()
-                    .worker_threads(settings.threads)
-                    .thread_name("peer")
-                    .enable_all()
-                    .build()?,
-            ))
-            .handle()
-            .clone()
-        } else {
-            runtime.handle().clone()
-        },
         map: watch::Sender::new(None),
         replicas: RwLock::default(),
         opened: Notify::new(),
@@ -193,9 +178,7 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
 async fn accept(server: Arc<Server>, mut listener: Listener) {
     loop {
         let (link, server) = (listener.accept().await, server.clone());
-        let threads =
-            if link.role == Role::Node { &server.peer_threads } else { &server.data_threads }.clone();
-        threads.spawn(async move {
+        tokio::spawn(async move {
             let (peer, role) = (link.peer, link.role);
             let ended = match role {
                 Role::Worker => workers::attend(&server, link).await,

@@ -68,7 +68,7 @@ impl Peer {
         Some(Peer {
             incarnation: entry.incarnation,
             messages,
-            carrier: server.peer_threads.spawn(carry).abort_handle(),
+            carrier: server.data_threads.spawn(carry).abort_handle(),
         })
     }
 }
