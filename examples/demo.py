@@ -22,7 +22,7 @@ SERVERS, SHARDS = 3, 6
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--workers", type=int, default=4 if (os.cpu_count() or 1) >= 8 else 2)
+    parser.add_argument("--workers", type=int, default=4 if cores() >= 8 else 2)
     demo = parser.parse_args()
 
     print(f"Starting {SERVERS} servers, with two copies of each of {SHARDS} shards.", flush=True)
@@ -43,6 +43,10 @@ def main() -> None:
         show(report, options.dim)
         options.steps = report["steps"]
         sys.exit(0 if check_updates(table, options, report) else 1)
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def kill_a_server(address: str) -> None:
@@ -97,6 +101,8 @@ def check_updates(table: embank.Table, options: argparse.Namespace, report: dict
 
 
 if __name__ == "__main__":
+    for farewell in signal.SIGTERM, signal.SIGHUP:  # So that these too stop the workers.
+        signal.signal(farewell, signal.default_int_handler)
     try:
         main()
     except KeyboardInterrupt:

@@ -12,6 +12,15 @@ from typing import Any
 
 EMBANK = [sys.executable, "-m", "embank"]
 
+# torchrun, less the traceback that it prints when it is told to stop.
+_QUIET_TORCHRUN = """
+from torch.distributed import elastic, run
+try:
+    run.main()
+except elastic.multiprocessing.SignalException:
+    raise SystemExit(1)
+"""
+
 
 @contextmanager
 def cluster(servers: int, shards: int) -> Iterator[str]:
@@ -21,7 +30,7 @@ def cluster(servers: int, shards: int) -> Iterator[str]:
         # With this flag it ends when we do, even if we are killed. In a session of its own it
         # does not hear Ctrl-C, so the workers can still flush.
         with subprocess.Popen(
-            [*command, "--until-stdin-closes"],
+            [*command, "--log-level", "error", "--until-stdin-closes"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -43,12 +52,14 @@ class Job:
     def __init__(self, workers: int, arguments: Sequence[str]) -> None:
         self._folder = tempfile.TemporaryDirectory(prefix="embank-")
         self._report = Path(self._folder.name) / "report.json"
-        torchrun = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node", str(workers)]
+        torchrun = [sys.executable, "-c", _QUIET_TORCHRUN, "--nproc-per-node", str(workers)]
         # --standalone would need the host's name to resolve, which on a laptop it may not.
         here = ["--rdzv-backend", "c10d", "--rdzv-endpoint", "127.0.0.1:0", "--local-addr", "127.0.0.1"]
         script = [str(Path(__file__).with_name("train.py")), *arguments, "--report", str(self._report)]
         environment = {"OMP_NUM_THREADS": "1", **os.environ}
-        self.process = subprocess.Popen([*torchrun, *here, "--", *script], env=environment)
+        # Only we may signal it: a second signal would interrupt it while it stops its workers.
+        command = [*torchrun, *here, "--", *script]
+        self.process = subprocess.Popen(command, env=environment, start_new_session=True)
 
     def report(self) -> dict[str, Any]:
         """Waits for the end of training."""
