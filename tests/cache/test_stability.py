@@ -1,0 +1,89 @@
+"""What keeps a crowd of workers from overshooting, and the warning for when it does."""
+
+import os
+import signal
+import warnings
+from collections.abc import Iterator
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+import embank
+
+ADAGRAD = embank.RowwiseAdagrad(lr=1.0)
+
+
+@pytest.fixture(scope="module")
+def client() -> Iterator[embank.Client]:
+    with embank.local() as client:
+        yield client
+
+
+@pytest.fixture
+def workers(client, request):
+    """Opens this test's table from so many clients, each of which has pushed once."""
+    with ExitStack() as stack:
+
+        def open_all(count, timeout=60.0, **settings):
+            clients = [
+                stack.enter_context(embank.connect(client.address, timeout=timeout)) for _ in range(count)
+            ]
+            name = request.node.name.replace("[", "-").replace("]", "")[-60:]
+            tables = [it.table(name, dim=1, init=embank.Zeros(), **settings) for it in clients]
+            for table in tables:
+                push(table, np.arange(1000, 1100), 0.0)
+            return tables
+
+        yield open_all
+
+
+def push(table, ids, gradient):
+    table.update(ids, np.full((len(ids), 1), gradient, np.float32))
+    table.flush()
+
+
+def test_the_first_round_on_a_new_row_is_one_step(workers):
+    tables = workers(3, optimizer=ADAGRAD)
+    for table in tables:
+        table.lookup([7])
+    for table in tables:
+        push(table, [7], 1.0)
+    assert tables[0].read([7])[0].item() == pytest.approx(-1.0)
+
+
+@pytest.mark.parametrize(("count", "adaptive", "share"), [(16, True, 1), (64, True, 2 / 24), (64, False, 1)])
+def test_a_large_crowd_starts_with_short_steps(workers, count, adaptive, share):
+    table, *_ = workers(count, optimizer=ADAGRAD, adaptive=adaptive)
+    push(table, [7], 1.0)
+    assert table.read([7])[0].item() == pytest.approx(-share, rel=0.02)
+
+
+def test_a_worker_does_not_run_far_ahead_of_a_hot_young_row(client, workers):
+    table, _ = workers(2, timeout=2.0, optimizer=ADAGRAD)
+    table.lookup([7, 7])
+    server, accepted = client.status()["servers"][0]["pid"], table.stats().updates_accepted
+    os.kill(server, signal.SIGSTOP)
+    try:
+        with pytest.raises(embank.Unavailable):
+            for _ in range(10):
+                table.update([7, 7], np.ones((2, 1), np.float32))
+    finally:
+        os.kill(server, signal.SIGCONT)
+    assert table.stats().updates_accepted - accepted == 2
+
+
+@pytest.mark.parametrize("adaptive", [True, False])
+def test_stale_rows_that_swing_bring_a_warning_and_calm_ones_none(workers, adaptive):
+    tables = workers(8, optimizer=embank.Sgd(lr=0.05), adaptive=adaptive, read_bound=200, write_bound=16)
+    batch, noise = embank.Batch(np.repeat(np.arange(32), 2)), np.random.default_rng(0)
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        for _ in range(640):
+            for table in tables:
+                error = np.tanh(table.lookup(batch) - 1)
+                table.update(batch, (error + noise.normal(0, 0.3, error.shape)).astype(np.float32))
+    distance = np.abs(tables[0].read(batch)[0] - 1).mean()
+    warned = [it for it in caught if it.category is embank.StalenessWarning]
+    assert (distance < 0.3, len(warned)) == ((True, 0) if adaptive else (False, 8))
+    assert all("safety" in str(it.message) for it in warned)
