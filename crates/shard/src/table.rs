@@ -220,23 +220,13 @@ impl Table {
         } else {
             Overlap::of(pushed.read_at, rate, from, open.map(Into::into))
         };
-        // Holds rate x curvature x delay under a constant by cutting the rate, instead of the delay.
-        const DAMPING: f32 = 0.25;
-        let lag = from.0.saturating_sub(pushed.read_at.0) as f32;
-        let version = (from.0 + u64::from(pushed.updates)) as f32;
-        let samples = ({ row.header.samples } + u64::from(pushed.samples)) as f32;
-        let damped = |rate: f32, lag: f32| (warmth * rate).min(DAMPING * version / samples.sqrt() / lag);
         match (overlap, open) {
             (Overlap::Joins, Some(open)) if has_windows => {
-                let updates = pushed.updates as f32;
-                let mean =
-                    open.lag + (lag - open.lag) * updates / (version - { open.opened }.0 as f32).max(updates);
-                windows.header_mut(row.header.window).lag = mean;
                 spec.join_window(
                     row.floats,
                     windows.floats_mut(row.header.window),
                     gradient,
-                    damped(open.rate, mean),
+                    warmth * open.rate,
                 );
             }
             (Overlap::Opens, _) if has_windows => {
@@ -244,15 +234,9 @@ impl Table {
                     opened: from,
                     lapses_at: carried + u64::from(self.bounds.window_rows),
                     rate,
-                    lag,
                 };
                 row.header.window = windows.open(row.header.window, slot, header, carried);
-                spec.open_window(
-                    row.floats,
-                    windows.floats_mut(row.header.window),
-                    gradient,
-                    damped(rate, lag),
-                );
+                spec.open_window(row.floats, windows.floats_mut(row.header.window), gradient, warmth * rate);
             }
             _ => {
                 windows.close(row.header.window, slot);

@@ -41,8 +41,6 @@ pub struct WindowHeader {
     pub lapses_at: u64,
     /// The learning rate of its step.
     pub rate: f32,
-    /// How many updates its gradients had missed, on average.
-    pub lag: f32,
 }
 
 impl From<WindowHeader> for Window {
@@ -68,11 +66,6 @@ impl Windows {
     /// The memory taken.
     pub fn bytes(&self) -> u64 {
         self.floats.bytes() + size_of_val(&self.headers[..]) as u64
-    }
-
-    /// The header of a window that is open.
-    pub fn header_mut(&mut self, at: WindowSlot) -> &mut WindowHeader {
-        &mut self.headers[at.slot().expect("an open window") as usize].1
     }
 
     /// The window of `row`, if it is still open now that the log has `carried` so many rows.
