@@ -22,7 +22,6 @@ pub(crate) struct Policy {
     sightings: Vec<[u16; WAYS]>,
     turned_away: u64,
     hand: usize,
-    looks_ahead: bool,
     cached: usize,
     seed: u64,
 }
@@ -30,14 +29,7 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(capacity: usize, seed: u64) -> Self {
         let sightings = vec![[0; WAYS]; capacity.clamp(WAYS, MOST_SIGHTINGS) / WAYS];
-        Self {
-            looks_ahead: std::env::var("EMBANK_LOOK_AHEAD").is_ok(),
-            sightings,
-            turned_away: 0,
-            hand: 0,
-            cached: 0,
-            seed: mix(seed),
-        }
+        Self { sightings, turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
     }
 
     pub fn cached_rows(&self) -> usize {
@@ -60,10 +52,7 @@ impl Policy {
         let entry = &mut entries[slot];
         if entry.is_cached() {
             entry.uses = MOST_USES.min(entry.uses + 1);
-        } else if (promising && self.cached < room)
-            || (self.looks_ahead && entry.pins > 1)
-            || self.was_seen(entry.id)
-        {
+        } else if (promising && self.cached < room) || self.was_seen(entry.id) {
             entry.uses = 1;
             self.cached += 1;
         }
