@@ -65,5 +65,5 @@ def test_the_process_grows_by_little_more_than_cache_bytes_on_endless_new_ids(cl
     assert done.returncode == 0, done.stderr
     grown, evictions = map(int, done.stdout.split())
     assert evictions > 1_000_000
-    # The rest is the sockets' buffers, the allocator's slack, and the ends of huge pages.
+    # The rest is the sockets' buffers and the allocator's slack.
     assert grown < 80 << 20

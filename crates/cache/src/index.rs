@@ -8,13 +8,12 @@
 use embank_rows::prefetch;
 
 use crate::entry::Slot;
-use crate::pages::Pages;
 
 /// The most that the index spends on one row: it doubles when half full.
 pub(crate) const BYTES_PER_ROW: usize = 4 * size_of::<Bucket>();
 
 pub(crate) struct Index {
-    buckets: Pages<Bucket>,
+    buckets: Vec<Bucket>,
     len: usize,
 }
 
@@ -38,7 +37,7 @@ impl Bucket {
 
 impl Index {
     pub fn new() -> Self {
-        Self { buckets: empty_buckets(16), len: 0 }
+        Self { buckets: vec![EMPTY; 16], len: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -58,8 +57,8 @@ impl Index {
 
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         if 2 * self.len >= self.buckets.len() {
-            let larger = empty_buckets(2 * self.buckets.len());
-            for &bucket in std::mem::replace(&mut self.buckets, larger).iter() {
+            let larger = vec![EMPTY; 2 * self.buckets.len()];
+            for bucket in std::mem::replace(&mut self.buckets, larger) {
                 if !bucket.is_empty() {
                     self.place(bucket);
                 }
@@ -103,12 +102,6 @@ impl Index {
     fn home(&self, tag: Tag) -> usize {
         tag.0 as usize & (self.buckets.len() - 1)
     }
-}
-
-fn empty_buckets(count: usize) -> Pages<Bucket> {
-    let mut buckets = Pages::new(count);
-    buckets.grow(count, EMPTY);
-    buckets
 }
 
 #[cfg(test)]

@@ -1,13 +1,14 @@
-//! Growing arrays that move to huge pages once they are large.
+//! Growing arrays that move only while they are small.
 //!
-//! A cache is touched at random, and on small pages most of that time goes to walking page tables.
-//! A small one stays on small pages, so that a model with many tiny tables does not pay for it.
+//! Doubling a large one would pause the trainer, and for a moment hold half as much again as
+//! `cache_bytes`. They do not ask for huge pages: `journal/worker-speed.md` says why.
 
 use std::ops::{Deref, DerefMut};
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// At this size an array takes all the address space that it is expected to need.
+const SMALL_BYTES: usize = 1 << 20;
 
 /// An array that is expected to reach some length, and may go beyond it.
 pub(crate) struct Pages<T> {
@@ -23,12 +24,11 @@ impl<T: Copy> Pages<T> {
     /// Makes it at least `len` long.
     #[inline]
     pub fn grow(&mut self, len: usize, filler: T) {
-        if len > self.items.capacity() && len * size_of::<T>() >= HUGE_PAGE_BYTES / 2 {
+        if len > self.items.capacity() && len * size_of::<T>() >= SMALL_BYTES {
             // Address space costs nothing until it is touched, but a system may refuse to promise it.
             let mut larger = Vec::new();
             let _ = larger.try_reserve_exact(self.expected);
             larger.reserve_exact(len.max(2 * self.items.len()));
-            advise_huge_pages(larger.spare_capacity_mut());
             larger.extend_from_slice(&self.items);
             self.items = larger;
         }
@@ -94,17 +94,3 @@ impl Lines {
         &mut floats[line as usize * self.dim..][..self.dim]
     }
 }
-
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn advise_huge_pages<T>(memory: &mut [T]) {
-    let start = memory.as_mut_ptr().cast::<u8>();
-    let skipped = start.align_offset(HUGE_PAGE_BYTES);
-    let bytes = size_of_val(memory).saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-    // SAFETY: the range lies within `memory`, and this advice changes no contents. If it is not
-    // taken, small pages work too.
-    unsafe { libc::madvise(start.wrapping_add(skipped).cast(), bytes, libc::MADV_HUGEPAGE) };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn advise_huge_pages<T>(_: &mut [T]) {}
