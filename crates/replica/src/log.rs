@@ -232,3 +232,48 @@ impl Cursor {
         self.fetched_bytes = 0;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::ShardId;
+
+    use super::*;
+
+    fn record(epoch: u64, index: u64) -> Record {
+        Record { epoch: Epoch(epoch), index: LogIndex(index), payload: Default::default() }
+    }
+
+    /// A log of three entries whose sync is under way, of which the last two are then replaced.
+    fn rewritten(meanwhile: impl FnOnce(&mut Log, &mut Outbox)) -> (Log, Outbox) {
+        let mut log = Log::new(&Recovered::default());
+        let mut out = Outbox { shard: ShardId(0), outputs: VecDeque::new(), stats: Default::default() };
+        (1..=3).for_each(|index| log.append(record(1, index)));
+        log.flush(Time(0), Durability::Disk, &mut out);
+        meanwhile(&mut log, &mut out);
+        log.truncate(log.position(LogIndex(1)), &mut out);
+        (2..=3).for_each(|index| log.append(record(2, index)));
+        log.flush(Time(0), Durability::Disk, &mut out);
+        (log, out)
+    }
+
+    #[test]
+    fn a_sync_from_before_a_cut_does_not_save_what_came_after() {
+        let mut ticket = 0;
+        let (mut log, _) = rewritten(|log, _| ticket = log.appended_bytes);
+        log.handle_synced(ticket);
+        assert_eq!(log.saved, LogIndex(1));
+    }
+
+    #[test]
+    fn what_was_read_ahead_before_a_cut_is_not_taken_for_what_came_after() {
+        let (mut cursor, config) = (Cursor::default(), Config::default());
+        let (mut log, mut out) = rewritten(|log, out| {
+            log.evict(LogIndex(3), 0);
+            assert_eq!(cursor.read(log, LogIndex(1), &config, out), None);
+        });
+        log.evict(LogIndex(3), 0);
+        cursor.handle_records(LogIndex(1), &[1, 2, 3].map(|index| record(1, index)));
+        assert_eq!(cursor.read(&log, LogIndex(1), &config, &mut out), Some(record(1, 1)));
+        assert_eq!(cursor.read(&log, LogIndex(2), &config, &mut out), None);
+    }
+}
