@@ -15,7 +15,7 @@ use crate::say;
 /// Move all shards off a server while training goes on, so that it can be removed
 ///
 /// Returns once the server holds nothing that is needed. The move goes on if this command is interrupted.
-/// A drained server that is dead, or is then stopped, is forgotten.
+/// A drained server that is dead, or is then stopped, is forgotten. Started again, it is back in service.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

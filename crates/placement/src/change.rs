@@ -102,6 +102,10 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal>
 }
 
 fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Refusal> {
+    if map.retired.iter().any(|retired| retired.server == server) {
+        map.retired.retain(|retired| drained || retired.server != server);
+        return Ok(());
+    }
     let others: Vec<ServerId> = (map.servers.iter())
         .filter(|(id, entry)| **id != server && entry.state == ServerState::Up && !entry.drained)
         .map(|(id, _)| *id)

@@ -20,6 +20,8 @@ pub struct ClusterMap {
     pub leader: Option<CoordinatorId>,
     /// Every server that has reported and has not been forgotten.
     pub servers: BTreeMap<ServerId, ServerEntry>,
+    /// The latest drained servers to be forgotten. One that was only silent is still drained when it returns.
+    pub retired: Vec<Member>,
     /// Indexed by shard id.
     pub shards: Vec<Placement>,
     /// The tables, and the number of the history.
@@ -185,6 +187,7 @@ impl ClusterMap {
             settings,
             leader: None,
             servers: BTreeMap::new(),
+            retired: Vec::new(),
             shards: vec![Placement::default(); settings.shards as usize],
             catalog: Catalog::default(),
         }

@@ -6,11 +6,13 @@ use std::time::Duration;
 use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
-use crate::map::{ClusterMap, Member, Position, ServerState};
+use crate::map::{ClusterMap, Member, Pair, Position, ServerEntry, ServerState};
 use crate::report::{Follower, ReplicaReport, Report};
 use crate::vouch::{self, Witness};
 
-// All in failure timeouts.
+const MAX_RETIRED: usize = 256;
+
+// The rest are in failure timeouts.
 /// When most servers fall silent at once, the fault is more likely ours: wait this long instead.
 const MASS_SILENCE: u32 = 5;
 /// How long a server must have been reporting before shards are moved to it by choice.
@@ -102,10 +104,11 @@ impl Watch {
     pub fn update_servers(&mut self, map: &mut ClusterMap) {
         for report in self.reports() {
             let state = if report.leaving { ServerState::Leaving } else { ServerState::Up };
-            let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained);
+            let drained = map.servers.get(&report.member.server).is_some_and(|entry| entry.drained)
+                || map.retired.contains(&report.member);
+            map.retired.retain(|retired| retired.server != report.member.server);
             let (incarnation, contact) = (report.member.incarnation, report.contact.clone());
-            map.servers
-                .insert(report.member.server, crate::ServerEntry { incarnation, contact, state, drained });
+            map.servers.insert(report.member.server, ServerEntry { incarnation, contact, state, drained });
         }
 
         let expected = || map.servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
@@ -124,14 +127,7 @@ impl Watch {
                 entry.state = ServerState::Dead;
             }
         }
-
-        let shards = &map.shards;
-        map.servers.retain(|id, entry| {
-            let mut pairs =
-                shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
-            let is_retired = entry.drained && entry.state == ServerState::Dead;
-            !is_retired || pairs.any(|pair| pair.members().any(|member| member.server == *id))
-        });
+        forget_retired(map);
     }
 
     /// The latest report of every server that has reported lately.
@@ -214,4 +210,15 @@ impl Watch {
         let heard = self.servers.get(&server).map(|heard| heard.at).unwrap_or_default();
         self.now >= heard.max(self.listening_since) + span
     }
+}
+
+/// Drops the servers that are drained, dead, and no longer named by any epoch.
+fn forget_retired(map: &mut ClusterMap) {
+    let pairs = || map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
+    let is_named = |server| pairs().flat_map(Pair::members).any(|member| member.server == server);
+    let gone = map
+        .servers
+        .extract_if(.., |&id, entry| entry.drained && entry.state == ServerState::Dead && !is_named(id));
+    map.retired.extend(gone.map(|(server, entry)| Member { server, incarnation: entry.incarnation }));
+    map.retired.drain(..map.retired.len().saturating_sub(MAX_RETIRED));
 }

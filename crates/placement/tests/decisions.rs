@@ -146,6 +146,11 @@ fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
     cluster.servers.remove(&2);
     cluster.run(2);
     assert!(!cluster.map().servers.contains_key(&ServerId(2)));
+
+    // It was only paused, and its operator is about to switch it off.
+    cluster.servers.insert(2, 2);
+    cluster.run(5);
+    assert_eq!(cluster.spread(2), (0, 6));
 }
 
 #[test]
