@@ -215,7 +215,7 @@ def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
         fill(cluster.address)
         with embank.connect(cluster.address) as client:
             client.checkpoint(url)
-            with pytest.raises(embank.Refused, match="full.*memory"):
+            with pytest.raises(embank.Refused, match=r"full.*memory"):
                 client.restore(url, overwrite=True)
             table = client.table("counts")
             table.update(IDS[:1], np.ones((1, DIM), np.float32))
