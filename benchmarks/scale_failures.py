@@ -13,8 +13,9 @@ import numpy as np
 from runner import bench, save
 
 SERVERS = 8
+CLUSTER = f"--servers {SERVERS} --shards {SERVERS} --data /dev/shm"
 HOT_ROWS = 10_000
-MAX_AGE = 30
+MAX_AGE = 36
 
 
 def mark(name, value, *, at_most=None, above=None):
@@ -29,9 +30,7 @@ def storm(workers):
     """10,000 rows are in every batch of every worker. Do they stay off the wire?"""
 
     def run(workload, workers, flags):
-        return bench(
-            f"--workload {workload} --servers {SERVERS} --workers {workers} --dim 4 --data /dev/shm {flags}"
-        )
+        return bench(f"--workload {workload} {CLUSTER} --workers {workers} --dim 4 {flags}")
 
     def moved(report):
         return (report["rows_pulled"] + report["rows_pushed"]) / report["counters"]["steps"]
@@ -43,7 +42,7 @@ def storm(workers):
     def frames(report):
         return report["counters"]["frames_sent"] / report["counters"]["steps"] / SERVERS
 
-    cached, uncached = "--steps 400 --warmup 300 --cache-bytes 16MiB", "--steps 20 --no-cache"
+    cached, uncached = "--steps 360 --warmup 300 --cache-bytes 16MiB", "--steps 10 --no-cache"
     many, few = run("storm", workers, cached), run("storm", workers // 10, cached)
     control = run("storm", workers, uncached)
     return [
@@ -56,16 +55,18 @@ def storm(workers):
 
 def flushes(workers):
     """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
-    common = f"--workload criteo --servers {SERVERS} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += " --barrier --per-step --cache-bytes 2MiB --steps 350 --warmup 100 --step-ms 60 --data /dev/shm"
+    common = f"--workload criteo {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    common += (
+        f" --barrier --per-step --cache-bytes 2MiB --max-age {MAX_AGE} --steps 220 --warmup 70 --step-ms 110"
+    )
 
     def peak(figure, flags="", planted=None):
-        # The caches are full by step 100, and max_age first runs out after that.
+        # The caches are full by step 70, and max_age first runs out after that.
         report = bench(f"{common} {flags}", planted=planted)
         assert report["warmup_s"] < MAX_AGE * 0.85 < report["warmup_s"] + report["seconds"], report[
             "warmup_s"
         ]
-        rows = np.array([step[figure] for step in report["rows_by_step"][100:]])
+        rows = np.array([step[figure] for step in report["rows_by_step"][70:]])
         return (rows.max(axis=0) / np.median(rows, axis=0)).max()
 
     one_timer = peak("by_shard", planted="flushes-in-lockstep")
@@ -84,9 +85,9 @@ def flushes(workers):
 
 def stragglers(workers):
     """A tenth of the workers are paused and a tenth are killed. Do the others notice?"""
-    common = f"--workload criteo --servers {SERVERS} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    common = f"--workload criteo {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
     # The sleep leaves cores free, so that waits are for servers and not for the scheduler.
-    common += " --step-ms 200 --steps 150 --warmup 75 --data /dev/shm"
+    common += " --step-ms 200 --steps 150 --warmup 75"
     faults = "--pause-workers 0.1 --kill-workers 0.1 --pause-seconds 12 --faults-at 0.5"
 
     def p99(flags):

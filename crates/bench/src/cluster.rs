@@ -65,18 +65,22 @@ impl Cluster {
             command
         };
 
+        let cores = std::thread::available_parallelism()?.get() as u32;
+        let threads = options.threads.unwrap_or((cores / options.count).clamp(1, 16));
+        // A shard keeps at most one core busy.
+        let shards = options.shards.unwrap_or(options.count * threads.min(4));
+
         let mut command = node("coordinator", "coordinator", network.hub_host());
         command.args(["--durability", &options.durability, "--servers", &options.count.to_string()]);
-        command.args(["--shards", &options.shards.unwrap_or(options.count).to_string()]);
+        command.args(["--shards", &shards.to_string()]);
         let child = cluster.coordinator.spawn(logged(&mut command, folder, "coordinator")?)?;
         cluster.address = hear(child, "ready", folder, "coordinator")?;
 
-        let threads = (std::thread::available_parallelism()?.get() as u32 / options.count).clamp(1, 16);
         for server in 0..options.count {
             let name = server_name(server as usize);
             let mut command = node("server", &name, network.server_host(server));
             command.args(["--coordinator", &cluster.address, "--machine", &name]);
-            command.args(["--threads", &options.threads.unwrap_or(threads).to_string()]);
+            command.args(["--threads", &threads.to_string()]);
             cluster.servers.spawn(logged(&mut network.place(server, command), folder, &name)?)?;
         }
         cluster.hear_servers("ready")?;

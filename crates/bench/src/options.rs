@@ -107,7 +107,7 @@ pub(crate) struct Servers {
     /// Server processes. Two or more are replicated
     #[arg(long = "servers", value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
     pub count: u32,
-    /// Shards [default: one for each server]
+    /// Shards [default: one for each of a server's threads, up to four]
     #[arg(long, value_name = "N")]
     pub shards: Option<u32>,
     /// Threads in each server [default: the cores, shared out]
