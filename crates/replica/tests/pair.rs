@@ -202,6 +202,7 @@ fn without_its_backup_a_primary_commits_nothing_and_reads_only_on_its_lease() {
     let mut pair = Pair::new();
     let writer = pair.open();
     assert!(matches!(pair.read(true), Some(Answer::Rows(_))));
+    pair.wait(Duration::from_millis(100));
     pair.is_cut = true;
     assert_eq!((pair.push(writer, 1, 1.0), pair.read(true), pair.updates()), (None, None, 0));
     assert!(matches!(pair.read(false), Some(Answer::Rows(_))));
