@@ -26,23 +26,26 @@ def bench(flags, *, cores=None, planted=None):
 
 
 def figures(report):
-    """The figures that every comparison keeps, for each sample or for each id looked up."""
+    """The figures that every comparison keeps, for each sample or for each id looked up.
+
+    Bytes and the servers' CPU are left empty if the servers ran elsewhere.
+    """
     samples, lookups = report["samples"], report["lookups"]
     exact = {
         "k_samples_per_s": report["samples_per_s"] / 1e3,
         "pulled": report["rows_pulled"] / lookups,
         "pushed": report["rows_pushed"] / lookups,
         "bytes": report["bytes_per_sample"],
-        "server_us": report["server_cpu_s"] / samples * 1e6,
+        "server_us": report["server_cpu_s"] and report["server_cpu_s"] / samples * 1e6,
         "worker_us": report["worker_cpu_s"] / samples * 1e6,
         "wait_mean_ms": report["wait_ms"]["mean"],
         "wait_p99_ms": report["wait_ms"]["p99"],
     }
-    return {name: f"{float(f'{value:.3g}'):g}" for name, value in exact.items()}
+    return {name: f"{float(f'{value:.3g}'):g}" if value else "" for name, value in exact.items()}
 
 
-def save(name, row):
-    """Adds a row to results/NAME.csv, and shows it."""
+def save(name, row, *, show=True):
+    """Adds a row to results/NAME.csv."""
     path = RESULTS / f"{name}.csv"
     is_new = not path.exists()
     RESULTS.mkdir(exist_ok=True)
@@ -51,7 +54,8 @@ def save(name, row):
         if is_new:
             writer.writeheader()
         writer.writerow(row)
-    print(*row.values(), sep=",", flush=True)
+    if show:
+        print(*row.values(), sep=",", flush=True)
 
 
 def load(name):
