@@ -4,8 +4,8 @@
 //! and then takes checkpoints while workers train on `standin`. Logs and checkpoints share the disk of DIR,
 //! unless `--to` names another.
 
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read, Write};
+use std::fs::{self, DirEntry};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -210,19 +210,20 @@ impl Bench {
             .bytes_written)
     }
 
-    /// The seconds that it takes to read the checkpoint's files from the disk and write them back as one, durably.
+    /// The seconds that it takes to copy the checkpoint's files durably, through the page cache or past it,
+    /// whichever is faster.
     fn copy_files(&self) -> Result<f64> {
-        forget_cached(&self.folder.join("rows"))?;
-        let (mut copy, mut buffer) = (tempfile::tempfile_in(&self.folder)?, vec![0; 1 << 20]);
-        let began = Instant::now();
-        for file in fs::read_dir(self.folder.join("rows"))? {
-            let mut file = File::open(file?.path())?;
-            while let length @ 1.. = file.read(&mut buffer)? {
-                copy.write_all(&buffer[..length])?;
-            }
-        }
-        copy.sync_all()?;
-        Ok(began.elapsed().as_secs_f64())
+        let copy_with = |flags: &[&str]| {
+            forget_cached(&self.folder.join("rows"))?;
+            let copies = tempfile::tempdir_in(&self.folder)?;
+            let copy = |file: io::Result<DirEntry>| {
+                let file = file?;
+                let to = format!("of={}", copies.path().join(file.file_name()).display());
+                dd(&file.path(), &[&[&to, "bs=16M", "conv=fsync"], flags].concat())
+            };
+            timed(|| fs::read_dir(self.folder.join("rows"))?.try_for_each(copy)).map(|((), seconds)| seconds)
+        };
+        Ok(copy_with(&[])?.min(copy_with(&["iflag=direct", "oflag=direct"])?))
     }
 
     /// Servers go on writing a segment for a while after a load, and that would slow whatever came next.
@@ -258,13 +259,13 @@ impl Bench {
 }
 
 fn forget_cached(folder: &Path) -> Result<()> {
-    for file in fs::read_dir(folder)? {
-        let emptied = Command::new("dd")
-            .arg(format!("if={}", file?.path().display()))
-            .args(["iflag=nocache", "count=0", "status=none"])
-            .status()?;
-        ensure!(emptied.success(), "this benchmark needs GNU dd");
-    }
+    fs::read_dir(folder)?.try_for_each(|file| dd(&file?.path(), &["iflag=nocache", "count=0"]))
+}
+
+fn dd(input: &Path, flags: &[&str]) -> Result<()> {
+    let status =
+        Command::new("dd").arg(format!("if={}", input.display())).args(flags).arg("status=none").status()?;
+    ensure!(status.success(), "GNU dd failed");
     Ok(())
 }
 
