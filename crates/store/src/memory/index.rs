@@ -13,7 +13,7 @@ use super::slab::Slab;
 const LANES: usize = 8;
 const BUCKETS: usize = 256;
 
-/// Seven eighths full. A split halves that, so an id costs between 9 and 18 bytes.
+/// Seven eighths full. A split halves that, so an id costs 13 bytes on average.
 const SPLIT_AT: u16 = (BUCKETS * LANES * 7 / 8) as u16;
 
 /// Part of an id's hash. Never zero, which marks a free lane.
@@ -21,9 +21,12 @@ const SPLIT_AT: u16 = (BUCKETS * LANES * 7 / 8) as u16;
 pub(crate) struct Tag(u32);
 
 impl Tag {
+    /// Low tags are made twice as likely as high ones, as in spiral storage. With even tags all partitions
+    /// would split at about the same time, and the index would double in a moment.
     #[inline(always)]
     pub fn from_hash(hash: u64) -> Self {
-        Self(((hash >> 32) as u32).max(1))
+        let even = hash >> 32;
+        Self((((2 * even + ((even * even) >> 32)) / 3) as u32).max(1))
     }
 
     #[inline(always)]

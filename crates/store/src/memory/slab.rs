@@ -13,7 +13,7 @@ const CHUNK_BYTES: usize = 4 << 20;
 const SMALL_PAGE_BYTES: usize = 4096;
 
 /// The most chunks that are made ready before they are needed.
-const MAX_CHUNKS_AHEAD: usize = 8;
+const MAX_CHUNKS_AHEAD: usize = 4;
 
 /// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
