@@ -95,6 +95,7 @@ impl Bench {
         self.cluster.import_rows(TABLE, Some(&ids), &vec![0.0; ids.len() * dim], dim, &options)?;
         self.wait_until_idle()?;
 
+        self.show_memory("filled")?;
         let full = self.checkpoint(true)?;
         println!("{} rows of {dim} floats: {:.0} MiB", ids.len(), full as f64 / MIB);
 
@@ -142,6 +143,7 @@ impl Bench {
         let measure = || {
             rest(15)?;
             let mut before = rest(8)?;
+            self.show_memory("training")?;
             let (mut all_during, mut all_around) = (0.0, 0.0);
             for _ in 0..self.args.repeats {
                 fs::remove_dir_all(&self.folder)?;
@@ -242,6 +244,16 @@ impl Bench {
             fs::write(format!("/proc/{}/clear_refs", server.pid), "5")?;
         }
         Ok((work()?, self.servers_total("status", "VmHWM:")?))
+    }
+
+    /// All that the servers' processes hold, buffers and windows included.
+    fn show_memory(&self, when: &str) -> Result<()> {
+        let copies = self.args.rows as f64 * f64::from(self.args.servers.min(2));
+        println!(
+            "memory, {when:10} {:.1} bytes for each copy of a row",
+            self.server_memory()? * 1024.0 / copies
+        );
+        Ok(())
     }
 
     fn server_memory(&self) -> Result<f64> {
