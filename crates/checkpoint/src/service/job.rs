@@ -16,7 +16,7 @@ const BLOCKS_A_VISIT: usize = 4;
 
 /// While its shard is being trained, a job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
-const REST_PER_WORK: u32 = 7;
+const REST_PER_WORK: u32 = 11;
 /// A shard counts as being trained for this long after its log last moved.
 const TRAINED_FOR: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_millis(500);
