@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::Version;
 
 /// Up to this many workers correct a first overshoot soon enough, and step just as PyTorch would.
-const LARGEST_CROWD_WITHOUT_WARM_UP: u32 = 16;
+const SMALL_CROWD: u32 = 16;
 const MOST_WARM_UP_ROUNDS: u32 = 24;
 /// A row's steps are large, and a second step where there should be one hurts, until this version.
 const YOUNG_VERSIONS: u64 = 16;
@@ -34,12 +34,17 @@ pub struct Crowd {
 impl Crowd {
     /// The share of its learning rate at which a push is applied now.
     pub fn warm_up(&self) -> f32 {
-        let rounds =
-            (self.writers.saturating_sub(LARGEST_CROWD_WITHOUT_WARM_UP) / 2).min(MOST_WARM_UP_ROUNDS);
+        let rounds = (self.writers.saturating_sub(SMALL_CROWD) / 2).min(MOST_WARM_UP_ROUNDS);
         if rounds == 0 {
             return 1.0;
         }
         ((self.pushes as f32 / self.writers as f32 + 1.0) / rounds as f32).min(1.0)
+    }
+
+    /// The delay, in updates, that a hot row must be able to bear before it may be prefetched. In a
+    /// large crowd, rows that were let go after one round began to swing.
+    pub(crate) fn prefetch_delay(&self) -> u32 {
+        if self.workers > SMALL_CROWD { 2 * self.workers } else { self.workers.max(1) }
     }
 
     /// Whether a push to a row at `version`, from this many `samples`, should open a window though

@@ -14,7 +14,7 @@ use crate::table::{Invalid, TableSpec, require};
 
 /// An announcement goes to every worker, so it pays only if marks are this many rounds apart.
 const ROUNDS_WORTH_ANNOUNCING: u64 = 2;
-/// A row that cannot bear a round of delay is read late, if it occurs this often in a batch that has it.
+/// A row that cannot bear the delay of a prefetch is read late, if it occurs this often in a batch that has it.
 const LATE_OCCURRENCES: f32 = 1.5;
 /// The least share of `safety` that a row gets, however hot.
 const HOT_SHARE: f32 = 0.5;
@@ -71,6 +71,7 @@ pub struct Staleness {
     read_bound: u32,
     earning: Earning,
     workers: u32,
+    prefetch_delay: u32,
 }
 
 /// How a row's counts turn into a budget.
@@ -100,7 +101,7 @@ impl Staleness {
             }
             _ => Earning::WithAge { safety, cold: libm::powf(workers as f32, COLD_GROWTH) },
         };
-        Self { read_bound: bounds.read_bound, earning, workers }
+        Self { read_bound: bounds.read_bound, earning, workers, prefetch_delay: crowd.prefetch_delay() }
     }
 
     /// Whether the table has a feed at all. Under a tight read bound it would cost more than asking.
@@ -125,7 +126,7 @@ impl Staleness {
         Allowance {
             budget,
             watched: self.is_worth_announcing(budget),
-            late: bearable < self.workers as f32 && samples > LATE_OCCURRENCES * updates,
+            late: bearable < self.prefetch_delay as f32 && samples > LATE_OCCURRENCES * updates,
         }
     }
 
