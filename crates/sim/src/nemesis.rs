@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use embank_placement::{Change, Durability};
 use embank_replica::Room;
+use embank_wire::Table;
 use rand::Rng;
 
 use crate::env::{Event, Host};
@@ -19,7 +20,7 @@ const LENGTH: Duration = Duration::from_secs(20);
 type Attack = fn(&mut World, usize);
 
 /// Each run uses a random half of these, so that rare combinations get their turn.
-const ATTACKS: [Attack; 15] = [
+const ATTACKS: [Attack; 16] = [
     crash,
     crash,
     cut_all_power,
@@ -35,6 +36,7 @@ const ATTACKS: [Attack; 15] = [
     hit_control_plane,
     hit_worker,
     resize,
+    change_tables,
 ];
 
 pub(crate) fn attack(world: &mut World) {
@@ -185,4 +187,12 @@ fn resize(world: &mut World, victim: usize) {
     let server = world.id(victim);
     let drain = |drained| Fault::Ask(Change::Drain { server, drained });
     for_a_while(world, drain(true), drain(false));
+}
+
+/// Makes and drops a table that nobody uses. Every primary must log that, and holds its workers meanwhile.
+fn change_tables(world: &mut World, _: usize) {
+    let Table { spec, bounds, .. } = world.map.catalog.tables[0];
+    let name = "scratch".to_owned();
+    let open = Change::OpenTable { name: name.clone(), spec, bounds };
+    for_a_while(world, Fault::Ask(open), Fault::Ask(Change::DropTable { name }));
 }

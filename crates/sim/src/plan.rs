@@ -121,6 +121,11 @@ impl Plan {
         plan.mishaps = pick(rng, &[0.0, 0.002, 0.02]);
         plan.disk_latency = millis(pick(rng, &[1, 5, 20]));
         plan.drift = pick(rng, &[0.0, 0.045]);
+        if rng.random_bool(0.03) {
+            // Enough writers that primaries gather their pushes, and that they have to take turns.
+            (plan.workers, plan.think, plan.replica.batch_bytes) = (40, millis(400), 4096);
+            plan.replica.window_bytes = plan.replica.window_bytes.max(4096);
+        }
         plan
     }
 
