@@ -47,6 +47,16 @@ def test_a_drain_frees_the_disk_and_can_be_undone(tmp_path: Path) -> None:
         wait_until_even(cluster, cluster.servers)
 
 
+def test_a_drained_server_is_still_drained_after_a_pause(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        drained = cluster.servers[0]
+        cluster.run("drain", cluster.id_of(drained))
+        drained.pause()
+        wait_until(lambda: not cluster.describe(drained), "it is forgotten")
+        drained.resume()
+        assert wait_until(lambda: cluster.describe(drained), "it is back")["state"] == "drained"
+
+
 def test_a_rolling_restart_hands_every_shard_over_before_each_exit(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=4, shards=8) as cluster, Load(cluster.address) as load:
         for server in cluster.servers:
