@@ -227,6 +227,18 @@ def test_durability_in_memory_survives_a_clean_stop_and_owns_up_to_a_crash(tmp_p
         wait_until(lambda: states(cluster) == ["lost", "lost"], "the shards are known to be down")
 
 
+def test_a_clean_stop_does_not_cover_up_the_crash_before_it(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2, coordinator_flags=["--durability", "memory"]) as cluster:
+        for ending in signal.SIGKILL, signal.SIGINT:
+            for node in cluster.coordinators + cluster.servers:
+                node.stop(ending)
+            for node in cluster.coordinators + cluster.servers:
+                node.start()
+            for server in cluster.servers:
+                cluster.id_of(server)
+            assert wait_until(lambda: set(states(cluster)) - {"waiting"}, "it is decided") == {"lost"}
+
+
 def copy_of(server: Node) -> Path:
     """A snapshot of a running server's disk."""
     server.pause()

@@ -4,7 +4,7 @@ use embank_rows::ShardId;
 use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Position, Settings};
+use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Pair, Position, Settings};
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +90,8 @@ pub struct Reporter {
     settings: Settings,
     leader: Option<CoordinatorId>,
     leader_heard: Time,
+    /// No shard depends on an earlier run of this server any more.
+    has_succeeded: bool,
     /// `None` if a report is due at once.
     sent: Option<Time>,
 }
@@ -108,7 +110,14 @@ impl Reporter {
             clean_start,
             replicas: Vec::new(),
         };
-        Self { last, settings: Settings::new(0, 0), leader: None, leader_heard: Time::default(), sent: None }
+        Self {
+            last,
+            settings: Settings::new(0, 0),
+            leader: None,
+            leader_heard: Time::default(),
+            has_succeeded: false,
+            sent: None,
+        }
     }
 
     /// Notes that a coordinator answered.
@@ -133,7 +142,15 @@ impl Reporter {
             self.leader_heard = now;
         }
         let me = self.last.member;
+        let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
+        self.has_succeeded = pairs.flat_map(Pair::members).all(|run| run.server != me.server || run == me);
         map.servers.get(&me.server).is_some_and(|entry| entry.incarnation == me.incarnation)
+    }
+
+    /// Whether the next run may claim a clean start, if this one syncs its logs before it stops.
+    /// That must not cover up a crash before this run, while a shard depends on the run that crashed.
+    pub fn can_stop_cleanly(&self) -> bool {
+        self.last.clean_start || self.has_succeeded
     }
 
     /// Asks for this server's shards to be handed over. [`ClusterMap::may_stop`] tells when they are.

@@ -92,7 +92,7 @@ impl Server {
 
     pub fn stop(&mut self, how: Stop, env: &mut Env) {
         if let Some(process) = self.process.take() {
-            self.stopped_cleanly = how == Stop::Clean;
+            self.stopped_cleanly = how == Stop::Clean && process.reporter.can_stop_cleanly();
             for (shard, mut hosted) in process.replicas {
                 hosted.tally(env);
                 if how == Stop::Clean {

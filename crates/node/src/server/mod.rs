@@ -156,11 +156,11 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
     room::watch_disk(server.clone())?;
     runtime.spawn(accept(server.clone(), doors.links));
 
-    let reporter = Reporter::new(server.member, contact, clean_start);
+    let mut reporter = Reporter::new(server.member, contact, clean_start);
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, reporter, &wishes).await;
+        reports::run(&server, &settings.coordinators, &mut reporter, &wishes).await;
         anyhow::Ok(())
     };
     let overdue = async {
@@ -172,7 +172,12 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
         () = overdue => tracing::warn!("stopping before the handover has ended"),
         () = wished(&wishes, Wish::Stop) => {}
     }
-    server.stop()
+    server.stop()?;
+    if reporter.can_stop_cleanly() {
+        server.home.end_run()?;
+    }
+    tracing::info!("stopped");
+    Ok(())
 }
 
 async fn accept(server: Arc<Server>, mut listener: Listener) {
@@ -252,7 +257,6 @@ impl Server {
             syncs.iter().all(|sync| sync.ends_by(deadline)),
             "stopped while the disk still had logs to sync"
         );
-        tracing::info!("stopped");
-        self.home.end_run()
+        Ok(())
     }
 }

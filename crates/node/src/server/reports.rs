@@ -45,7 +45,7 @@ pub(super) async fn first_contact(
 pub(super) async fn run(
     server: &Arc<Server>,
     coordinators: &[String],
-    mut reporter: Reporter,
+    reporter: &mut Reporter,
     wishes: &Wishes,
 ) {
     // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
@@ -69,7 +69,7 @@ pub(super) async fn run(
         tokio::select! {
             () = sleep(reporter.next_wake() - host::now()) => {}
             () = server.news.notified() => {}
-            Some(news) = told.recv() => take_news(server, &mut reporter, news),
+            Some(news) = told.recv() => take_news(server, reporter, news),
             () = wished(wishes, Wish::HandOver), if !is_leaving => {
                 tracing::info!("handing over");
                 is_leaving = true;
