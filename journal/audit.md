@@ -1,0 +1,68 @@
+# Auditing the promises from outside
+
+**The problem.** The simulator and the model test the protocol that its authors had in mind. They cannot see
+sockets, timeouts, start-up code or the data folder, and they share their authors' blind spots. So the
+[audit](../audit/README.md) was written without reading `crates/`: from the promises, the docs and `--help`.
+Its results are in [docs/guarantees.md](../docs/guarantees.md). This is how it came to be, and what it found.
+
+## Choices
+
+The alternatives here were only reasoned about.
+
+**Rows that explain themselves, not a search for a linearization.** A checker in the style of Knossos searches
+for an order of calls, which takes exponential time, and most of our promises are weaker than linearizability
+anyway. Under SGD at rate 1 with a column for each worker, a row *is* its history, and each promise becomes
+"what was certain by then must show now": a binary search. Seven minutes of records, 38 million checks, took
+48 s on one core, and a counter-example is always one row and two calls. A count alone would let a lost update
+hide behind a duplicate, so a second column sums random tags. SGD has no optimizer state, so a second table runs
+Adagrad with one writer and a constant gradient, where the value follows from the version.
+
+**A beacon, not synchronized clocks.** Promise 4 speaks of "acknowledged to anyone by T - D", so the checker
+must compare times across machines. Vector clocks give order but no durations. NTP is what the audit is meant
+not to trust. So each worker asks one beacon for its time five times a second, and each call gets an interval
+on the beacon's scale that is certain to contain it, allowing 1% of drift. On one machine every host also gets
+its own time namespace, thousands of seconds apart, so neither the checker nor embank can lean on a shared clock.
+
+**Namespaces, not proxies.** A proxy ends TCP, so it hides what the kernel does with half-open connections,
+which is where violation B was. With one outer process namespace, a run also cannot leave anything behind.
+
+**Recovery is a write, then a status.** Just after a quick restart the status still shows the old, healthy map.
+So the audit first has a new write acknowledged on every shard, and only then believes the status.
+
+## What it found
+
+No run without a planted bug has shown a wrong row. Every violation was a failure to come back.
+
+| | Seed | What the record showed | Cause, and the fix |
+|---|---|---|---|
+| A | 12 | All servers killed, one returning with a disk two seconds old: two shards had no primary for ever | The map made the other holder primary before anyone knew that it was down too; once it had restarted, nobody could vouch for it. Fixed, together with a rebalancer that moved three shards in circles in the same log |
+| B | 15 | After 0.9 s of TCP resets, three workers were stuck for 10 s while a new client worked at once. Refuted `max_age` | The server had seen the reset and the worker had not, in the middle of a handshake, whose timeout was 10 s. Now a handshake probes its path, on every kind of link |
+| C | 0, 3 | One flipped bit in a server's identity file, and it never started again | The file now holds its value twice |
+| D | 105, 108 | The same file deleted or destroyed | The server sets its replicas aside and joins as a new one |
+
+Each was replayed after its fix with the same seed and stories. Replayed before their fixes, all four came back
+in the same episode, which is more than we had hoped from a seed that only chooses faults. (Stories have been
+added since, so today these seeds shuffle them differently.)
+
+Legal, but nobody would want it:
+
+- **One disk full for one second made every trainer raise `UpdatesLost`,** though three servers had room. Pushes
+  are now retried for half the client's timeout, and a full server's shards are moved. Most of the audit's workers
+  have a timeout of 1.5 s, so they still report losses there, which keeps that path under test.
+- **A drained server that is silent for a second is forgotten,** and if it then speaks it joins as undrained.
+- **After two servers restart, a third may hold a copy of every shard** until rebalancing catches up.
+
+## Where the audit was wrong
+
+- **It missed `no-fencing`.** Its partitions cut a primary from its backups too, so there was nothing to fence. It
+  took a primary and some workers that are cut from the coordinators *only*. Two such stories are now in every run.
+- **It caught `default-row-on-timeout` under promises 3 and 7, not 6.** We had assumed that a made-up row would
+  carry version 0; it carried the real one.
+- **It blamed promise 9 for a killed worker's last call,** which never returns. Now that call ends with its maker.
+- **Workers left after `UpdatesLost` and were not replaced,** so the rest of those runs had little load.
+  The only sign was a count in the summary. They are replaced now, and their reports are held against the table.
+- **Faults "during" a copy or a checkpoint were timed by guess,** and such a copy takes a fraction of a second. Now
+  links are throttled, the fault waits until the status shows a copy, and the summary counts those that hit.
+- **"Other shards go on serving" killed a server that held all eight shards** (seed 113). It now takes the least loaded.
+- **On separate machines it demanded a destroyed machine back within a minute.** It now demands two copies of
+  every shard on those that are left.
