@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use embank_rows::{Bounds, Init, Optimizer, TableId, TableSpec};
-use embank_wire::{Catalog, Table};
+use embank_rows::{Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
+use embank_shard::{Entry, Settings, Shard, WriterState};
+use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Table, WriterId};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -35,6 +36,33 @@ pub fn catalog() -> Catalog {
         loading: id == 4,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
+}
+
+/// A shard with the tables of [`catalog`], and a writer on each that is open.
+pub fn shard() -> Shard {
+    let mut shard = Shard::new(settings());
+    let opens = (0..4).map(|table| Entry::Open { table: TableId(table) });
+    for entry in [Entry::Catalog(catalog())].into_iter().chain(opens) {
+        shard.apply(shard.applied().next(), &entry);
+    }
+    shard
+}
+
+/// With bounds small enough to be reached.
+pub fn settings() -> Settings {
+    Settings { feed_ids: 4, tombstones: 2, ..Settings::new(ShardId(0), 1, 0) }
+}
+
+/// The next push of the writer that [`shard`] opened on `table`, of one row: `(id, updates, samples, read_at)`.
+pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, rate: f32) -> Entry {
+    let table = TableId(u32::from(table % 4));
+    let writer = WriterId(u64::from(table.0) + 2);
+    let sequence =
+        if let WriterState::Open { applied } = shard.writer(writer) { applied.next() } else { Sequence(1) };
+    let (id, updates, samples, read_at) = (RowId(u64::from(row.0 % 8)), row.1, row.2, Version(row.3));
+    let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1);
+    rows.add(PushedRow { id, updates, samples, read_at }, &[gradient], 0);
+    Entry::Push { table, push: Push { writer, sequence, rate, rows: rows.finish() } }
 }
 
 /// A folder that now holds these files.

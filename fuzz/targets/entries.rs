@@ -1,29 +1,42 @@
 //! Whatever workers and operators ask of a shard: what passes its checks applies, poisons no row, and scans.
 #![no_main]
 
-use embank_fuzz::{catalog, values};
-use embank_rows::{Format, ShardId, TableId};
-use embank_shard::{Entry, Loader, Settings, Shard};
+use embank_fuzz::{catalog, push, settings, values};
+use embank_rows::{Format, TableId};
+use embank_shard::{Entry, Loader, RowBlock, Shard};
 use embank_wire::{LogIndex, Read};
 
+/// Raw bytes almost never make whole rows, so two of the steps help them along.
 #[derive(serde::Deserialize)]
 enum Step {
+    Push(u8, (u8, u32, u32, u64), f32, f32),
+    Load([[u8; 20]; 2]),
     Write(Entry),
     Read(TableId, Read),
 }
 
+fn write(shard: &mut Shard, entry: &Entry) {
+    // Only the coordinator, which checks it, can change the catalog.
+    if !matches!(entry, Entry::Catalog(_)) && shard.check(entry).is_ok() {
+        shard.apply(shard.applied().next(), &Entry::decode(&entry.encode()).unwrap());
+    }
+}
+
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let settings = Settings { feed_ids: 4, tombstones: 2, ..Settings::new(ShardId(0), 1, 0) };
-    let mut shard = Shard::new(settings);
-    let opens = (0..4).map(|table| Entry::Open { table: TableId(table) });
-    for step in [Entry::Catalog(catalog())].into_iter().chain(opens).map(Step::Write).chain(values(data)) {
+    let mut shard = embank_fuzz::shard();
+    for step in values(data) {
         match step {
-            // Only the coordinator, which checks it, can change the catalog.
-            Step::Write(Entry::Catalog(_)) if shard.applied() > LogIndex(0) => {}
-            Step::Write(entry) if shard.check(&entry).is_ok() => {
-                shard.apply(shard.applied().next(), &Entry::decode(&entry.encode()).unwrap());
+            Step::Push(table, row, gradient, rate) => {
+                let entry = push(&shard, table, row, gradient, rate);
+                write(&mut shard, &entry);
             }
-            Step::Write(_) => {}
+            Step::Load(row) => {
+                write(
+                    &mut shard,
+                    &Entry::Load { table: TableId(4), rows: RowBlock::from_bytes(row.concat().into()) },
+                );
+            }
+            Step::Write(entry) => write(&mut shard, &entry),
             Step::Read(table, read) => {
                 if let Ok(rows) = shard.read(table, &read) {
                     assert_eq!(rows.rows.iter(read.rows.format(), 1).count(), read.rows.ids().len());
@@ -39,7 +52,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             assert!(rows.all(|row| Format::F32.is_within(row.floats, 1, f32::MAX)));
         }
     }
-    let (mut scan, mut loader) = (shard.scan(), Loader::new(settings));
+    let (mut scan, mut loader) = (shard.scan(), Loader::new(settings()));
     while let Some(block) = shard.next_block(&mut scan, 100) {
         loader.add(&block).unwrap();
     }

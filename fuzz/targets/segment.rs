@@ -1,24 +1,34 @@
 //! The blocks of a segment or of a copy from a peer: they are refused, or make a shard that can be scanned.
 #![no_main]
 
-use embank_fuzz::{catalog, values};
-use embank_rows::ShardId;
-use embank_shard::{Entry, Loader, Settings, Shard};
+use std::sync::LazyLock;
+
+use embank_fuzz::{push, settings, values};
+use embank_shard::Loader;
 use embank_wire::LogIndex;
 
-libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let Some((&has_sound_head, data)) = data.split_first() else { return };
-    let settings = Settings::new(ShardId(0), 1, 0);
-    let mut loader = Loader::new(settings);
-    if has_sound_head % 2 == 1 {
-        let mut shard = Shard::new(settings);
-        shard.apply(LogIndex(1), &Entry::Catalog(catalog()));
-        loader.add(&shard.next_block(&mut shard.scan(), 0).unwrap()).unwrap();
+/// The sound blocks of a shard with writers, rows and windows.
+static BLOCKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
+    let mut shard = embank_fuzz::shard();
+    for step in 0..24 {
+        shard.apply(shard.applied().next(), &push(&shard, step, (step / 12, 1, 1, 0), 1.0, 0.1));
     }
-    if values::<Vec<u8>>(data).any(|block| loader.add(&block).is_err()) {
+    let mut scan = shard.scan();
+    std::iter::from_fn(|| shard.next_block(&mut scan, 1000)).map(Vec::from).collect()
+});
+
+libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    let mut blocks = BLOCKS.clone();
+    for (block, start, length, bytes) in values::<(usize, usize, u8, Vec<u8>)>(data) {
+        let block = &mut blocks[block % BLOCKS.len()];
+        let start = start % (block.len() + 1);
+        block.splice(start..block.len().min(start + usize::from(length)), bytes);
+    }
+    let mut loader = Loader::new(settings());
+    if blocks.iter().any(|block| loader.add(block).is_err()) {
         return;
     }
-    let Ok(shard) = loader.finish(LogIndex(1)) else { return };
+    let Ok(shard) = loader.finish(LogIndex(29)) else { return };
     shard.digest();
     if shard.is_settled() {
         let mut scan = shard.scan();
