@@ -238,15 +238,20 @@ impl Cache {
     fn ask_for_late(&mut self, step: &mut Step) {
         // A read that overtook the worker's last push would be early again by a whole round.
         let mut wants = Wants { after_own_pushes: self.workers > 1, ..self.wants(self.capacity > 0) };
+        let (mut rows, mut is_called_for) = (0, false);
         for (place, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
             self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
             let entry = &self.entries[slot];
             if self.rules.is_read_late(entry, count) {
-                self.stats.asked_late += 1;
+                rows += 1;
+                is_called_for |= self.rules.calls_for_late_read(entry, count);
                 wants.shards[self.shard_of(entry.id).0 as usize].slots.push(slot);
             }
         }
-        self.ask(step, wants);
+        if is_called_for {
+            self.stats.asked_late += rows;
+            self.ask(step, wants);
+        }
     }
 
     /// Asks about every copy that is not known to keep the read bound, and says whether there is one.
@@ -320,7 +325,7 @@ impl Cache {
             let entry = &mut self.entries[slot];
             entry.read_at = rules::read_at(entry);
             let count = step.batch.counts()[place];
-            had_late_rows |= self.rules.is_read_late(entry, count);
+            had_late_rows |= self.rules.calls_for_late_read(entry, count);
             if self.sway.wants(count) {
                 self.sway.served(entry, count, line);
             }

@@ -17,6 +17,9 @@ pub(crate) const READ_NOTHING: Version = Version(u64::MAX);
 /// How many updates to a row may be in flight beyond its budget, so that pushes are still pipelined.
 const UNEARNED_IN_FLIGHT: u32 = 2;
 
+/// A row that is seen this often, in one batch or in as many, is hot and not just lucky.
+const BEYOND_CHANCE: u32 = 6;
+
 /// The rules for one table while a given number of workers train it.
 #[derive(Clone, Copy)]
 pub(crate) struct Rules {
@@ -42,6 +45,14 @@ impl Rules {
     #[inline]
     pub fn is_read_late(&self, entry: &Entry, count: u32) -> bool {
         entry.late || (entry.version == Version(0) && !entry.watched && count >= 2)
+    }
+
+    /// Whether such a row is reason enough for the round trip. In most batches some cold row occurs
+    /// twice by chance, or because one visitor came back, and no other worker is racing for it.
+    #[inline]
+    pub fn calls_for_late_read(&self, entry: &Entry, count: u32) -> bool {
+        let is_shared = entry.version.0 >= u64::from(self.workers.max(BEYOND_CHANCE));
+        self.is_read_late(entry, count) && (is_shared || count >= BEYOND_CHANCE)
     }
 
     /// Whether a row seen for the first time is worth a free slot. A budget of a round shows that

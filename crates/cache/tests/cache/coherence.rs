@@ -109,12 +109,22 @@ fn a_prefetched_row_is_judged_when_it_is_used() {
 fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
     let mut rig =
         Rig::new(ADAGRAD, Bounds { safety: Some(0.1), ..Bounds::default() }, &[Settings::default(); 2]);
-    let rows = batch([1, 1, 1, 1, 2]);
+    let rows = batch([1; 8].into_iter().chain([2]));
     rig.step(1, &rows);
     rig.workers[0].prefetch(rig.now, &rows).unwrap();
     rig.settle();
     rig.step(1, &rows);
     assert_eq!(rig.lookup(0, &rows).versions, [Version(2), Version(1)]);
+}
+
+#[test]
+fn a_new_row_that_merely_occurs_twice_costs_no_round_trip() {
+    let mut rig = Rig::new(ADAGRAD, Bounds::default(), &[Settings::default()]);
+    let rows = batch([1, 1, 2]);
+    rig.workers[0].prefetch(rig.now, &rows).unwrap();
+    rig.settle();
+    rig.stalled.extend((0..SHARDS).map(ShardId));
+    assert!(rig.try_lookup(0, &rows).is_some());
 }
 
 #[test]
