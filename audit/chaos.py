@@ -67,17 +67,12 @@ def _close_the_books(cluster: Cluster, bounds: oracle.Bounds) -> None:
 
 
 def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random) -> None:
-    """Restores each checkpoint under workers that carry on, half the time after a disaster."""
+    """Restores each checkpoint under workers that carry on, often after a disaster."""
     operator, faults = cluster.operator, Faults(cluster)
     cluster.hire("cached")
     with cluster.recorder.call("episode", name="change_history"):
-        if draw.random() < 0.5:
-            # Both copies go. Workers keep asking, and must not be served an empty shard.
-            with faults.wipe(*draw.choice(list(cluster.holders().values()))):
-                pass
-            time.sleep(4.0)
-            lost = [shard["id"] for shard in operator.status()["shards"] if shard["state"] == "lost"]
-            operator.command("accept-loss", *lost)
+        if disks_lost := draw.randrange(3):
+            _lose_a_shard(cluster, bounds, draw, disks_lost)
         for checkpoint in operator.saved:
             with ThreadPoolExecutor(1) as background:
                 restoring = background.submit(operator.restore, checkpoint)
@@ -90,3 +85,22 @@ def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random
             operator.read_everything(bounds, restored=checkpoint)
             operator.await_redundancy(cluster.supervise)
         cluster.dismiss(*cluster.workers)
+
+
+def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, disks_lost: int) -> None:
+    """Both its holders restart, at least one of them empty, so nobody can prove what it held.
+
+    Workers keep asking, and must not be served older rows. Then the operator accepts the loss,
+    which must lose nothing if one disk was sound.
+    """
+    operator, faults = cluster.operator, Faults(cluster)
+    holders = draw.choice(list(cluster.holders().values()))
+    draw.shuffle(holders)
+    with faults.wipe(holders[0]), (faults.wipe if disks_lost == 2 else faults.kill)(holders[1]):
+        pass
+    time.sleep(4.0)
+    lost = [shard["id"] for shard in operator.status()["shards"] if shard["state"] == "lost"]
+    with cluster.recorder.call("salvage", name="what was salvaged"):
+        operator.command("accept-loss", *lost)
+    if disks_lost == 1:
+        operator.read_everything(bounds, restored="what was salvaged")

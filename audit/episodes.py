@@ -213,7 +213,8 @@ class Episode:
     def fault_during_catch_up(self) -> None:
         with self._slow_copies():
             self._hold(self._faults.wipe(self._server), 0.0)
-            self._strike_while_copying(self._server, self._second)
+            # Restarting the only holder left takes an operator to mend: `chaos.py` ends with that.
+            self._strike_while_copying(self._server, self._second, keep_running=self._second)
 
     def fault_during_checkpoint(self) -> None:
         with self._slow_copies(), ThreadPoolExecutor(1) as background:
@@ -234,10 +235,11 @@ class Episode:
                 operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
 
-    def _strike_while_copying(self, *candidates: Process) -> None:
+    def _strike_while_copying(self, *candidates: Process, keep_running: Process | None = None) -> None:
         self._cluster.operator.await_copying()
         self._wait(0.3)
-        self._hold(self._stumble(self._draw.choice(candidates)))
+        victim = self._draw.choice(candidates)
+        self._hold(self._stumble(victim, may_kill=victim is not keep_running))
 
     @contextmanager
     def _slow_copies(self) -> Iterator[None]:
@@ -248,10 +250,11 @@ class Episode:
             yield
 
     @contextmanager
-    def _stumble(self, node: Process) -> Iterator[None]:
+    def _stumble(self, node: Process, may_kill: bool = True) -> Iterator[None]:
         """A fault that loses no data."""
         faults = self._faults
-        with self._draw.choice([faults.kill(node), faults.pause(node), faults.partition([node])]):
+        choices = [faults.kill(node), faults.pause(node), faults.partition([node])]
+        with self._draw.choice(choices if may_kill else choices[1:]):
             yield
 
     def _hold(self, fault: AbstractContextManager[object], longest_s: float = _LONG_S) -> None:

@@ -99,7 +99,8 @@ class History:
         self.names = sorted({call.who for call in calls})
         self.ends = min((call.earliest for call in self.of("accept-loss", "restore")), default=NEVER)
         """When a restore or an accepted loss may have begun another history."""
-        self.checkpoints = {call.data["name"]: call for call in self.of("checkpoint") if not call.error}
+        self.checkpoints = {c.data["name"]: c for c in self.of("checkpoint", "salvage") if not c.error}
+        """What later histories began from. A salvage must hold all that a checkpoint would."""
 
     def of(self, *kinds: str) -> list[Call]:
         return [call for call in self.calls if call.kind in kinds]

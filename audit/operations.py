@@ -98,7 +98,7 @@ class Operator:
         ):
             client.restore(self._checkpoints, checkpoint=checkpoint, overwrite=True, progress=False)
 
-    def read_everything(self, bounds: oracle.Bounds, restored: int | None = None) -> None:
+    def read_everything(self, bounds: oracle.Bounds, restored: int | str | None = None) -> None:
         facts = {} if restored is None else {"name": restored}
         with self.recorder.call("final read"):
             workers.read_everything(self.recorder, self.address, bounds, **facts)
