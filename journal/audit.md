@@ -44,12 +44,19 @@ Each was replayed after its fix with the same seed and stories. Replayed before 
 in the same episode, which is more than we had hoped from a seed that only chooses faults. (Stories have been
 added since, so today these seeds shuffle them differently.)
 
+One was not fixed. In seed 212 a disk was wiped, and half a second later the other holder was killed and restarted:
+three shards stayed down. That is the design's rule, since a restarted holder with no peer could have an old disk,
+but it is an exception to "returns to full redundancy unaided". A coordinator could vouch for it from its last
+report, but reports lag commits, so that is no proof. So it is listed as not promised, and the story moved
+to the end of a run, where the shard must stay down and, after `accept-loss`, hold every acknowledged update.
+
 Legal, but nobody would want it:
 
 - **One disk full for one second made every trainer raise `UpdatesLost`,** though three servers had room. Pushes
   are now retried for half the client's timeout, and a full server's shards are moved. Most of the audit's workers
   have a timeout of 1.5 s, so they still report losses there, which keeps that path under test.
-- **A drained server that is silent for a second is forgotten,** and if it then speaks it joins as undrained.
+- **A drained server that was silent for a second was forgotten,** and if it then spoke it joined as undrained, to be
+  given shards just as its operator switched it off. The map now remembers.
 - **After two servers restart, a third may hold a copy of every shard** until rebalancing catches up.
 
 ## Where the audit was wrong
