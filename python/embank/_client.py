@@ -3,6 +3,7 @@
 import atexit
 import json
 import math
+import multiprocessing.util
 import os
 import sys
 import threading
@@ -43,7 +44,7 @@ def connect(
         token: The cluster's token. By default `EMBANK_TOKEN`, or the contents of `token_file`.
         token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`.
         tls_ca: The PEM file of the authority that signed the nodes' certificates. Giving it turns
-            TLS on. By default `EMBANK_TLS_CA`.
+            TLS on. By default `EMBANK_TLS_CA`; `""` overrides that.
 
     Raises:
         Unavailable: No coordinator answered within the timeout.
@@ -294,4 +295,7 @@ class Client:
             if self._connected is None:
                 self._connected = _native.Client(self._address, token=self._token, **self._options)
                 atexit.register(self._close_at_exit)
+                if multiprocessing.parent_process():
+                    # Its forked children end without running atexit's functions.
+                    multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
             return self._connected

@@ -8,6 +8,9 @@ import tempfile
 from embank._client import Client
 from embank._errors import Error
 
+# A shell that is set up for production must not lead a local cluster there.
+_FOR_REAL_CLUSTERS = ("EMBANK_ETCD", "EMBANK_TLS_", "EMBANK_LISTEN", "EMBANK_WORKER_TOKEN")
+
 
 def local(path: str | os.PathLike[str] | None = None, *, shards: int = 4, timeout: float = 60.0) -> Client:
     """Start a cluster on this machine and connect to it. Closing the client stops the cluster.
@@ -23,7 +26,7 @@ def local(path: str | os.PathLike[str] | None = None, *, shards: int = 4, timeou
     """
     cluster = _LocalCluster(path, shards)
     try:
-        client = Client(cluster.address(), timeout=timeout, on_close=cluster.stop)
+        client = Client(cluster.address(), timeout=timeout, tls_ca="", on_close=cluster.stop)
         client._connect()
     except BaseException:
         cluster.stop()
@@ -38,7 +41,8 @@ class _LocalCluster:
         self._log = tempfile.TemporaryFile("w+")  # noqa: SIM115 (closed by `stop`)
         command = ["up", "--servers", "1", "--shards", str(shards), "--data", data, "--until-stdin-closes"]
         self._process = subprocess.Popen(
-            [sys.executable, "-m", "embank", *command],
+            [sys.executable, "-S", os.path.join(os.path.dirname(__file__), "__main__.py"), *command],
+            env={name: it for name, it in os.environ.items() if not name.startswith(_FOR_REAL_CLUSTERS)},
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=self._log,

@@ -234,3 +234,31 @@ def test_a_connection_that_falls_silent_is_replaced_though_the_routes_do_not_cha
                 relay.fall_silent()
             assert client.census(table.name) == (100, 200)
         relay.shutdown()
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+def test_a_multiprocessing_child_that_just_returns_flushes(client, new_table, name, method):
+    table = new_table(adaptive=False)
+    child = f"""if True:
+        import embank
+        table = embank.connect({client.address!r}).table({name!r})
+        for _ in range(5):
+            table.lookup([1])
+            table.update([1], [[1, 1]])
+    """
+    run_python(f"""
+        import multiprocessing
+        multiprocessing.get_context({method!r}).Process(target=exec, args=({child!r}, {{}})).start()
+    """)
+    assert table.read([1])[1] == [5]
+
+
+def test_a_local_cluster_ignores_settings_that_are_meant_for_a_real_one(monkeypatch):
+    monkeypatch.setenv("EMBANK_ETCD", f"http://127.0.0.1:{free_port()}")
+    monkeypatch.setenv("EMBANK_TLS_CA", "/no/such/file")
+    monkeypatch.setenv("EMBANK_TOKEN", "hunter2")
+    with embank.local() as client:
+        assert client.tables() == []
+        monkeypatch.delenv("EMBANK_TLS_CA")
+        with pytest.raises(embank.Denied):
+            embank.connect(client.address, token="another")

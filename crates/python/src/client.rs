@@ -32,7 +32,9 @@ impl Client {
         let from_environment = |name| std::env::var_os(name).map(PathBuf::from);
         let files = SecurityArgs {
             token_file: token_file.or_else(|| from_environment("EMBANK_TOKEN_FILE")),
-            tls_ca: tls_ca.or_else(|| from_environment("EMBANK_TLS_CA")),
+            tls_ca: tls_ca
+                .or_else(|| from_environment("EMBANK_TLS_CA"))
+                .filter(|path| !path.as_os_str().is_empty()),
             ..SecurityArgs::default()
         };
         let security = files
