@@ -111,7 +111,9 @@ def carry_out(plan: Plan) -> Outcome:
     plan.out.mkdir(parents=True)
     command = [sys.executable, "-m", "audit", "sandbox", str(plan.out.resolve()), *plan.stories]
     command += ["--seed", str(plan.seed), "--haste", str(plan.haste)]
-    environment = os.environ | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
+    environment = (
+        os.environ | {"PATH": hosts.PATH} | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
+    )
     with (plan.out / "operator.log").open("w") as log:
         subprocess.run(
             hosts.sandboxed(command),

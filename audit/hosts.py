@@ -15,14 +15,17 @@ from pathlib import Path
 OPERATOR = "10.213.0.1"
 """The address of the run itself, which no partition cuts off."""
 
+PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
+"""Where a sandbox looks for tools. Ordinary users often lack the last two."""
+
 _DISK_BYTES = 2 << 30
 
 
 def sandboxed(command: Sequence[str]) -> list[str]:
     """`command`, as the first process of new network, mount and process namespaces."""
     for tool, package in {"ip": "iproute2", "nft": "nftables", "etcd": "etcd-server"}.items():
-        if not shutil.which(tool):
-            raise SystemExit(f"the audit needs `{tool}`: install {package}")
+        if not shutil.which(tool, path=PATH):
+            raise RuntimeError(f"the audit needs `{tool}`: install {package}")
     as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
     own = ["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
     return ["unshare", *as_root, *own, *command]
