@@ -84,6 +84,10 @@ bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's
 	cargo bench -p embank-shard --bench hot_path
 	cargo bench -p embank-store --bench log
 
+.PHONY: bench-tls
+bench-tls: setup ## Measure what TLS costs
+	$(PY) benchmarks/tls.py $(ARGS)
+
 bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primary is killed, paused or restarted
 	$(PY) benchmarks/failover.py $(ARGS)
 
