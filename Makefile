@@ -5,7 +5,7 @@ PYTHON ?= python3
 # `make setup PROFILE=dev` builds sooner, and runs a little slower.
 PROFILE ?= release
 # A test starts a cluster of several processes, so give each about four cores.
-TEST_JOBS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
+TEST_JOBS ?= $(shell n=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 1 : n / 4)))
 
 export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
