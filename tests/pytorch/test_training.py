@@ -10,7 +10,6 @@ from twins import assert_close, loss_of, plain_embedding, random_ids, versions_o
 import embank
 import embank.torch
 from embank.torch import Embedding, Optimizer, prefetch
-from harness import wait_until
 
 
 class Trainer:
@@ -206,7 +205,6 @@ def test_prefetching_asks_for_the_next_batchs_rows(make_table, monkeypatch):
     embedding, asked = Embedding(table), []
     monkeypatch.setattr(table.client, "prefetch_many", lambda pairs: asked.extend(pairs[0][1].distinct))
     loader = prefetch(torch.arange(4).view(4, 1), {embedding: lambda ids: ids})
-    for (id,) in loader:
-        wait_until(lambda: asked == [0, 1, 2, 3][: id + 2], "the next batch is asked for")  # noqa: B023
+    assert [len(asked) for _ in loader] == [2, 3, 4, 4]
     embedding.eval()
-    assert len(list(loader)) == len(asked) == 4
+    assert [len(asked) for _ in loader] == [4] * 4

@@ -4,9 +4,8 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 import torch
@@ -17,7 +16,6 @@ from embank import Batch, Table
 from embank.torch._gradients import track
 
 Ids = NDArray[np.int64]
-T = TypeVar("T")
 
 MAX_PREFETCH_DEPTH = 8
 # How many forward calls of one module a backward pass can repeat with the very same rows.
@@ -29,6 +27,8 @@ class Pull:
     """What one call wants from one table."""
 
     table: Table
+    ids: Ids
+    """As given, flattened; by these a prefetched or repeated call is recognised."""
     batch: Batch
     """The ids without padding, deduplicated."""
     lines: Tensor
@@ -62,7 +62,8 @@ class TableModule(nn.Module):
         self.tables = tuple(tables)
         self.padding_idx = padding_idx
         self.anchor = nn.Parameter(torch.zeros(1, device=device, dtype=dtype))
-        self._calls = _Calls()
+        self._prefetched: deque[list[Pull]] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
+        self._remembered: deque[list[Pull]] = deque(maxlen=_MAX_REMEMBERED_CALLS)
 
     def prefetch(self, input: Any) -> None:
         """Starts to fetch the rows of a later ``forward(input)``, and returns at once.
@@ -70,8 +71,9 @@ class TableModule(nn.Module):
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            ids = _copies(self._ids_by_table(input))
-            self._calls.prefetched.append((ids, self._calls.thread.submit(self._prefetch_now, ids)))
+            pulls = self._deduplicate(self._ids_by_table(input))
+            self.tables[0].client.prefetch_many([(pull.table, pull.batch) for pull in pulls])
+            self._prefetched.append(pulls)
 
     def __getattr__(self, name: str) -> Any:
         if name == "weight":
@@ -80,6 +82,12 @@ class TableModule(nn.Module):
                 "with table.read(ids), or choose their first values with client.table(init=...)."
             )
         return super().__getattr__(name)
+
+    def __getstate__(self) -> dict[str, Any]:
+        state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
+        for name in ("_prefetched", "_remembered"):
+            state[name] = deque(maxlen=state[name].maxlen)
+        return state
 
     def _ids_by_table(self, input: Any) -> list[Ids]:
         """The flat ids that ``forward(input)`` looks up in each of ``self.tables``."""
@@ -93,28 +101,21 @@ class TableModule(nn.Module):
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
         repeated = torch._C._current_graph_task_id() != -1
-        pulls = _find(reversed(self._calls.remembered), ids) if repeated else None
+        pulls = _find(reversed(self._remembered), ids) if repeated else None
         if pulls is None:
             pulls = self._take_prefetched(ids) or self._deduplicate(ids)
             self._fetch(pulls)
             if self.training:
-                self._calls.remembered.append((_copies(ids), pulls))
+                self._remembered.append(pulls)
         return [(self._differentiable(pull), pull.lines) for pull in pulls]
 
-    def _prefetch_now(self, ids: list[Ids]) -> list[Pull]:
-        pulls = self._deduplicate(ids)
-        self.tables[0].client.prefetch_many([(pull.table, pull.batch) for pull in pulls])
-        return pulls
-
     def _take_prefetched(self, ids: list[Ids]) -> list[Pull] | None:
-        found = _find(self._calls.prefetched, ids)
-        if found is None:
-            return None
-        # Anything older belongs to a batch that the training loop skipped.
-        while (oldest := self._calls.prefetched.popleft()[1]) is not found:
-            oldest.cancel()
-        # If the thread has not even begun, as on a busy machine, it is quicker to do without it.
-        return None if found.cancel() else found.result()
+        found = _find(self._prefetched, ids)
+        if found is not None:
+            # Anything older belongs to a batch that the training loop skipped.
+            while self._prefetched.popleft() is not found:
+                pass
+        return found
 
     def _deduplicate(self, ids_by_table: list[Ids]) -> list[Pull]:
         pulls = []
@@ -127,7 +128,8 @@ class TableModule(nn.Module):
                 batch = Batch(ids[real])
                 lines = np.full(len(ids), len(batch), dtype=np.int64)
                 lines[real] = batch.inverse
-            pulls.append(Pull(table, batch, torch.from_numpy(lines)))
+            # A copy, since a loader may fill the same buffer again.
+            pulls.append(Pull(table, ids.copy(), batch, self._to_device(torch.from_numpy(lines))))
         return pulls
 
     def _fetch(self, pulls: list[Pull]) -> None:
@@ -149,7 +151,7 @@ class TableModule(nn.Module):
                 pull.table.flush()
                 buffer.numpy()[:] = pull.table.read(pull.batch)[0]
         for pull, buffer in zip(pulls, buffers, strict=True):
-            pull.rows, pull.lines = self._to_device(buffer), self._to_device(pull.lines)
+            pull.rows = self._to_device(buffer)
 
     def _differentiable(self, pull: Pull) -> Tensor:
         assert pull.rows is not None
@@ -181,23 +183,8 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     return modules
 
 
-class _Calls:
-    """A module's calls to come and its latest ones, each known by its ids."""
-
-    def __init__(self) -> None:
-        # Deduplicating and probing the cache release the GIL, so here they overlap with the model.
-        self.thread = ThreadPoolExecutor(1, "embank-prefetch")
-        self.prefetched: deque[tuple[list[Ids], Future[list[Pull]]]] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
-        self.remembered: deque[tuple[list[Ids], list[Pull]]] = deque(maxlen=_MAX_REMEMBERED_CALLS)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _Calls, ()  # A copy of a module starts with none.
-
-
-def _find(calls: Iterable[tuple[list[Ids], T]], ids: list[Ids]) -> T | None:
-    return next((call for its_ids, call in calls if all(map(np.array_equal, its_ids, ids))), None)
-
-
-def _copies(ids: list[Ids]) -> list[Ids]:
-    """Ids that we keep must be our own, since a loader may fill the same buffer again."""
-    return [array.copy() for array in ids]
+def _find(calls: Iterable[list[Pull]], ids: list[Ids]) -> list[Pull] | None:
+    for pulls in calls:
+        if all(np.array_equal(pull.ids, wanted) for pull, wanted in zip(pulls, ids, strict=True)):
+            return pulls
+    return None
