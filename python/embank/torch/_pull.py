@@ -161,7 +161,7 @@ class TableModule(nn.Module):
     def _to_device(self, tensor: Tensor) -> Tensor:
         if self.anchor.is_cuda and tensor.is_cpu:
             # A copy from pageable memory would wait for all that the GPU has queued.
-            return tensor.pin_memory().to(self.anchor.device, non_blocking=True)
+            return tensor.contiguous().pin_memory().to(self.anchor.device, non_blocking=True)
         return tensor.to(self.anchor.device)
 
 

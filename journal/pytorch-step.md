@@ -1,0 +1,60 @@
+# What embank adds to a PyTorch step
+
+`make torch-step` times one worker on a replicated cluster over loopback, on `criteo` batches of 512
+(13,312 ids, about 4,600 distinct). The figures are from an otherwise idle virtual machine with 32 EPYC
+cores and `OMP_NUM_THREADS=1`. Its speed still wandered by half in one round of three, so all three are given.
+
+## Where the time went (3e35e8e, medians)
+
+| | Step | Prefetch | Lookup | Push | Waiting for shards |
+|---|--:|--:|--:|--:|--:|
+| DeepFM, 16 floats a row | 6.2 ms | 0.57 | 0.73 | 0.71 | 0.08 (1%) |
+| DLRM, 64 floats, on the CPU | 98.5 ms | 0.65 | 1.25 | 0.99 | 0.32 (0.3%) |
+
+Waiting was already hidden: the cost is work on the trainer's thread. The surprise in the profile was
+that its largest part was not ours. PyTorch's backward pass for `embedding_bag` took longer than the
+prefetch, the lookup or the push.
+
+## The backward pass (kept: cef1ae8)
+
+Forward and backward over one batch's distinct rows, in microseconds, median of 200 on a busy machine:
+
+| | 16 floats | 64 floats | 64 floats, batch 4,096 |
+|---|--:|--:|--:|
+| `embedding` | 352 | 469 | 5,562 |
+| **`index_select`** | 157 | 251 | 7,592 |
+| `gather` | 172 | 294 | 9,943 |
+| `embedding_bag` with bags of one | 691 | 813 | 16,219 |
+| `embedding_bag`, bags of 26 | 644 | 704 | 4,338 |
+| **The same with a transposed backward pass** (forward + sort + backward, timed apart) | 18 + 42 + 37 | 29 + 41 + 52 | 152 + 342 + 457 |
+
+A row's gradient is the sum of the gradients of the bags that hold it, which is again a bag, and the
+forward kernel is fast. All that it needs is the ids sorted by row. PyTorch's sort took 450 microseconds,
+which explains most of its backward pass; NumPy's radix sort of 16-bit keys takes 42. A batch of over 65,535
+distinct rows gets a comparison sort, and no gain. `index_select` lost at the largest size in this one
+run; we suspect page faults on its 27 MB output, and did not confirm it.
+
+## A thread for prefetching (lost: d6a9fbd)
+
+Deduplicating and probing the cache release the GIL, so we moved them beside the model's arithmetic, and
+expected to gain their 0.5 ms. Milliseconds, in three rounds:
+
+| | Before | Cheaper backward | And the thread |
+|---|---|---|---|
+| `EmbeddingBag` alone: prefetch, forward, backward, push | 3.00, 3.14, 4.76 | **2.02, 2.22, 3.13** | 2.23, 2.12, 2.19 |
+| DeepFM's whole step | 5.56, 6.23, 8.96 | **5.29, 5.54, 9.16** | 6.25, 6.96, 6.27 |
+| Its prefetch | 0.56, 0.57, 0.77 | 0.52, 0.54, 0.82 | 0.10, 0.12, 0.10 |
+| Its lookup and push | 1.25, 1.44, 2.20 | 1.26, 1.34, 2.35 | 1.82, 2.07, 1.82 |
+
+The cheaper backward pass takes 30% off a bag's step in every round. On DeepFM, which uses `Embedding`, its
+gain is within the noise. The thread moved the prefetch out of the way, and in the two steady rounds the
+lookup and the push got slower by more than that. Our explanation, not measured, is that the prefetch also
+pulls the rows' entries into the trainer's CPU cache, and on another core it does the reverse. It was removed.
+
+## Only reasoned about
+
+- **Pushing from a thread.** The next lookup must include this step's update, so it would wait for that
+  thread at once. Errors would also move from the `step()` that caused them to a later call.
+- **Looking up a step early, on a thread.** It would hide nearly everything, but a served row would lack
+  the worker's own last update, which the guarantees forbid.
+- **A cache in GPU memory.** The right next step for large batches on fast GPUs, and a project of its own.
