@@ -74,7 +74,8 @@ impl Index {
 
     #[inline(always)]
     pub fn prefetch(&self, tag: Tag) {
-        prefetch(self.partition(self.partition_of(tag))[tag.home()].as_bytes());
+        // With the next bucket, into which many spill.
+        prefetch(&self.partition(self.partition_of(tag))[tag.home()..BUCKETS.min(tag.home() + 2)]);
     }
 
     /// The first slot filed under `tag` that `is_match` accepts.
