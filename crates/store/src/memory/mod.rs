@@ -5,6 +5,7 @@
 //! while it prefetches the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
 
 mod index;
+mod pages;
 mod slab;
 mod windows;
 

@@ -1,0 +1,99 @@
+//! Chunks of zeroed memory, made ready on other threads and on whichever pages are worth their price.
+//!
+//! Huge pages make rows quicker to reach, and usually cost less to get, too. But where a virtual machine hands
+//! its free huge pages back to its host, or the kernel must compact memory to make one, each takes up to 20 ms:
+//! fifteen times as long as the same memory in small pages. So both kinds are timed as they are used.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread::JoinHandle;
+
+use memmap2::{MmapMut, MmapOptions};
+use rustix::time::{ClockId, clock_gettime};
+
+/// Two huge pages, and room for several of the widest slots.
+pub(super) const CHUNK_BYTES: usize = 4 << 20;
+const SMALL_PAGE_BYTES: usize = 4096;
+
+/// The most chunks that are made ready before they are needed.
+const MAX_CHUNKS_AHEAD: usize = 4;
+
+/// Huge pages are used unless they cost over this many times as much as small ones.
+const HUGE_PAGES_WORTH: u64 = 4;
+/// While they do, one chunk in this many tries them again.
+const RETRY_EVERY: u64 = 32;
+
+/// The processor time, in nanoseconds, that a chunk of each kind has lately taken. The machine's state is the
+/// same for all slabs. Small pages start at what they cost on an ordinary one.
+static HUGE_COST: AtomicU64 = AtomicU64::new(0);
+static SMALL_COST: AtomicU64 = AtomicU64::new(2_000_000);
+static CHUNKS_MADE: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pages {
+    Small,
+    Huge,
+}
+
+/// Where one slab gets its chunks.
+#[derive(Default)]
+pub(super) struct Supply {
+    ahead: VecDeque<JoinHandle<MmapMut>>,
+    has_begun: bool,
+}
+
+impl Supply {
+    /// The first two chunks are not touched beforehand, so a small table pays only for the pages that it uses.
+    pub fn next(&mut self) -> MmapMut {
+        // The lead grows while chunks are needed before they are ready, and shrinks back to one otherwise.
+        let is_late = self.ahead.front().is_some_and(|next| !next.is_finished());
+        let lead = if is_late { self.ahead.len() + 2 } else { self.ahead.len().saturating_sub(1) };
+        let next = self.ahead.pop_front();
+        if std::mem::replace(&mut self.has_begun, true) {
+            for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD) {
+                // Mapped here, one after the other, so that the kernel can merge the mappings.
+                let pages = choose();
+                let chunk = map(pages);
+                self.ahead.extend(
+                    std::thread::Builder::new().name("touch-pages".into()).spawn(move || touch(chunk, pages)),
+                );
+            }
+        }
+        next.and_then(|next| next.join().ok()).unwrap_or_else(|| map(Pages::Small))
+    }
+}
+
+fn choose() -> Pages {
+    let is_too_dear = HUGE_COST.load(Relaxed) > HUGE_PAGES_WORTH * SMALL_COST.load(Relaxed);
+    if is_too_dear && !CHUNKS_MADE.fetch_add(1, Relaxed).is_multiple_of(RETRY_EVERY) {
+        Pages::Small
+    } else {
+        Pages::Huge
+    }
+}
+
+fn map(_pages: Pages) -> MmapMut {
+    // Linux aligns a mapping to huge pages if its length is a multiple of them.
+    let chunk =
+        MmapOptions::new().len(CHUNK_BYTES).no_reserve_swap().map_anon().expect("out of address space");
+    // Either kind of page works, so the advice may fail.
+    #[cfg(target_os = "linux")]
+    let _ = chunk.advise(if _pages == Pages::Huge {
+        memmap2::Advice::HugePage
+    } else {
+        memmap2::Advice::NoHugePage
+    });
+    chunk
+}
+
+/// Runs on a new thread, all of whose time is therefore the cost of these pages.
+fn touch(mut chunk: MmapMut, pages: Pages) -> MmapMut {
+    chunk.iter_mut().step_by(SMALL_PAGE_BYTES).for_each(|byte| *std::hint::black_box(byte) = 0);
+    let spent = clock_gettime(ClockId::ThreadCPUTime);
+    let cost = if pages == Pages::Huge { &HUGE_COST } else { &SMALL_COST };
+    cost.store(
+        (3 * cost.load(Relaxed) + spent.tv_sec as u64 * 1_000_000_000 + spent.tv_nsec as u64) / 4,
+        Relaxed,
+    );
+    chunk
+}
