@@ -1,0 +1,73 @@
+"""Draws the plots of docs/performance.md from the files in results/."""
+
+from statistics import median
+
+import matplotlib.pyplot as plt
+
+from runner import ROOT, load
+
+COLOURS = {"peer": "#999999", "no-cache": "#e69f00", "cache": "#0072b2"}
+NAMES = {"peer": "PyTorch RPC", "no-cache": "embank, no cache", "cache": "embank"}
+
+
+def one_machine():
+    rows = load("one_machine")
+    panels = {
+        "criteo": "criteo, capped, int8",
+        "standin": "standin, capped, int8",
+        "marigold": "marigold, capped, int8",
+        "uncapped": "standin, 10 cores, f32",
+    }
+    figure, axes = plt.subplots(1, len(panels), figsize=(10, 2.4), sharey=True, layout="constrained")
+    for axis, (comparison, title) in zip(axes, panels.items(), strict=True):
+        for arm, colour in COLOURS.items():
+            speeds = [
+                float(row["k_samples_per_s"])
+                for row in rows
+                if (row["comparison"], row["arm"]) == (comparison, arm)
+            ]
+            middle = median(speeds)
+            bar = axis.barh(
+                NAMES[arm], middle, color=colour, xerr=[[middle - min(speeds)], [max(speeds) - middle]]
+            )
+            axis.bar_label(bar, fmt="%.3g", padding=3)
+        axis.set(title=title, xlabel="thousand samples/s", xmargin=0.25)
+    return figure
+
+
+def many_machines():
+    seconds = load("timelines")
+    runs = {row["run"]: row for row in load("many_machines")}
+    figure, (held, destroyed, scaling) = plt.subplots(
+        1, 3, figsize=(10, 2.8), width_ratios=[2, 1.3, 1], layout="constrained"
+    )
+
+    def timeline(axis, run, arm):
+        # The last seconds are the final flush.
+        axis.plot(
+            [int(row["k_samples"]) / 1e3 for row in seconds if row["run"] == run][:-3],
+            color=COLOURS[arm],
+            lw=1,
+            label=NAMES[arm],
+        )
+        axis.set(xlabel="seconds", ylabel="million samples/s")
+
+    timeline(held, "main", "cache")
+    timeline(held, "no-cache", "no-cache")
+    held.axhline(3, color="black", lw=0.7, ls="--", label="target")
+    held.set(title="120 servers, 880 workers", ylim=0)
+    held.legend(frameon=False, loc="lower right")
+    timeline(destroyed, "destroyed", "cache")
+    destroyed.set(title="a machine is destroyed", ylim=0)
+
+    sizes = [row for name, row in runs.items() if name.startswith("scale-")]
+    each = [float(row["k_samples_per_s"]) / int(row["servers"]) for row in sizes]
+    scaling.bar([row["servers"] for row in sizes], each, color=COLOURS["cache"])
+    scaling.set(title="scaling", xlabel="servers", ylabel="thousand samples/s each")
+    return figure
+
+
+if __name__ == "__main__":
+    plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "font.size": 9})
+    for plot in (many_machines, one_machine):
+        plot().savefig(ROOT / f"docs/{plot.__name__.replace('_', '-')}.png", dpi=130)
