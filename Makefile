@@ -108,6 +108,12 @@ fuzz-%: .tools/bin/cargo-fuzz
 .tools/bin/cargo-fuzz:
 	cargo install --quiet --locked --root .tools cargo-fuzz
 
+bench: setup ## Compare speed with PyTorch RPC and with no cache (32 cores, 120 GB, 20 minutes)
+	$(PY) benchmarks/one_machine.py
+
+bench-scale: setup planted ## Provoke hot-row storms, waves of flushes and dead workers at 500 workers
+	$(PY) benchmarks/scale_failures.py
+
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so
 

@@ -39,7 +39,7 @@ def capped(workload, steps, peer_steps):
 COMPARISONS = {
     "criteo": capped("criteo", steps=1000, peer_steps=60),
     "standin": capped("standin", steps=600, peer_steps=40),
-    "marigold": capped("marigold", steps=60, peer_steps=10),
+    "marigold": capped("marigold", steps=50, peer_steps=10),
     "uncapped": Comparison(
         "--workload standin --servers 2 --workers 4 --steps 2000 --warmup 50%",
         {
@@ -63,6 +63,15 @@ COMPARISONS = {
 }
 
 
+def overlap():
+    """Gives the model a step as long as an uncached fetch, and sees how much of the fetch prefetch hides."""
+    flags = "--workload standin --servers 2 --workers 4 --wire int8 --data /dev/shm --warmup 50%"
+    step_ms = bench(f"{flags} --steps 400 --no-cache --prefetch 0", cores=10)["lookup_ms"]["mean"]
+    report = bench(f"{flags} --steps 1000 --step-ms {step_ms}", cores=10)
+    lookup = {f"lookup_{name}_ms": round(report["lookup_ms"][name], 2) for name in ("mean", "p99")}
+    save("overlap", {"step_ms": round(step_ms, 2), **lookup, **figures(report)})
+
+
 def summarise(names):
     """Prints each ratio's median and range over the rounds."""
     rows = load("one_machine")
@@ -80,12 +89,15 @@ def summarise(names):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("names", nargs="*", default=list(COMPARISONS), metavar="COMPARISON")
+    parser.add_argument("names", nargs="*", default=[*COMPARISONS, "overlap"], metavar="COMPARISON")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--arms", nargs="+", help="run only these, and print no ratios")
     arguments = parser.parse_args()
     for _ in range(arguments.rounds):
         for name in arguments.names:
+            if name == "overlap":
+                overlap()
+                continue
             flags, arms, _, cores = COMPARISONS[name]
             for arm, own in arms.items():
                 if arguments.arms and arm not in arguments.arms:
@@ -95,4 +107,4 @@ if __name__ == "__main__":
                     {"comparison": name, "arm": arm, **figures(bench(f"{flags} {own}", cores=cores))},
                 )
     if not arguments.arms:
-        summarise(arguments.names)
+        summarise(name for name in arguments.names if name in COMPARISONS)

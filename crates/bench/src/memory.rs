@@ -11,10 +11,11 @@ use crate::workload::Reader;
 
 /// A row's header and its place in the index, beside its floats.
 const SERVER_BYTES_A_ROW: f64 = 56.0;
+const LOG_BYTES_A_ROW: f64 = 16.0;
 const SERVER_BASE_BYTES: f64 = 40e6;
 const WORKER_BASE_BYTES: f64 = 8e6;
 /// The kernel's and both ends' buffers.
-const CONNECTION_BYTES: f64 = 50e3;
+const CONNECTION_BYTES: f64 = 100e3;
 /// Values and gradients in the trainer, in prefetch and on their way.
 const COPIES_OF_A_BATCH: f64 = 6.0;
 /// The share of the rows that a worker sees which it sees again soon enough to cache.
@@ -37,10 +38,14 @@ pub(crate) fn check(job: &Job, servers: &Servers) -> Result<()> {
 
     let rows = if job.table.fill { job.workload.row_count()? as f64 } else { rows_in(samples) };
     let row_bytes = 4.0 * job.spec().row_floats() as f64 + SERVER_BYTES_A_ROW;
-    let table = f64::from(servers.count.min(2)) * rows * row_bytes;
+    let copies = f64::from(servers.count.min(2));
+    let table = copies * rows * row_bytes;
     let folder = servers.data.clone().unwrap_or_else(std::env::temp_dir);
     let is_in_memory = rustix::fs::statfs(&folder).is_ok_and(|disk| disk.f_type as u64 == TMPFS_MAGIC);
-    let files = if is_in_memory { 2.0 * table } else { 0.0 };
+    // A log is cut once it outgrows its table, and the table is written beside it.
+    let pushed = samples / batch * rows_in(batch) + if job.table.fill { rows } else { 0.0 };
+    let logs = copies * pushed * (job.cache.wire.line_bytes(job.table.dim) as f64 + LOG_BYTES_A_ROW);
+    let files = if is_in_memory { logs.min(2.0 * table) } else { 0.0 };
 
     let line_bytes = 4.0 * job.table.dim as f64;
     let cache = (rows_in(samples / workers) * CACHED_SHARE * 2.0 * line_bytes)
