@@ -67,17 +67,16 @@ def overlap():
     """Gives the model a step as long as an uncached fetch, and sees how much of the fetch prefetch hides."""
     flags = "--workload standin --servers 2 --workers 4 --wire int8 --data /dev/shm --warmup 50%"
     step_ms = bench(f"{flags} --steps 400 --no-cache --prefetch 0", cores=10)["lookup_ms"]["mean"]
-    report = bench(f"{flags} --steps 1000 --step-ms {step_ms}", cores=10)
+    report = bench(f"{flags} --steps 1400 --step-ms {step_ms}", cores=10)
     lookup = {f"lookup_{name}_ms": round(report["lookup_ms"][name], 2) for name in ("mean", "p99")}
     save("overlap", {"step_ms": round(step_ms, 2), **lookup, **figures(report)})
 
 
 def summarise(names):
     """Prints each ratio's median and range over the rounds."""
-    rows = load("one_machine")
     for name in names:
         speeds = {arm: [] for arm in COMPARISONS[name].arms}
-        for row in rows:
+        for row in load("one_machine"):
             if row["comparison"] == name:
                 speeds[row["arm"]].append(float(row["k_samples_per_s"]))
         for over, under in COMPARISONS[name].ratios:

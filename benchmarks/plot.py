@@ -3,7 +3,6 @@
 from statistics import median
 
 import matplotlib.pyplot as plt
-
 from runner import ROOT, load
 
 COLOURS = {"peer": "#999999", "no-cache": "#e69f00", "cache": "#0072b2"}
