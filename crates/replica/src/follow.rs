@@ -7,10 +7,16 @@ use embank_wire::{Epoch, LogIndex, ServerId};
 use crate::Core;
 use crate::message::{Ack, Append, Chunk, Content, Message, Probe, Stamp};
 
+/// With less than this to a turn, an extra turn would cost more than it saves.
+const HEAD_START_BYTES: u64 = 64 << 10;
+
 pub(crate) struct Follow {
     pub epoch: Epoch,
     pub primary: ServerId,
     pub is_backup: bool,
+    /// What the log had been given by the last turn, and whether that turn left its applying to the next.
+    appended_bytes: u64,
+    has_yielded: bool,
     /// 0 until the log has been matched with the primary's. From then on it is a prefix of that.
     session: u64,
     stamp: Option<Stamp>,
@@ -28,6 +34,8 @@ impl Follow {
             epoch,
             primary,
             is_backup,
+            appended_bytes: 0,
+            has_yielded: false,
             session: 0,
             stamp: None,
             copy: 0,
@@ -44,6 +52,14 @@ impl Follow {
             Message::Chunk(chunk) if self.session > 0 => self.take_chunk(chunk, core),
             _ => {}
         }
+    }
+
+    /// Whether applying should wait for the next turn, so that a large write can start now. The primary
+    /// waits for our disk, and not for our rows.
+    pub fn yields_to_disk(&mut self, core: &Core) -> bool {
+        let before = std::mem::replace(&mut self.appended_bytes, core.log.appended_bytes);
+        self.has_yielded = self.appended_bytes - before >= HEAD_START_BYTES && !self.has_yielded;
+        self.has_yielded
     }
 
     pub fn advance(&mut self, core: &mut Core) {

@@ -231,7 +231,11 @@ impl Replica {
             Role::Idle => core.apply(),
             Role::Follow(follow) => {
                 core.flush();
-                core.apply();
+                if follow.yields_to_disk(core) {
+                    core.wake_by(now)
+                } else {
+                    core.apply()
+                }
                 follow.advance(core);
             }
             Role::Lead(lead, service) => {

@@ -20,6 +20,7 @@ use crate::log::{Cursor, Log, weight};
 const RETRY_SEGMENT: Duration = Duration::from_secs(5);
 /// How many blocks of rows may be on their way to or from a disk. A busy one takes them a sync at a time.
 pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
+const SHORT_TURN_BYTES: usize = 256 << 10;
 const MAX_EXPECTED_DIGESTS: usize = 64;
 
 pub(crate) struct State {
@@ -157,7 +158,13 @@ impl State {
     pub fn apply(&mut self, log: &Log, config: &Config, out: &mut Outbox) -> bool {
         let Rows::Present { shard, caught_up, .. } = &mut self.rows else { return false };
         let mut bytes = 0;
-        while shard.applied() < log.committed && bytes < config.uncommitted_bytes {
+        // Reads and acknowledgements wait meanwhile, so turns are short. They grow with the backlog, or a
+        // busy server that gives few of them would never catch up.
+        let at_least = shard.applied().0 + log.committed.0.saturating_sub(shard.applied().0) / 4;
+        while shard.applied() < log.committed
+            && bytes < config.uncommitted_bytes
+            && (bytes < SHORT_TURN_BYTES || shard.applied().0 < at_least)
+        {
             let index = shard.applied().next();
             let Some(record) = self.cursor.read(log, index, config, out) else { return false };
             bytes += weight(&record);
