@@ -23,7 +23,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// The shards' ids. One that is not lost is refused
-    #[arg(required = true, help_heading = "Arguments")]
+    #[arg(required = true, help_heading = None)]
     shards: Vec<u32>,
 }
 

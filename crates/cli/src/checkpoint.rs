@@ -24,7 +24,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     transfer: TransferArgs,
     /// A folder, or s3://BUCKET/PREFIX
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     url: String,
     /// Write every row, and share no file with an earlier checkpoint
     #[arg(long, help_heading = "Options")]

@@ -31,7 +31,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// The server's id, as `embank status` shows it
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     server: u32,
 }
 

@@ -20,10 +20,10 @@ pub(crate) struct Args {
     #[command(flatten)]
     transfer: TransferArgs,
     /// The table's name
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     table: String,
     /// A folder, or s3://BUCKET/PREFIX, that holds no export yet
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     url: String,
 }
 

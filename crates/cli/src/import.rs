@@ -21,10 +21,10 @@ pub(crate) struct Args {
     #[command(flatten)]
     transfer: TransferArgs,
     /// The new table's name
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     table: String,
     /// The folder of an export, or a .safetensors file; either may be on S3
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     url: String,
     /// Which tensor holds the weights [default: `weights`, or the only matrix]
     #[arg(long, value_name = "NAME", help_heading = "Options")]

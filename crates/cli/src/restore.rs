@@ -19,7 +19,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     transfer: TransferArgs,
     /// A folder, or s3://BUCKET/PREFIX
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     url: String,
     /// Which one [default: the latest]
     #[arg(long, value_name = "N", help_heading = "Options")]

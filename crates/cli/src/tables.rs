@@ -38,7 +38,7 @@ struct OneTable {
     #[command(flatten)]
     cluster: ClusterArgs,
     /// The table's name
-    #[arg(help_heading = "Arguments")]
+    #[arg(help_heading = None)]
     name: String,
 }
 
