@@ -6,7 +6,6 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from audit.history import History
-from audit.record import OPEN
 
 _BIN_S = 0.25
 
@@ -39,8 +38,8 @@ def draw(history: History, title: str, path: Path) -> None:
     throughput.set_ylabel("audited rows a second")
     throughput.legend(loc="upper right", fontsize=8)
 
-    ended = [call for call in history.of("lookup", "update", "flush") if call.error != OPEN]
-    for failed, colour, label in [(False, "tab:blue", "returned"), (True, "tab:red", "raised")]:
+    ended = [call for call in history.of("lookup", "update", "flush") if call.error in (None, "Unavailable")]
+    for failed, colour, label in [(False, "tab:blue", "returned"), (True, "tab:red", "timed out")]:
         chosen = [call for call in ended if bool(call.error) == failed and call.seconds > 1e-3]
         times, seconds = [call.latest for call in chosen], [call.seconds for call in chosen]
         waits.scatter(times, seconds, s=3, color=colour, label=label, linewidths=0)
