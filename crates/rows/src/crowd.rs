@@ -44,7 +44,7 @@ impl Crowd {
     /// The delay, in updates, that a hot row must be able to bear before it may be prefetched. In a
     /// large crowd, rows that were let go after one round began to swing.
     pub(crate) fn prefetch_delay(&self) -> u32 {
-        if self.workers > SMALL_CROWD { 2 * self.workers } else { self.workers.max(1) }
+        if self.workers > SMALL_CROWD { self.workers.saturating_mul(2) } else { self.workers.max(1) }
     }
 
     /// Whether a push to a row at `version`, from this many `samples`, should open a window though
