@@ -223,5 +223,31 @@ def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
             assert client.census("counts") == (ROWS, ROWS + 1)
 
 
+def test_what_a_killed_restore_leaves_is_hidden_and_can_be_removed(tmp_path: Path) -> None:
+    url = tmp_path / "saved"
+    with Cluster(tmp_path, servers=2, shards=SHARDS) as cluster, embank.connect(cluster.address) as client:
+        fill(cluster.address)
+        client.checkpoint(url)
+
+        def kill_a_restore() -> bool:
+            command = start("restore", cluster.address, url, "--overwrite")
+            while not is_loading(client) and command.poll() is None:
+                time.sleep(0.001)
+            command.kill()
+            command.communicate()
+            return is_loading(client)
+
+        def drop() -> None:
+            [hidden] = [table for table in client.status()["tables"] if table["loading"]]
+            cluster.run("tables drop", hidden["name"])
+
+        for remove in drop, lambda: client.restore(url, overwrite=True):
+            wait_until(kill_a_restore, "a restore is killed while it loads")
+            assert [table.name for table in client.tables()] == ["counts"]
+            remove()
+            assert not is_loading(client)
+            assert client.census("counts") == (ROWS, ROWS)
+
+
 def is_loading(client: embank.Client) -> bool:
     return any(table["loading"] for table in client.status()["tables"])

@@ -120,8 +120,11 @@ fn put_in_place(
         check_free(catalog, name, swap)?;
         catalog.tables.retain(|table| table.loading || table.name != *name);
         let table = catalog.tables.iter_mut().find(|table| table.id == id);
-        let table = table
-            .ok_or_else(|| Error::Refused(format!("another restore or import of {name:?} took over")))?;
+        let table = table.ok_or_else(|| {
+            Error::Refused(format!(
+                "{name:?} was dropped while it was loading, or another restore or import took over"
+            ))
+        })?;
         (table.name, table.loading) = (name.to_string(), false);
     }
     if swap.begins_history {

@@ -66,20 +66,20 @@ pub(crate) fn announce(address: &str) {
     crate::say(format_args!("ready {address}"));
 }
 
-/// Lets a command clean up after Ctrl-C or SIGTERM, which the function returned reports. A second one ends it.
+/// Lets a command clean up after Ctrl-C or SIGTERM, which the function returned reports once. A second one ends it.
 pub(crate) fn catch_interrupts() -> Result<fn() -> bool> {
-    static CAUGHT: AtomicBool = AtomicBool::new(false);
+    static UNREPORTED: AtomicBool = AtomicBool::new(false);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = |kind| runtime.block_on(async { signal(kind) });
     let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    let mut wait = move || {
+        runtime.block_on(async { tokio::select!(_ = interrupt.recv() => {}, _ = terminate.recv() => {}) })
+    };
     std::thread::spawn(move || {
-        loop {
-            runtime
-                .block_on(async { tokio::select!(_ = interrupt.recv() => {}, _ = terminate.recv() => {}) });
-            if CAUGHT.swap(true, Ordering::Relaxed) {
-                std::process::exit(130);
-            }
-        }
+        wait();
+        UNREPORTED.store(true, Ordering::Relaxed);
+        wait();
+        std::process::exit(130);
     });
-    Ok(|| CAUGHT.load(Ordering::Relaxed))
+    Ok(|| UNREPORTED.swap(false, Ordering::Relaxed))
 }

@@ -233,7 +233,7 @@ async fn exchange<A: DeserializeOwned>(address: &str, link: &mut Link, call: &im
 }
 
 fn find<'a>(status: &'a Status, name: &str) -> Result<&'a Table> {
-    let table = status.tables.iter().find(|table| table.name == name && !table.loading);
+    let table = status.tables.iter().find(|table| table.name == name);
     table.ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))
 }
 

@@ -35,7 +35,9 @@ pub(crate) fn apply(map: &mut ClusterMap, watch: &Watch, change: &Change) -> Res
     match change {
         Change::OpenTable { name, spec, bounds } => open_table(&mut map.catalog, name, spec, bounds),
         Change::DropTable { name } => {
-            if let Some(id) = map.catalog.named(name).map(|table| table.id) {
+            if let Some(id) =
+                map.catalog.tables.iter().find(|table| table.name == *name).map(|table| table.id)
+            {
                 map.catalog.tables.retain(|table| table.id != id);
                 map.catalog.revision += 1;
             }

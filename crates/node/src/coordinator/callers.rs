@@ -90,7 +90,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
     move |map| match call.clone() {
         Call::OpenTable { name, spec, bounds } => Some(Change::OpenTable { name, spec, bounds }),
         Call::DropTable { table } => {
-            let table = map.catalog.table(table).filter(|table| !table.loading)?;
+            let table = map.catalog.table(table)?;
             Some(Change::DropTable { name: table.name.clone() })
         }
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
