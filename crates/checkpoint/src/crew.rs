@@ -16,6 +16,8 @@ use crate::row_file::Report;
 use crate::{Error, Result};
 
 const BETWEEN_REDRAWS: Duration = Duration::from_millis(50);
+/// Work that is over sooner would only flicker.
+const BEFORE_DRAWING: Duration = Duration::from_millis(200);
 const BAR_STEPS: f32 = 10_000.0;
 
 thread_local! {
@@ -72,7 +74,9 @@ impl Audience {
                     failure = Some(Error::Interrupted);
                 }
                 stop.store(failure.is_some(), Relaxed);
-                draw(&bar, &progress.lock());
+                if bar.elapsed() > BEFORE_DRAWING {
+                    draw(&bar, &progress.lock());
+                }
             }
         });
         bar.finish_and_clear();

@@ -21,20 +21,20 @@ Examples:
   embank checkpoint 127.0.0.1:7400 ./checkpoints
   embank checkpoint a:7400,b:7400 s3://models/ads --keep 5")]
 pub(crate) struct Args {
+    /// Write every row, and share no file with an earlier checkpoint
+    #[arg(long)]
+    full: bool,
+    /// Afterwards, remove all but the latest N checkpoints
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    keep: Option<u32>,
+    /// Pass the rows through this command even if the servers could write them
+    #[arg(long)]
+    relay: bool,
     #[command(flatten)]
     transfer: TransferArgs,
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(help_heading = None)]
     url: String,
-    /// Write every row, and share no file with an earlier checkpoint
-    #[arg(long, help_heading = "Options")]
-    full: bool,
-    /// Afterwards, remove all but the latest N checkpoints
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Options")]
-    keep: Option<u32>,
-    /// Pass the rows through this command even if the servers could write them
-    #[arg(long, help_heading = "Options")]
-    relay: bool,
 }
 
 /// A cluster that rows are moved out of or into.

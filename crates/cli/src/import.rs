@@ -18,6 +18,18 @@ Examples:
   embank import 127.0.0.1:7400 ads ./serving/ads
   embank import 127.0.0.1:7400 items model.safetensors --tensor items.weight --optimizer adagrad --lr 0.01")]
 pub(crate) struct Args {
+    /// Which tensor holds the weights [default: `weights`, or the only matrix]
+    #[arg(long, value_name = "NAME")]
+    tensor: Option<String>,
+    /// How the table will be trained [default: as the exported one was]
+    #[arg(long, value_name = "KIND", requires = "lr")]
+    optimizer: Option<Kind>,
+    /// That optimizer's learning rate
+    #[arg(long, value_name = "RATE", requires = "optimizer")]
+    lr: Option<f32>,
+    /// Replace a live table of this name
+    #[arg(long)]
+    overwrite: bool,
     #[command(flatten)]
     transfer: TransferArgs,
     /// The new table's name
@@ -26,18 +38,6 @@ pub(crate) struct Args {
     /// The folder of an export, or a .safetensors file; either may be on S3
     #[arg(help_heading = None)]
     url: String,
-    /// Which tensor holds the weights [default: `weights`, or the only matrix]
-    #[arg(long, value_name = "NAME", help_heading = "Options")]
-    tensor: Option<String>,
-    /// How the table will be trained [default: as the exported one was]
-    #[arg(long, value_name = "KIND", requires = "lr", help_heading = "Options")]
-    optimizer: Option<Kind>,
-    /// That optimizer's learning rate
-    #[arg(long, value_name = "RATE", requires = "optimizer", help_heading = "Options")]
-    lr: Option<f32>,
-    /// Replace a live table of this name
-    #[arg(long, help_heading = "Options")]
-    overwrite: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -16,20 +16,20 @@ Examples:
   embank restore 127.0.0.1:7400 ./checkpoints
   embank restore a:7400,b:7400 s3://models/ads --checkpoint 12 --overwrite")]
 pub(crate) struct Args {
+    /// Which one [default: the latest]
+    #[arg(long, value_name = "N")]
+    checkpoint: Option<u64>,
+    /// Replace live tables of the same names. The servers need memory for both until the end
+    #[arg(long)]
+    overwrite: bool,
+    /// Pass the rows through this command even if the servers could read them
+    #[arg(long)]
+    relay: bool,
     #[command(flatten)]
     transfer: TransferArgs,
     /// A folder, or s3://BUCKET/PREFIX
     #[arg(help_heading = None)]
     url: String,
-    /// Which one [default: the latest]
-    #[arg(long, value_name = "N", help_heading = "Options")]
-    checkpoint: Option<u64>,
-    /// Replace live tables of the same names. The servers need memory for both until the end
-    #[arg(long, help_heading = "Options")]
-    overwrite: bool,
-    /// Pass the rows through this command even if the servers could read them
-    #[arg(long, help_heading = "Options")]
-    relay: bool,
 }
 
 pub(crate) fn run(Args { transfer, url, checkpoint, overwrite, relay }: Args) -> Result<()> {
