@@ -188,6 +188,18 @@ fn trimming_bounds_the_disk_however_long_the_log_runs() {
     }
 }
 
+#[test]
+fn trimmed_files_are_kept_for_reuse_only_while_the_disk_has_room() {
+    let (mut disk, _) = reopen(fill(SimFs::default()));
+    let before = disk.fs_mut().list().unwrap().len();
+    disk.run_batch([segment(10, 10), vec![Command::Trim { through: LogIndex(10) }]].concat()).unwrap();
+    assert_eq!(disk.fs_mut().list().unwrap().len(), before);
+
+    disk.fs_mut().set_capacity(Some(1 << 20));
+    disk.run(append(2, [12], 11)).unwrap();
+    assert!(disk.fs_mut().list().unwrap().iter().all(|name| !name.starts_with("spare")));
+}
+
 /// What a disk has been told, and how much of that it has promised to keep.
 #[derive(Clone, Default)]
 struct Model {

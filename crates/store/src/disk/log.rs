@@ -93,6 +93,7 @@ impl Log {
             let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last(), spare)?;
             self.closed.push_back(std::mem::replace(&mut self.newest, next));
         }
+        self.yield_room(fs)?;
         let offset = self.newest.bytes();
         let mut headers = Vec::with_capacity(records.len());
         for record in records {
