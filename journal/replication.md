@@ -71,6 +71,7 @@ Seeds are those of the simulator at the time.
 | Audit | One full disk stopped the job, with three servers that had room | Its shards move after 2 s, unless the others are full too. `a_disk_that_stays_full_is_relieved_unless_all_are_full` |
 | Audit | A drained server that paused was forgotten, and came back in service | The map remembers its incarnation |
 | Reading the code | If the only remaining segment was damaged, `accept-loss` found no copy to accept and refused | It can start a shard from nothing. `a_loss_can_be_accepted_whatever_is_left_of_the_only_copy` |
+| Reading the code | With `--durability memory`: both holders crash, start, stop cleanly and start again. The clean stop hid the crash, and the shard served | A stop counts as clean only if no shard depends on a run that crashed (6c5a6e7). The simulator had missed it, since it crashes only one holder at a time under that setting |
 
 The simulator itself was wrong three times. Each lost message reset a connection, which resent all, until memory ran out. Healing left a disk failure armed.
 And its operator could accept a loss while the server with the best copy was restarting, which does lose data.
@@ -99,5 +100,6 @@ and is cut off from the coordinators *and so is one of its workers*. That is now
 ## Left as it is
 
 - A second failure during a rebuild stalls the shard until the next backup has all the log since the first. Starting it at the tip would resume writes at once, but would give up promise 1 for a keeper that is only paused.
+- If one holder is gone for good and the other restarts before the repair, the shard waits for `accept-loss`. The audit asked whether the last commit that the coordinator heard of could vouch instead. It cannot: a disk that is old by a tenth of a second would pass, and lose acknowledged updates in silence.
 - A hiccup of over a second costs a failover. On 16 servers running flat out on virtual machines that happened in two runs of three. `--failure-timeout` trades it against the stall after a real crash.
 - Placement counts copies, not bytes. Shards are equal by hashing, but servers of different sizes get equal shares.
