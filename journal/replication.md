@@ -43,6 +43,22 @@ The first plan had no learners: a move was a replacement with a live keeper. Tha
 log since the move began, which is the extra second above and would be minutes on a real shard. Learners also gave the second row for one more function.
 Holding requests gains less than I expected, because the workers' first retries come within milliseconds. It stays because the same queue is needed under overload.
 
+### On real processes
+
+The simulator charges nothing for computing, and that hid a fault. I ran `embank bench --cluster` (`standin`, 5 M rows filled, 2 workers, 20 ms steps) against 3 servers
+with 3 shards of 0.5 GB on a RAM disk, in a development build, on a machine that others kept overloaded. One run each, so the times are rough.
+
+| | Until every shard is whole | Longest wait of a step | p99 |
+|---|--:|--:|--:|
+| No fault | | 58 ms | 23 ms |
+| Drain one server | 9.3 s | 186 ms | 87 ms |
+| Kill one server | 8.7 s | 937 ms | 188 ms |
+| Restart all three in turn, at first | 40.5 s | 1,028 ms | 681 ms |
+| The same, after the fix below (the machine was less loaded, too) | 12.1 s | 64 ms | 23 ms |
+
+No keeper ever got its place back. Busy loading its rows, it did not answer for 1.25 s, and was dropped like a backup that is cut off. That haste makes sense
+only for a backup, which workers wait for. A learner now has 8 s, and while a keeper is catching up, the copy that would make it needless is paused.
+
 ## Who leads the coordinators
 
 Two coordinators that disagree about one server would bury and revive it in turn. An etcd election would stop that, but it elects whoever can reach etcd, which

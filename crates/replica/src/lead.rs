@@ -4,7 +4,7 @@
 //! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
 //! makes the epoch active. Only then is anything committed, or any worker answered.
 
-use embank_placement::{Follower, Member, Pair, RowsHeld};
+use embank_placement::{Follower, Learner, Member, Pair, RowsHeld};
 use embank_planted::is_on;
 use embank_shard::Entry;
 use embank_store::Record;
@@ -27,17 +27,28 @@ pub(crate) struct Lead {
     start: Option<LogIndex>,
     backup: Option<Progress>,
     learner: Option<Progress>,
+    /// The holder that the learner is to relieve.
+    replaces: Option<ServerId>,
 }
 
 impl Lead {
     pub fn new(pair: Pair, is_spread: bool, core: &mut Core) -> Self {
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
-        Self { epoch: pair.epoch, is_active: false, is_spread, start: None, backup, learner: None }
+        Self {
+            epoch: pair.epoch,
+            is_active: false,
+            is_spread,
+            start: None,
+            backup,
+            learner: None,
+            replaces: None,
+        }
     }
 
     /// Takes in what can change within an epoch.
-    pub fn obey(&mut self, is_active: bool, learner: Option<Member>, core: &mut Core) {
-        self.is_active = is_active;
+    pub fn obey(&mut self, is_active: bool, learner: Option<Learner>, core: &mut Core) {
+        (self.is_active, self.replaces) = (is_active, learner.map(|learner| learner.replaces));
+        let learner = learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
             self.learner = learner.map(|learner| Progress::new(learner, self.epoch, core));
         }
@@ -87,7 +98,13 @@ impl Lead {
     /// Sends the followers what is due. `reads_waiting` is the last read that needs confirming.
     pub fn replicate(&mut self, reads_waiting: u64, core: &mut Core) {
         if let Some(backup) = &mut self.backup {
-            backup.advance(self.is_active, reads_waiting, core);
+            // A keeper that is back to relieve it has the rows already, so copying them would be wasted.
+            let has_relief = self.replaces == Some(backup.member.server)
+                && self
+                    .learner
+                    .as_ref()
+                    .is_some_and(|learner| learner.rows != RowsHeld::Missing && !learner.is_stuck(core));
+            backup.advance(self.is_active && !has_relief, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
             learner.advance(self.is_active, 0, core);
@@ -117,7 +134,9 @@ impl Lead {
     /// Whether writes must wait for a follower to catch up.
     pub fn is_held_back(&self, core: &Core) -> bool {
         let mut followers = self.backup.iter().chain(&self.learner);
-        followers.any(|progress| progress.lag.holds_back_writes(core) && !progress.is_stalled(core))
+        followers.any(|progress| {
+            progress.lag.holds_back_writes(core) && !progress.is_silent(core) && !progress.is_stuck(core)
+        })
     }
 
     /// Refuses if either holder is short of memory or disk.
@@ -138,19 +157,21 @@ impl Lead {
 
     /// The followers that are getting anywhere have been sent the log up to here.
     pub fn sent_to_all(&self, core: &Core) -> LogIndex {
-        let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stalled(core));
+        let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stuck(core));
         moving.map(|progress| progress.sent().unwrap_or(progress.saved)).fold(core.log.tip(), LogIndex::min)
     }
 
     /// What to tell the coordinators about the backup and the learner.
     pub fn verdicts(&self, core: &Core) -> (Follower, Option<(Member, Follower)>) {
-        let is_level = self.is_level(core);
-        let alone = if is_level { Follower::Level } else { Follower::Behind };
-        let backup = self.backup.as_ref().map_or(alone, |backup| backup.verdict(is_level, core));
-        (
-            backup,
-            self.learner.as_ref().map(|learner| (learner.member, learner.verdict(learner.keeps_up(), core))),
-        )
+        let verdict = |is_stalled, is_level| match (is_stalled, is_level) {
+            (true, _) => Follower::Stalled,
+            (false, true) => Follower::Level,
+            (false, false) => Follower::Behind,
+        };
+        let is_stalled =
+            self.backup.as_ref().is_some_and(|backup| backup.is_silent(core) || backup.is_stuck(core));
+        let learner = self.learner.as_ref().map(|it| (it.member, verdict(it.is_stuck(core), it.keeps_up())));
+        (verdict(is_stalled, self.is_level(core)), learner)
     }
 
     /// Whether both holders have saved the epoch's first entry.

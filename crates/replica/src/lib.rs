@@ -120,9 +120,8 @@ impl Replica {
         }
         self.epoch = pair.epoch;
 
-        let learner = placement.learner.map(|learner| learner.member);
         let (leads, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
-        let follows = is_backup || learner == Some(core.me);
+        let follows = is_backup || placement.learner.is_some_and(|learner| learner.member == core.me);
         let mut service = None;
         match std::mem::replace(&mut self.role, Role::Idle) {
             Role::Lead(lead, kept) if lead.epoch == pair.epoch => self.role = Role::Lead(lead, kept),
@@ -146,7 +145,7 @@ impl Replica {
         }
         match &mut self.role {
             Role::Lead(lead, service) => {
-                lead.obey(placement.forming.is_none(), learner, core);
+                lead.obey(placement.forming.is_none(), placement.learner, core);
                 service.obey(map);
             }
             Role::Idle if follows => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embank_placement::{Follower, Member, RowsHeld};
+use embank_placement::{Member, RowsHeld};
 use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::copy::Copier;
@@ -110,7 +110,7 @@ impl Progress {
     }
 
     /// Sends what is due. A heartbeat is, if the last one did not cover `reads_waiting`.
-    pub fn advance(&mut self, is_active: bool, reads_waiting: u64, core: &mut Core) {
+    pub fn advance(&mut self, may_copy: bool, reads_waiting: u64, core: &mut Core) {
         if matches!(self.phase, Phase::Streaming { sent, .. } if sent < core.log.base()) {
             self.start_session(core);
         }
@@ -126,7 +126,7 @@ impl Progress {
             }
         } else {
             self.stream(reads_waiting, core);
-            while is_active
+            while may_copy
                 && self.rows == RowsHeld::Missing
                 && let Some(chunk) = self.copier.poll_chunk(core)
             {
@@ -187,19 +187,17 @@ impl Progress {
         self.rows == RowsHeld::Ready && self.lag.is_small()
     }
 
-    pub fn is_stalled(&self, core: &Core) -> bool {
-        let timeout = core.settings.failure_timeout;
-        // Longer than a coordinator waits, so that a dead follower is not taken for a broken link.
-        self.silent_since.is_some_and(|since| core.now >= since + timeout * 5 / 4)
-            || self.unsaved_since.is_some_and(|since| core.now >= since + timeout * DISK_PATIENCE)
-            || self.copier.has_failed(core)
+    /// Whether it has stopped answering. That takes longer than a coordinator waits, so that a dead
+    /// follower is not taken for a broken link.
+    pub fn is_silent(&self, core: &Core) -> bool {
+        self.silent_since.is_some_and(|since| core.now >= since + core.settings.failure_timeout * 5 / 4)
     }
 
-    pub fn verdict(&self, is_level: bool, core: &Core) -> Follower {
-        match (self.is_stalled(core), is_level) {
-            (true, _) => Follower::Stalled,
-            (false, true) => Follower::Level,
-            (false, false) => Follower::Behind,
-        }
+    /// Whether it has got nowhere for so long that even a learner, whom nobody waits for, is given up.
+    pub fn is_stuck(&self, core: &Core) -> bool {
+        let is_overdue = |since| core.now >= since + core.settings.failure_timeout * DISK_PATIENCE;
+        self.silent_since.is_some_and(is_overdue)
+            || self.unsaved_since.is_some_and(is_overdue)
+            || self.copier.has_failed(core)
     }
 }

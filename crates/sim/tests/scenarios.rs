@@ -428,6 +428,24 @@ fn a_follower_that_is_slower_than_the_load_catches_up_because_writes_wait() {
 }
 
 #[test]
+fn a_keeper_that_returns_is_waited_for_though_it_starts_slowly_and_no_rows_are_copied_meanwhile() {
+    stage(3, slow_copy, |world, primary, backup| {
+        world.inject(Fault::Leave(backup));
+        wait(world, |world| !world.is_running(backup));
+        let links = vec![(Server(backup), Server(primary))];
+        world.inject(Fault::Start(Server(backup)));
+        wait(world, |world| world.holders(0).len() == 3);
+        world.run_for(seconds(0.02));
+        world.inject(Fault::Cut(links.clone()));
+        let copied = |world: &World| world.replica(primary, 0).unwrap().stats().bytes_copied;
+        let before = copied(world);
+        assert!(trains(world, 3.0) && copied(world) == before);
+        world.inject(Fault::Mend(links));
+        assert!(trains(world, 1.0) && world.holders(0) == [primary, backup]);
+    });
+}
+
+#[test]
 fn an_idle_shard_moves() {
     stage(
         3,
