@@ -87,3 +87,10 @@ def test_stale_rows_that_swing_bring_a_warning_and_calm_ones_none(workers, adapt
     warned = [it for it in caught if it.category is embank.StalenessWarning]
     assert (distance < 0.3, len(warned)) == ((True, 0) if adaptive else (False, 8))
     assert all("safety" in str(it.message) for it in warned)
+
+
+def test_hot_rows_that_are_never_read_again_bring_a_warning(workers):
+    table, _ = workers(2, optimizer=ADAGRAD, adaptive=False, read_bound=10**9)
+    with pytest.warns(embank.StalenessWarning):
+        for _ in range(256):
+            table.update([7, 7], table.lookup([7, 7]) - 1)

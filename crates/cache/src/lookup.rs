@@ -331,7 +331,7 @@ impl Cache {
             let count = step.batch.counts()[place];
             had_late_rows |= self.rules.calls_for_late_read(entry, count);
             if self.sway.wants(count) {
-                self.sway.served(entry, count, line);
+                self.sway.served(entry, count, line, self.workers);
             }
             if let Some(versions) = &mut versions {
                 versions[place] = Version(entry.version.0.saturating_sub(falls.into()));

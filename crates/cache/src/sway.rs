@@ -55,7 +55,7 @@ impl Sway {
     }
 
     /// Sees a row served with these values.
-    pub fn served(&mut self, entry: &Entry, count: u32, values: &[f32]) {
+    pub fn served(&mut self, entry: &Entry, count: u32, values: &[f32], workers: u32) {
         let probe = &mut self.probes[place(entry.id)];
         if probe.id != entry.id || probe.values.is_empty() {
             if count <= 2 * probe.occurrences {
@@ -66,6 +66,12 @@ impl Sway {
         }
         probe.occurrences = count;
         if entry.version <= probe.version {
+            // A copy that is never replaced shows no swing. If it lacks more updates than it holds,
+            // the worst is the best guess.
+            let lacked = u64::from(entry.previewed) * u64::from(workers - 1);
+            if u32::from(entry.previewed) > UPDATES_REMEMBERED && lacked > entry.version.0 {
+                self.found = (self.found.0 + lacked as f32, self.found.1 + 1);
+            }
             return;
         }
         // Both readings were rounded, each with a variance of a sixth of a level squared.
