@@ -76,21 +76,8 @@ impl Entry {
         self.uses > 0
     }
 
-    /// Whether the copy is the row's first value. That is cheaper to compute than to load, so the
-    /// slot's values are left unwritten until a preview changes them.
-    #[inline]
-    pub fn is_pristine(&self) -> bool {
-        self.version == Version(0) && self.previewed == 0
-    }
-
     pub fn allow(&mut self, allowance: Allowance) {
         Allowance { budget: self.budget, watched: self.watched, late: self.late } = allowance;
-    }
-
-    /// Notes that the shard found the copy good at some time after `as_of`.
-    pub fn confirm(&mut self, allowance: Allowance, as_of: Time) {
-        self.allow(allowance);
-        (self.copy, self.checked_at) = (Standing::Unmarked, as_of);
     }
 
     /// The version of the copy, if there is one.
@@ -235,7 +222,7 @@ impl Entries {
 
     #[inline]
     pub fn prefetch_values(&self, slot: Option<&Slot>) {
-        if let Some(&slot) = slot.filter(|&&slot| !self[slot].is_pristine()) {
+        if let Some(&slot) = slot {
             prefetch(self.values(slot));
         }
     }

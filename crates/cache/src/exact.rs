@@ -88,17 +88,7 @@ impl Cache {
         let missing_before = gathered.missing;
         for (&place, (id, found)) in places.iter().zip(rows) {
             let values = &mut gathered.values[place as usize * self.spec.dim..][..self.spec.dim];
-            let version = match found {
-                Found::Row { version, line, .. } => {
-                    Format::F32.decode(line, values);
-                    version
-                }
-                Found::Unwritten => {
-                    self.spec.init.fill(id, values);
-                    Version(0)
-                }
-                Found::StillGood { .. } => break,
-            };
+            let Some((version, ..)) = Self::decode(&self.spec, Format::F32, id, found, values) else { break };
             gathered.versions[place as usize] = version;
             gathered.missing -= 1;
             // The worker has now seen this version, so no lookup may show it an older one.

@@ -321,12 +321,8 @@ impl Cache {
             step.slots.iter().zip(values.chunks_exact_mut(self.spec.dim)).enumerate()
         {
             self.entries.prefetch_values(step.slots.get(place + AHEAD));
-            let (entry, values, _) = self.entries.row_mut(slot);
-            if entry.is_pristine() {
-                self.spec.init.fill(entry.id, line);
-            } else {
-                line.copy_from_slice(values);
-            }
+            line.copy_from_slice(self.entries.values(slot));
+            let entry = &mut self.entries[slot];
             entry.read_at = rules::read_at(entry);
             let count = step.batch.counts()[place];
             had_late_rows |= self.rules.calls_for_late_read(entry, count);

@@ -3,11 +3,11 @@
 //! A copy is the shard's value plus a preview of each of the worker's own updates that the value
 //! lacks. The answer says which pushes it holds; the rest are still with the writer, or in the buffer.
 
-use embank_rows::{ShardId, Version};
+use embank_rows::{Allowance, Format, RowId, ShardId, TableSpec, Version};
 use embank_wire::{Found, Refusal, Rows, Time};
 
 use crate::cache::{Cache, Shard};
-use crate::entry::{AHEAD, Slot};
+use crate::entry::{AHEAD, Slot, Standing};
 use crate::reader::Purpose;
 use crate::rules::Rules;
 
@@ -34,6 +34,28 @@ impl Cache {
         }
     }
 
+    /// Writes the values of a row that came back new, and returns its version, allowance and squares.
+    #[inline]
+    pub(crate) fn decode(
+        spec: &TableSpec,
+        format: Format,
+        id: RowId,
+        found: Found,
+        values: &mut [f32],
+    ) -> Option<(Version, Option<Allowance>, f32)> {
+        match found {
+            Found::Unwritten => {
+                spec.init.fill(id, values);
+                Some((Version(0), None, spec.optimizer.first_squares()))
+            }
+            Found::Row { version, allowance, squares, line } => {
+                format.decode(line, values);
+                Some((version, Some(allowance), squares))
+            }
+            Found::StillGood { .. } => None,
+        }
+    }
+
     /// Returns how many of the slots were answered for.
     fn refresh<'a>(
         &mut self,
@@ -47,6 +69,7 @@ impl Cache {
         let mut taken = 0;
         for (&slot, found) in slots.iter().zip(found) {
             self.entries.prefetch_entry(slots.get(taken + AHEAD));
+            self.entries.prefetch_values(slots.get(taken + AHEAD));
             self.refresh_one(shard, slot, found, as_of, &mut scratch);
             self.entries.unpin(slot);
             taken += 1;
@@ -67,38 +90,31 @@ impl Cache {
             let own = u64::from(entry.previewed).saturating_sub(unacknowledged);
             self.stats.staleness.record(version.0.saturating_sub(held.0).saturating_sub(own));
         }
-        let (version, allowance, squares) = match found {
-            Found::Row { version, allowance, squares, line } => {
-                format.decode(line, values);
-                (version, allowance, squares)
-            }
-            Found::Unwritten => {
-                self.stats.rows_unwritten += 1;
-                if unacknowledged > 0 {
-                    self.spec.init.fill(entry.id, values);
+        if let Some((version, allowance, squares)) = Self::decode(&self.spec, format, entry.id, found, values)
+        {
+            self.stats.rows_pulled += 1;
+            self.stats.rows_unwritten += u64::from(allowance.is_none());
+            (entry.version, entry.squares) = (version, squares);
+            entry.allow(allowance.unwrap_or(self.rules.unwritten));
+            entry.previewed = unacknowledged.try_into().unwrap_or(u16::MAX);
+            for _ in 0..=u8::from(embank_planted::is_on("own-gradient-twice")) {
+                for (line, rate) in self.shards[shard.0 as usize].writer.in_flight(entry, self.spec.dim) {
+                    format.decode(line, scratch);
+                    optimizer.preview(values, squares, scratch, rate);
                 }
-                (Version(0), self.rules.unwritten, optimizer.first_squares())
+                if entry.buffered > 0 {
+                    optimizer.preview(values, squares, buffered, self.rate);
+                }
             }
+        } else if let (Some(_), Found::StillGood { allowance, .. }) = (entry.held(), found) {
+            self.stats.rows_checked += 1;
+            entry.allow(allowance);
+        } else {
             // The copy was dropped while the shard checked it.
-            Found::StillGood { .. } if entry.held().is_none() => return,
-            Found::StillGood { allowance, .. } => {
-                self.stats.rows_checked += 1;
-                return entry.confirm(allowance, as_of);
-            }
-        };
-        self.stats.rows_pulled += 1;
-        entry.confirm(allowance, as_of);
-        (entry.version, entry.squares) = (version, squares);
-        entry.previewed = unacknowledged.try_into().unwrap_or(u16::MAX);
-        for _ in 0..=u8::from(embank_planted::is_on("own-gradient-twice")) {
-            for (line, rate) in self.shards[shard.0 as usize].writer.in_flight(entry, self.spec.dim) {
-                format.decode(line, scratch);
-                optimizer.preview(values, squares, scratch, rate);
-            }
-            if entry.buffered > 0 {
-                optimizer.preview(values, squares, buffered, self.rate);
-            }
+            return;
         }
+        entry.copy = Standing::Unmarked;
+        entry.checked_at = as_of;
     }
 
     fn count_workers(&mut self, shard: ShardId, workers: u32) {

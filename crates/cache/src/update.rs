@@ -186,9 +186,6 @@ impl Cache {
         if !entry.is_cached() && entry.pins == 1 {
             entry.copy = Standing::Missing;
         } else if entry.copy != Standing::Missing {
-            if entry.is_pristine() {
-                self.spec.init.fill(entry.id, values);
-            }
             self.spec.optimizer.preview(values, entry.squares, gradient, self.rate);
             entry.previewed = entry.previewed.saturating_add(1);
         }
