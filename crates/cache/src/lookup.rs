@@ -68,6 +68,15 @@ impl Cache {
     pub fn prefetch(&mut self, now: Time, batch: &Arc<Batch>) -> Result<(), Error> {
         self.check_readable()?;
         self.tick(now);
+        // Between an update and the next lookup, that lookup usually follows at once. Its late read
+        // can then share a frame with the pushes and this prefetch, and need not queue behind them.
+        if self.had_late_rows
+            && self.steps.served.is_empty()
+            && let Some(mut next) = self.steps.prefetched.pop_front()
+        {
+            self.ask_for_late(&mut next);
+            self.steps.prefetched.push_front(next);
+        }
         let mut step = self.begin_step(batch);
         self.ask_for_spent(&mut step, false);
         self.steps.prefetched.push_back(step);
@@ -148,7 +157,14 @@ impl Cache {
         let mut new = Entry { read_at: rules::READ_NOTHING, ..Entry::default() };
         new.allow(self.rules.unwritten);
         let slots = self.entries.pin_all(batch.distinct(), new);
-        Step { id: self.next_call(), batch: batch.clone(), slots, awaited: Vec::new(), hits: 0 }
+        Step {
+            id: self.next_call(),
+            batch: batch.clone(),
+            slots,
+            awaited: Vec::new(),
+            late_reads: Vec::new(),
+            hits: 0,
+        }
     }
 
     pub(crate) fn release_abandoned(&mut self) {
@@ -238,20 +254,28 @@ impl Cache {
     fn ask_for_late(&mut self, step: &mut Step) {
         // A read that overtook the worker's last push would be early again by a whole round.
         let mut wants = Wants { after_own_pushes: self.workers > 1, ..self.wants(self.capacity > 0) };
-        let (mut rows, mut is_called_for) = (0, false);
+        let mut is_called_for = false;
         for (place, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
             self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
             let entry = &self.entries[slot];
             if self.rules.is_read_late(entry, count) {
-                rows += 1;
                 is_called_for |= self.rules.calls_for_late_read(entry, count);
                 wants.shards[self.shard_of(entry.id).0 as usize].slots.push(slot);
             }
         }
-        if is_called_for {
-            self.stats.asked_late += rows;
-            self.ask(step, wants);
+        if !is_called_for {
+            return;
         }
+        // A late read that is still on its way is as good as a new one.
+        for &(shard, ticket) in &step.late_reads {
+            if !self.shards[shard.0 as usize].reader.is_done_with(ticket) {
+                wants.shards[shard.0 as usize].slots.clear();
+            }
+        }
+        self.stats.asked_late += wants.shards.iter().map(|want| want.slots.len() as u64).sum::<u64>();
+        let earlier = step.awaited.len();
+        self.ask(step, wants);
+        step.late_reads.extend_from_slice(&step.awaited[earlier..]);
     }
 
     /// Asks about every copy that is not known to keep the read bound, and says whether there is one.

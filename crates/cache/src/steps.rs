@@ -29,6 +29,8 @@ pub(crate) struct Step {
     pub slots: Vec<Slot>,
     /// The reads that have to be answered before its rows are worth looking at.
     pub awaited: Vec<(ShardId, Ticket)>,
+    /// Those of them that were late reads.
+    pub late_reads: Vec<(ShardId, Ticket)>,
     /// How many rows needed no read.
     pub hits: usize,
 }
