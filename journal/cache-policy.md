@@ -11,7 +11,7 @@ chosen by `EMBANK_ADMISSION` and `EMBANK_MOST_USES`. The figures are rows pulled
 
     embank bench --workload W --workers 8 --steps 1200 --warmup 600 --dim 8 --cache-bytes 12M
 
-which is room for about 35,000 cached rows. `visits` has users who come in visits, items that burst, and drift. The last column is `standin` with
+which is room for about 35,000 cached rows. Budgets were looser then than now. `visits` has users who come in visits, items that burst, and drift. The last column is `standin` with
 `--drift-ids 2M`: every id gives way to a new one within 490 steps.
 
 | Who gets in | Uses saved | `criteo` | `visits` | `standin` | Drifting |

@@ -50,5 +50,4 @@ is only a few rounds.
   put the marks somewhere else. The test that a hit sends nothing failed on 8 rows in 100, which at version 400 still had
   copies from their first few updates. Marks are now nested: their spacing only doubles, so a copy never lags by more than
   the budget (3015c63).
-- **A late read queues behind the next prefetch** if the caller prefetches first, since both share a connection. On `visits`
-  at 2 Gbit/s a lookup took 1.6 ms on average. Not fixed: it lasts only while a batch has young hot rows.
+- **A late read queued behind the next prefetch,** and took a frame of its own. See [the worker's speed](worker-speed.md).
