@@ -33,7 +33,7 @@ pub(crate) struct Args {
     #[arg(value_parser = embank_link::parse_address)]
     coordinator: Vec<String>,
     /// What fails together with it: a shard's two copies never share one. The folder remembers it
-    /// [default: the host's name]
+    /// [default: the host's name; on loopback, each server is a machine of its own]
     #[arg(long, env = "EMBANK_MACHINE", value_name = "NAME")]
     machine: Option<String>,
     /// How long SIGTERM waits for other servers to take over

@@ -6,10 +6,12 @@
 //! orphan-7/      one that was found with no identity, and is kept only for an operator to look at
 //! ```
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use embank_rows::ShardId;
+use embank_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Damaged;
@@ -26,7 +28,8 @@ const ORPHAN: &str = "orphan-";
 struct Record {
     format: u32,
     identity: Option<Identity>,
-    machine: String,
+    /// Only if it was given: the name of a host would go stale when the disk is moved.
+    machine: Option<String>,
     /// Every log was synced, and nothing was acknowledged afterwards.
     stopped_cleanly: bool,
 }
@@ -47,9 +50,9 @@ impl Home {
                 read?.map(|bytes| parse(&bytes)).transpose().context("cannot read the folder's identity")?
             }
         };
-        let new = || Record { format: FORMAT, identity: None, machine: host::name(), stopped_cleanly: false };
+        let new = || Record { format: FORMAT, identity: None, machine: None, stopped_cleanly: false };
         let mut record = found.unwrap_or_else(new);
-        record.machine = machine.unwrap_or(record.machine);
+        record.machine = machine.or(record.machine);
         Ok(Home { folder, record })
     }
 
@@ -61,8 +64,12 @@ impl Home {
         self.record.identity
     }
 
-    pub fn machine(&self) -> &str {
-        &self.record.machine
+    /// A cluster on loopback has one host, where no shard could have two copies if that counted.
+    pub fn machine(&self, server: ServerId, address: &str) -> String {
+        self.record.machine.clone().unwrap_or_else(|| match address.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => format!("{}-{server}", host::name()),
+            _ => host::name(),
+        })
     }
 
     /// Makes the folder `identity`'s, and returns whether the last run stopped cleanly.
@@ -145,7 +152,7 @@ fn parse(bytes: &[u8]) -> Result<Record> {
 
 #[cfg(test)]
 mod tests {
-    use embank_wire::{ClusterId, ServerId};
+    use embank_wire::ClusterId;
 
     use super::*;
 
@@ -157,13 +164,24 @@ mod tests {
         let run = |machine: Option<&str>, stops_cleanly: bool| {
             let mut home = Home::open(place.path(), machine.map(String::from)).unwrap();
             let was_clean = home.begin_run(IDENTITY).unwrap();
-            assert_eq!(home.machine(), "rack-1");
+            assert_eq!(home.machine(IDENTITY.server, "127.0.0.1:1"), "rack-1");
             if stops_cleanly {
                 home.end_run().unwrap();
             }
             was_clean
         };
         assert_eq!([run(Some("rack-1"), true), run(None, false), run(None, false)], [false, true, false]);
+    }
+
+    #[test]
+    fn servers_of_one_host_share_a_machine_unless_they_are_on_loopback() {
+        let place = tempfile::tempdir().unwrap();
+        let home = Home::open(place.path(), None).unwrap();
+        let shared = |address| home.machine(ServerId(1), address) == home.machine(ServerId(2), address);
+        assert_eq!(
+            ["192.0.2.1:1", "box:1", "127.0.0.1:1", "[::1]:1"].map(shared),
+            [true, true, false, false]
+        );
     }
 
     #[test]

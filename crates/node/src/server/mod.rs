@@ -55,7 +55,7 @@ pub struct ServerSettings {
     pub data: PathBuf,
     /// Every coordinator's `host:port`.
     pub coordinators: Vec<String>,
-    /// What fails together with it. By default what it was last time, or else the host's name.
+    /// What fails together with it. By default what it was last told, or else its host.
     pub machine: Option<String>,
     /// It refuses writes once its replicas take this much.
     pub memory_budget_bytes: u64,
@@ -125,8 +125,8 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
     };
     let clean_start = home.begin_run(identity)?;
     let contact = Contact {
+        machine: home.machine(identity.server, &doors.address),
         address: doors.address,
-        machine: home.machine().to_owned(),
         metrics: doors.metrics_url,
         pid: std::process::id(),
         data: home.path().display().to_string(),
