@@ -87,10 +87,6 @@ impl Hosted {
         outcome.await.unwrap_or(Err(Refusal::NotPrimary))
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.running.is_locked()
-    }
-
     pub fn summary(&self) -> Summary {
         *self.summary.lock()
     }

@@ -77,24 +77,8 @@ impl Connection<'_> {
         }
     }
 
-    async fn handle_frame(&mut self, mut requests: Vec<Request>) -> Result<(), Error> {
+    async fn handle_frame(&mut self, requests: Vec<Request>) -> Result<(), Error> {
         let began = Instant::now();
-        static X: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |v| v.parse().unwrap()));
-        if *X & 1 > 0 {
-            let mut reads: Vec<_> = requests
-                .extract_if(.., |it| matches!(&it.ask, Ask::Read(read) if read.after.0 == 0))
-                .collect();
-            while !reads.is_empty() {
-                let free = reads.iter().position(|it| {
-                    *X & 2 > 0 && self.server.replica(it.target.shard).is_none_or(|h| !h.is_busy())
-                });
-                self.handle(reads.remove(free.unwrap_or(0)));
-                if self.replies.bytes() >= 64 << 10 {
-                    self.send_replies().await?;
-                }
-            }
-        }
         for request in requests {
             self.handle(request);
             if self.replies.fills_a_frame() {
