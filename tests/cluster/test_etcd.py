@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+import embank
 from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
 from harness.certificates import Authority
 
@@ -26,6 +27,15 @@ def test_any_coordinator_can_die_along_with_a_primary(tmp_path: Path, etcd: Etcd
             for node in coordinator, primary:
                 node.start()
             cluster.wait_until_redundant()
+
+
+def test_a_change_made_through_one_coordinator_shows_at_once_in_the_other(tmp_path: Path, etcd: Etcd) -> None:
+    with Cluster(tmp_path, etcd=etcd, coordinators=2) as cluster:
+        one, other = (embank.connect(coordinator.address) for coordinator in cluster.coordinators)
+        with one, other:
+            for count in range(1, 6):
+                one.table(f"t{count}", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+                assert len(other.status()["tables"]) == count
 
 
 @pytest.mark.parametrize("outage", ["killed", "paused"])

@@ -51,8 +51,7 @@ fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
     let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards, {elapsed}")?;
     let progress = ProgressBar::new(0).with_style(style);
     loop {
-        // Long enough for every coordinator to have read the map that has the drain in it.
-        std::thread::sleep(Duration::from_millis(250));
+        std::thread::sleep(Duration::from_millis(100));
         let status = operator.status()?;
         match status
             .servers

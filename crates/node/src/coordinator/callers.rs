@@ -7,12 +7,15 @@ use anyhow::Result;
 use embank_link::Link;
 use embank_placement::{Change, ClusterMap};
 use embank_wire::control::{Answer, Call};
+use embank_wire::status::Status;
 use embank_wire::{Role, Routes};
 
 use super::Coordinator;
 use super::keeper::Failure;
 use crate::host;
 
+/// The status is wanted most when the store is in trouble.
+const PATIENCE_WITH_STORE: Duration = Duration::from_secs(1);
 const BETWEEN_SIGNS_OF_LIFE: Duration = Duration::from_millis(500);
 
 pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<()> {
@@ -23,7 +26,7 @@ pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<
                 Answer::Denied("this call needs the operator's token".into())
             }
             Call::Watch => return stream_routes(coordinator, link).await,
-            Call::Status => Answer::Status(Box::new(coordinator.status())),
+            Call::Status => Answer::Status(Box::new(fresh_status(coordinator).await)),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
             call => change(coordinator, call, &link).await.unwrap_or_else(|failure| match failure {
                 Failure::Refused(why) => Answer::Refused(why),
@@ -32,6 +35,14 @@ pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<
         };
         link.sender.send(&answer).await?;
     }
+}
+
+/// Reads the map first, or a caller that asks two coordinators in turn could see time run backwards.
+async fn fresh_status(coordinator: &Coordinator) -> Status {
+    if coordinator.is_current() {
+        let _ = tokio::time::timeout(PATIENCE_WITH_STORE, coordinator.jobs.change(|_| None)).await;
+    }
+    coordinator.status()
 }
 
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
