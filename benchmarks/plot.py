@@ -1,6 +1,6 @@
 """Draws the plots of docs/performance.md from the files in results/."""
 
-from statistics import median
+from statistics import mean, median
 
 import matplotlib.pyplot as plt
 from runner import ROOT, load
@@ -44,7 +44,7 @@ def many_machines():
     def timeline(axis, run, arm):
         # The last seconds are the final flush.
         axis.plot(
-            [int(row["k_samples"]) / 1e3 for row in seconds if row["run"] == run][:-3],
+            [int(row["k_samples"]) / 1e3 for row in seconds if row["run"] == run][:-1],
             color=COLOURS[arm],
             lw=1,
             label=NAMES[arm],
@@ -57,11 +57,13 @@ def many_machines():
     held.set(title="120 servers, 880 workers", ylim=0)
     held.legend(frameon=False, loc="lower right")
     timeline(destroyed, "destroyed", "cache")
-    destroyed.set(title="a machine is destroyed", ylim=0)
+    destroyed.set(title="a machine is destroyed at 30 s", ylim=0, xlim=(0, 75))
 
     sizes = [row for name, row in runs.items() if name.startswith("scale-")]
     each = [float(row["k_samples_per_s"]) / int(row["servers"]) for row in sizes]
-    scaling.bar([row["servers"] for row in sizes], each, color=COLOURS["cache"])
+    # The main run over the same seconds as the smaller ones.
+    each.append(mean([int(row["k_samples"]) for row in seconds if row["run"] == "main"][15:45]) / 120)
+    scaling.bar([*(row["servers"] for row in sizes), "120"], each, color=COLOURS["cache"])
     scaling.set(title="scaling", xlabel="servers", ylabel="thousand samples/s each")
     return figure
 

@@ -61,12 +61,13 @@ pub fn run(options: &Options, launcher: &Launcher) -> Result<()> {
         (_, Some(address)) => {
             job.address.clone_from(address);
             let mut table = Connection::open(&job, &security)?;
-            setting.servers = table.servers()?;
             let record =
                 collect(&job, None, options, &security, &|collector| launcher.worker(collector, options));
             let report = record.and_then(|record| examine(&job, record, &mut table));
-            let dropped = table.drop_table();
-            report.and_then(|report| dropped.map(|()| report))?
+            let cleaned_up = table.servers().and_then(|servers| table.drop_table().map(|()| servers));
+            let report = report?;
+            setting.servers = cleaned_up?;
+            report
         }
         (_, None) => run_here(job, options, launcher, &security)?,
     };

@@ -1,0 +1,61 @@
+# A thousand processes
+
+**The aim.** 3 million samples/s for five minutes, from 120 servers and 880 workers, over 200 million rows that are all
+written and replicated. [Performance](../docs/performance.md) has the results and the commands. This is how they came
+about, and what we expected wrongly.
+
+## Sizing it
+
+The virtual machines' network is a tunnel that costs about 5 CPU-s a gigabyte and 100 us an exchange. By estimate that
+needed `int8`, the largest batch allowed (2,048) and some 570 cores. We rehearsed at an eighth of the size: 16 servers on
+8 machines of 4 cores, 112 workers on 7 of 6.
+
+| Rehearsal | Thousand samples/s | Retries a step | Bytes sent a sample |
+|---|--:|--:|--:|
+| `634a6b4`, no cache | 790 | 8.3 | 1,647 |
+| `634a6b4` | 928 | 6.9 | 1,083 |
+| `0137a31`: after a refusal, a writer sends one push and grows its window again | 1,189 and 1,259 | 0.1 | 790 |
+
+From 75 thousand a server we guessed at up to 7 million in all. **It was 3.5.**
+
+## Frames bind, not rows
+
+At full size (`7793dec`), one run each:
+
+| | Million samples/s | Rows moved for each id | Frames sent to a server in a step | Busy cores on a servers' machine |
+|---|--:|--:|--:|--:|
+| No cache | 3.66 | 1.13 | 2.0 | 2.6 |
+| Cache | 3.52 | 0.91 | 2.3 | 2.5 |
+| No cache, no prefetch | 3.94 | 1.08 | 1.0 | |
+| Cache, no prefetch | 4.22 | 0.99 | 1.0 | |
+
+We expected the cache to win by a fifth, and it lost by 4%. Three things explain it.
+
+- **A frame holds about 200 rows,** against 1,600 at 15 servers, and over half of a servers' machine's CPU is spent outside
+  embank, in the tunnel. Moving a fifth fewer rows in the same frames left that CPU where it was.
+- **Prefetch doubled the frames.** With 880 workers the hottest rows never earn enough staleness to be read a step early,
+  so every step read them again, late, from every server. That turning prefetch *off* was 20% faster showed it. Since then a
+  late read rides in the frame of the step's pushes, which took frames from 1.96 to 1.05 at 32 workers. **The big run has
+  not been repeated with that change.**
+- **The rows were young.** A budget is counted in everyone's updates, so 880 workers need far more steps than 16 to earn
+  the same saving. After 570 steps, a fifth of all ids were still cached rows that had to be asked about.
+
+The same cost of frames, and the fact that a step waits for the slowest of 60 unequal machines, is why speed for each server
+fell from 69 thousand at 15 servers to 28 at 120. One process on each machine that merges its workers' frames would attack
+this directly; it was only reasoned about.
+
+## Losing a machine
+
+Detection and new epochs took 1.2 s, and the longest step 1.9 s. But throughput came back only to 84%, and stayed there. With
+one shard for each server, a lost copy cannot be spread: four servers went from two copies to three, and everyone waits for
+them. Several shards for each server would spread it, at the price of more and smaller requests; we did not measure that.
+
+The default of one second's silence is tight for crowded virtual machines. In twelve minutes of full load, nine live servers
+were declared dead, seven of them in one burst. No update was lost, but one such failover held steps for 3.2 s. In three runs a
+few steps waited from 5 to 10 s, with no failover to blame; we did not find out why.
+
+## On one machine
+
+The thousand processes also run on 32 cores, and pass the version check, but at batch 512 a frame holds about 60 rows and a
+sample costs 85 CPU-us on workers and 93 on servers: 133 thousand samples/s (`d6f61e6`). It is a test of the protocol at
+that size, and no measure of speed.
