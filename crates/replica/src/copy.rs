@@ -19,6 +19,9 @@ pub(crate) struct Copier {
     attempt: Option<Attempt>,
     /// The follower gave the last attempt up, for lack of room. The next starts no sooner than this.
     retry_at: Time,
+    /// What was committed when the follower was found to lack rows. Under load, what is committed
+    /// now may never all be applied.
+    earliest: Option<LogIndex>,
 }
 
 struct Attempt {
@@ -39,10 +42,10 @@ impl Copier {
     pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
         let Some(attempt) = &mut self.attempt else { return };
         if ack.rows != RowsHeld::Missing || (ack.copy < attempt.copy && attempt.written > 0) {
-            self.attempt = None;
+            *self = Self::default();
         } else if ack.copy == attempt.copy {
             let Some(written) = ack.chunks else {
-                *self = Self { attempt: None, retry_at: core.now + core.settings.failure_timeout };
+                *self = Self { retry_at: core.now + core.settings.failure_timeout, ..Self::default() };
                 return;
             };
             while attempt.written < written && attempt.window.pop_front().is_some() {
@@ -51,6 +54,11 @@ impl Copier {
                 attempt.resend_at = core.now + core.settings.failure_timeout;
             }
         }
+    }
+
+    /// The follower may start its log anew, further on.
+    pub fn restart(&mut self) {
+        self.earliest = None;
     }
 
     pub fn has_failed(&self, core: &Core) -> bool {
@@ -65,7 +73,12 @@ impl Copier {
         };
         let resend_at = core.now + core.settings.failure_timeout;
         // The follower's log starts at some committed entry, and must cover the whole scan.
-        if self.attempt.is_none() && shard.applied() == core.log.committed && !self.has_failed(core) {
+        let earliest = *self.earliest.get_or_insert(core.log.committed);
+        if self.attempt.is_none()
+            && shard.is_settled()
+            && shard.applied() >= earliest
+            && !self.has_failed(core)
+        {
             let (position, scan) = (shard.applied(), Some(shard.scan()));
             let (copy, window, next_block) = (core.next_serial(), VecDeque::new(), core.now);
             self.attempt =

@@ -88,6 +88,11 @@ impl Log {
         self.shape.position(index).unwrap_or_else(|| panic!("entry {index} is outside {:?}", self.shape))
     }
 
+    /// Whether the log from `index` on can be read without the disk.
+    pub fn is_in_memory(&self, index: LogIndex) -> bool {
+        self.recent.front().is_some_and(|first| first.index <= index)
+    }
+
     pub fn append(&mut self, record: Record) {
         self.shape.extend(Position { epoch: record.epoch, index: record.index });
         self.appended_bytes += weight(&record) as u64;

@@ -92,6 +92,7 @@ impl Progress {
             self.phase =
                 Phase::Streaming { sent: ack.received, in_flight: VecDeque::new(), in_flight_bytes: 0 };
             self.saved = self.saved.min(ack.saved);
+            self.copier.restart();
             self.due = core.now;
         }
         if ack.saved > self.saved {

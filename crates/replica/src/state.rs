@@ -181,7 +181,8 @@ impl State {
                 }
             }
         }
-        *caught_up |= shard.applied() == log.committed;
+        *caught_up |= shard.applied() == log.committed
+            || (shard.is_settled() && log.is_in_memory(shard.applied().next()));
         shard.applied() < log.committed
     }
 
