@@ -23,6 +23,7 @@ struct Counts {
     copies: usize,
     primaries: usize,
     copying: usize,
+    on_machine: usize,
 }
 
 impl Load {
@@ -41,11 +42,24 @@ impl Load {
                 load.entry(target.server).or_default().copying += 1;
             }
         }
+        let mut machines = BTreeMap::<&str, usize>::new();
+        for (server, entry) in &map.servers {
+            let Counts { copies, primaries, .. } = *load.entry(*server).or_default();
+            *machines.entry(&entry.contact.machine).or_default() += copies + primaries;
+        }
+        for (server, entry) in &map.servers {
+            load.entry(*server).or_default().on_machine = machines[entry.contact.machine.as_str()];
+        }
         Self(load)
     }
 
     pub fn copies(&self, server: ServerId) -> usize {
         self.get(server).copies
+    }
+
+    /// The copies and primaries on all the servers of its machine.
+    pub fn on_machine(&self, server: ServerId) -> usize {
+        self.get(server).on_machine
     }
 
     fn get(&self, server: ServerId) -> Counts {
@@ -89,16 +103,14 @@ pub(crate) fn balance(map: &mut ClusterMap, watch: &Watch) {
     while let Some((shard, learner)) = next_move(map, watch) {
         map.shards[shard.0 as usize].learner = Some(learner);
     }
+    // One chain at a time: a shard that is changing is no use to the next, which would go the long way round.
     let is_changing = |placement: &Placement| {
-        placement.learner.is_some()
-            || placement.forming.is_some_and(|pair| pair.members().all(|m| map.is_running(m)))
+        placement.learner.is_some() || (!placement.settled && placement.members().all(|m| map.is_running(m)))
     };
     if !map.shards.iter().any(is_changing) {
-        while let Some(chain) = next_handovers(map, watch) {
-            for (shard, pair) in chain {
-                let backup = pair.backup.expect("a handover is to a backup");
-                map.shards[shard.0 as usize].form(backup, Some(pair.primary));
-            }
+        for (shard, pair) in next_handovers(map, watch).unwrap_or_default() {
+            let backup = pair.backup.expect("a handover is to a backup");
+            map.shards[shard.0 as usize].form(backup, Some(pair.primary));
         }
     }
 }
@@ -164,7 +176,9 @@ fn next_move(map: &ClusterMap, watch: &Watch) -> Option<(ShardId, Learner)> {
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
             if is_drained(leaves) || gain >= 2 {
                 let learner = Learner { member, replaces: leaves.server };
-                moves.push(((is_drained(leaves), gain, leaves == backup), shard, learner));
+                // If its primary has too many, one handover afterwards evens that out as well.
+                let primaries = load.get(pair.primary.server).primaries;
+                moves.push(((is_drained(leaves), gain, leaves == backup, primaries), shard, learner));
             }
         }
     }

@@ -70,6 +70,8 @@ struct Price {
     moves_primary: bool,
     moves_backup: bool,
     backup_load: usize,
+    /// Servers that share a machine share its link, and a rebuild is heavy on that.
+    backup_machine_load: usize,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -115,6 +117,7 @@ fn cheapest_pair(
             moves_primary: primary != current.primary,
             moves_backup: backup != current.backup,
             backup_load: backup.map_or(0, |backup| load.copies(backup.server)),
+            backup_machine_load: backup.map_or(0, |backup| load.on_machine(backup.server)),
         })
     };
     let backups = || watch.reports().map(|report| Some(report.member)).chain([None]);

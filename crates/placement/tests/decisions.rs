@@ -135,6 +135,26 @@ fn a_lost_machine_is_replaced_evenly_and_gets_its_share_back() {
 }
 
 #[test]
+fn a_lost_machine_burdens_many_and_its_return_disturbs_few() {
+    for machine in [0, 17, 59] {
+        let mut cluster = Cluster::new(120, 120, 2);
+        let lost: Vec<_> = cluster.servers.extract_if(.., |_, on| *on == machine).collect();
+        cluster.run(3);
+        let mut burdened = BTreeMap::<u32, usize>::new();
+        for holder in cluster.map().shards.iter().flat_map(|placement| placement.members()) {
+            *burdened.entry(cluster.servers[&holder.server.0]).or_default() += 1;
+        }
+        assert_eq!(burdened.values().max(), Some(&5));
+
+        cluster.servers.extend(lost);
+        cluster.run(6);
+        assert_eq!((cluster.spread(2), cluster.spread(1)), ((2, 2), (1, 1)));
+        let disturbed = cluster.map().shards.iter().filter(|placement| placement.epoch().0 > 1).count();
+        assert!(disturbed <= 12, "{disturbed} shards changed for machine {machine}");
+    }
+}
+
+#[test]
 fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
     let mut cluster = Cluster::new(6, 3, 1);
     let drain = |server| Change::Drain { server: ServerId(server), drained: true };
