@@ -23,7 +23,7 @@ PLANTED = {
     "half-applied-push": ("3", ["kill_server", "wipe_disk"]),
     "skipped-announcement": ("4", ["pause_worker"]),
     "stale-after-freshness": ("4", ["strand_primary", "isolate_worker"]),
-    "in-flight-uncounted": ("5", ["isolate_worker"]),
+    "in-flight-uncounted": ("5", ["isolate_worker"] * 3),
     "default-row-on-timeout": ("6", ["outage"]),
     "own-gradient-twice": ("7", ["lose_acknowledgements"]),
     "version-falls": ("7", ["lose_acknowledgements", "kill_server"]),

@@ -21,6 +21,7 @@ Rows = NDArray[np.int64]
 
 _BATCH = 24
 _BULK_BATCH = 512
+_LONGER_THAN_ANY_WRITE_BOUND = 20
 _PATIENCE_S = 90.0
 
 
@@ -104,7 +105,12 @@ class Worker:
     def train(self) -> None:
         """A training step, often with the next one's rows prefetched."""
         rows, self._next_rows = self._next_rows, self._draw()
-        _fetch(self._recorder, "lookup", self._table, rows)
+        try:
+            _fetch(self._recorder, "lookup", self._table, rows)
+        except embank.Unavailable:
+            # Now that nothing is acknowledged, only the write bound can stop a run of updates.
+            for _ in range(_LONGER_THAN_ANY_WRITE_BOUND):
+                self._update(rows[:4])
         if self._random.random() < 0.5:
             with self._recorder.call("prefetch"):
                 self._table.prefetch(oracle.ids(self._next_rows))

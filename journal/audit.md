@@ -65,6 +65,8 @@ Legal, but nobody would want it:
   took a primary and some workers that are cut from the coordinators *only*. Two such stories are now in every run.
 - **It caught `default-row-on-timeout` under promises 3 and 7, not 6.** We had assumed that a made-up row would
   carry version 0; it carried the real one.
+- **It caught `in-flight-uncounted` once and missed it the next time.** A worker that is cut off blocks in its lookup,
+  and reached the write bound only by luck. Now a lookup that times out is followed by twenty updates.
 - **It blamed promise 9 for a killed worker's last call,** which never returns. Now that call ends with its maker.
 - **Workers left after `UpdatesLost` and were not replaced,** so the rest of those runs had little load.
   The only sign was a count in the summary. They are replaced now, and their reports are held against the table.
