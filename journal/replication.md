@@ -87,6 +87,7 @@ Seeds are those of the simulator at the time.
 | Audit | One full disk stopped the job, with three servers that had room | Its shards move after 2 s, unless the others are full too. `a_disk_that_stays_full_is_relieved_unless_all_are_full` |
 | Audit | A drained server that paused was forgotten, and came back in service | The map remembers its incarnation |
 | Benchmark, 120 servers | A lost machine's four new backups all went to two machines. After a hiccup, nearly every shard was handed over to move two primaries | Ties go to the least loaded machine. A move prefers the shard whose primary has too many, and chains of handovers go one at a time. `a_lost_machine_burdens_many_and_its_return_disturbs_few` |
+| Seed 50957 | With 40 workers and a slow disk, writers expired while their pushes waited in the queue. They opened new ones, which go first, and no push ever got through | A writer with a write in the queue is not silent. `writers_that_wait_their_turn_for_long_are_not_taken_for_silent` |
 | Reading the code | If the only remaining segment was damaged, `accept-loss` found no copy to accept and refused | It can start a shard from nothing. `a_loss_can_be_accepted_whatever_is_left_of_the_only_copy` |
 | Reading the code | With `--durability memory`: both holders crash, start, stop cleanly and start again. The clean stop hid the crash, and the shard served | A stop counts as clean only if no shard depends on a run that crashed (6c5a6e7). The simulator had missed it, since it crashes only one holder at a time under that setting |
 

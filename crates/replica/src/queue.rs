@@ -57,6 +57,11 @@ impl Queue {
         Ok(())
     }
 
+    /// Whether any of a writer's writes waits here.
+    pub fn holds(&self, writer: WriterId) -> bool {
+        self.writes.range((writer, 0)..=(writer, CLOSE)).next().is_some()
+    }
+
     /// The write whose turn it is.
     pub fn count(&self) -> usize {
         self.writes.len()

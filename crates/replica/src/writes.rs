@@ -175,7 +175,8 @@ impl Writes {
         let Some(shard) = core.state.shard() else { return };
         self.writers.retain(|&id, _| matches!(shard.writer(id), WriterState::Open { .. }));
         for id in shard.writers() {
-            if !self.writers.contains_key(&id) {
+            // A writer that waits for its turn is not silent.
+            if !self.writers.contains_key(&id) || self.held.holds(id) {
                 self.open_writer(shard, id, core.now);
             }
         }

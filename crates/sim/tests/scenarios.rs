@@ -210,6 +210,21 @@ fn a_worker_that_outsleeps_its_writer_and_a_failover_loses_and_repeats_nothing()
 }
 
 #[test]
+fn writers_that_wait_their_turn_for_long_are_not_taken_for_silent() {
+    let overload = |plan: &mut Plan| {
+        (plan.workers, plan.disk_latency) = (40, seconds(0.05));
+        (plan.replica.uncommitted_bytes, plan.replica.held_bytes) = (1, 1 << 16);
+        plan.replica.writer_expiry = seconds(0.5);
+    };
+    stage(2, overload, |world, _, _| {
+        world.run_for(seconds(10.0));
+        let before = world.steps();
+        world.run_for(seconds(30.0));
+        assert!(world.steps().iter().zip(before).all(|(&now, before)| now > before));
+    });
+}
+
+#[test]
 fn a_failed_sync_stops_the_server_and_its_peer_takes_over() {
     stage(3, as_is, |world, primary, backup| {
         world.inject(Fault::FailDisk(primary, 1));
