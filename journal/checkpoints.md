@@ -26,13 +26,13 @@ logs and the checkpoints on one disk. That disk could not hold 20 M rows of 64 f
 
 | | Mark | 20 M rows x 16 floats | 6 M rows x 64 floats |
 |---|---|--:|--:|
-| Training's speed during a checkpoint | 85% | 97%, 99% (single runs 90-111%) | 103% (85-115%) |
+| Training's speed during a checkpoint | 85% | 97%, 99%, 104% (single runs 88-126%) | 103% (85-115%) |
 | Rise in server memory | under 15% | at most 0.3% | at most 2.6% |
 | Bytes written after 1% of rows changed | under 5% | 1.00% | 1.00% |
 | Idle checkpoint, against a copy | over 0.5 | 1.15-1.95 | 1.44-1.78 |
-| Idle restore, against a copy | over 0.5 | **0.45-0.64**, median 0.54 | 0.71-0.90 |
+| Idle restore, against a copy | over 0.5 | **0.45-0.69**, median 0.57 | 0.71-0.90 |
 
-Each range is of five runs, or ten in the first column. Figures over 100% are noise: the servers' own segments move 8-second averages by more
+Each range is of five runs, or fifteen in the first column. Figures over 100% are noise: the servers' own segments move 8-second averages by more
 than a checkpoint does.
 
 The restore of narrow rows is at the mark, not safely over it: in an earlier set, when the disk copied at 2 GB/s, it was
@@ -47,7 +47,7 @@ restore look twice as fast as the disk. The benchmark now takes the faster of a 
 |---|--:|--:|
 | As fast as it can (`9fe565c`) | 0.8-1.0 | 60-69% |
 | Rest 7 times as long as it works (`03a911e`) | 3-13 | 81%, 88%, 97%, 102%, 111% |
-| **Rest 11 times as long** (`3597c22`) | 6-14 | 97%, 99%, 103% |
+| **Rest 11 times as long** (`3597c22`) | 6-14 | 97%, 99%, 103%, 104% |
 
 The set at 88% was relayed through the caller. A fixed rate in bytes would need a setting that is right for one disk only.
 Resting in proportion to the time worked adapts to whatever is scarce. A job does not rest while its shard's log stands still, so a save

@@ -18,6 +18,9 @@ Unless said, figures are from one 8-core virtual machine (AMD Zen 5, ext4) that 
 | Ours, even hash (`0137a31` to `6efab8b`) | 116-219 | 5-22 | 81-107 | 33-37 | 315 |
 | **Ours, skewed hash** (`702984d`) | 159-269 | 17-19 | 86-90 | 45-46 | 313 |
 
+One last run, after a bucket's neighbour was prefetched too (`98ba923`), had hits at 119 for ours, 151 for hashbrown and
+105 for its two passes, and misses at 37, 17 and 14. So the lead on hits is not dependable.
+
 hashbrown fails two requirements: it stops for a third of a second to double, and that grows with the table; and
 it is over 320 bytes. It wins on misses, because its control bytes are dense enough to stay partly in cache.
 
@@ -33,7 +36,7 @@ this benchmark happens not to end on.
 ## Memory
 
 A row is 260 bytes of floats, 36 of header and about 14 of index: **310 bytes**. Whole server processes
-(`make bench-checkpoint`; 2 servers, 4 shards) hold **317.8 bytes a copy** with 20 M rows.
+(`make bench-checkpoint`; 2 servers, 4 shards) hold **317.8 and 318.8 bytes a copy** in two runs with 20 M rows, and 329 with 6 M.
 
 Training adds a cost that does not grow with the table: windows, the feed and buffers came to about 160 MB a replica
 with 4 workers. That made 435 bytes a copy at 6 M rows, and would be 0.2% of a shard of 250 M. Windows are bounded by
@@ -43,13 +46,14 @@ with 4 workers. That made 435 bytes a copy at 6 M rows, and would be 0.2% of a s
 
 Nanoseconds a row for one replica, 64 floats, row-wise Adagrad, 10 M rows:
 
-| | Uniform over the table | Table in cache |
-|---|--:|--:|
-| Apply a push | 200-255 | 71 |
-| The same into an open window, 50,000 rows | 101-116 | 92 |
-| Read as `f32` / as `int8` | 95-128 / 170-234 | 39 / 68 |
+| | Uniform over the table | The same, last three runs | Table in cache |
+|---|--:|--:|--:|
+| Apply a push | 200-255 | 114-128 | 71 |
+| The same into an open window, 50,000 rows | 101-116 | 100-104 | 92 |
+| Read as `f32` / as `int8` | 95-128 / 170-234 | 57-61 / 86-93 | 39 / 68 |
 
-The aim was 120 for an apply. Uniform ids miss it; skewed traffic lies between the columns. We guessed that page walks
+The aim was 120 for an apply. The last runs, at `76750fd`, meet it, but they were not alternated with the older code, and the
+host may simply have been quieter: we claim no gain. We guessed that page walks
 were being serialised, and tried prefetching each row's first line far ahead and the rest later. Four such settings
 gave 185-205 against 176 for the plain one in the same session, so it was never committed. Distances of 12 and 24 rows were equal,
 and 4 doubled the time. Forcing the lookups inline looked like 12% in that run and like nothing in the next.
@@ -120,6 +124,6 @@ the code in eleven ways. Nine were caught. One, a segment finished before the lo
 committed ahead of the disk; it does now. The last, dropping the checksum's salt, is harmless, since a reused file's stale
 records also fail on their index.
 
-`make fuzz` covers the decoders. It found an overflow in the worker on an absurd version, and a trace header that took a library's parser
+`make fuzz` covers the decoders. It found two overflows in the worker on absurd counts from a server, and a trace header that took a library's parser
 exponential time. Its first ten minutes on the shard never made one valid push; we learned that by planting a print, and those
 fuzzers now start from sound input.
