@@ -30,7 +30,7 @@ logs and the checkpoints on one disk. That disk could not hold 20 M rows of 64 f
 | Rise in server memory | under 15% | at most 0.3% | at most 2.6% |
 | Bytes written after 1% of rows changed | under 5% | 1.00% | 1.00% |
 | Idle checkpoint, against a copy | over 0.5 | 1.15-1.95 | 1.44-1.78 |
-| Idle restore, against a copy | over 0.5 | **0.45-0.69**, median 0.57 | 0.71-0.90 |
+| Idle restore, against a copy | over 0.5 | **0.45-0.69**, median 0.58 | 0.71-0.90 |
 
 Each range is of five runs, or fifteen in the first column. Figures over 100% are noise: the servers' own segments move 8-second averages by more
 than a checkpoint does.
