@@ -189,6 +189,8 @@ def test_mistakes_get_errors_that_say_what_to_do(make_table):
         EmbeddingBag(table, moed="sum")
     with pytest.raises(ValueError, match="mode must be"):
         EmbeddingBag(table, mode="median")
+    with pytest.raises(ValueError, match="the last offset must be"):
+        EmbeddingBag(table, include_last_offset=True)(torch.arange(4), torch.tensor([0, 3]))
     with pytest.raises(AttributeError, match=r"table\.read"):
         _ = Embedding(table, sparse=True, max_norm=None).weight
     with pytest.raises(TypeError, match=r"not torch\.float32"):

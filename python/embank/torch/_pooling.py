@@ -47,9 +47,12 @@ def pool(
     if offsets is None:
         lengths = np.full(len(lines), lines.shape[1])
     else:
-        lengths = np.diff(offsets.numpy(), append=len(lines))[: len(pooled)]
+        lengths = np.diff(offsets.numpy(), append=len(lines))
+        # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
+        if include_last_offset and lengths[-1]:
+            raise ValueError(f"the last offset must be the input's length, {len(lines)}")
     bags = np.repeat(np.arange(len(lengths)), lengths)
-    flat = lines.numpy().reshape(-1)[: len(bags)]
+    flat = lines.numpy().reshape(-1)
     if mode == "mean":
         sizes = lengths if padding is None else np.bincount(bags[flat != padding], minlength=len(lengths))
         weights = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bags])
