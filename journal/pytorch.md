@@ -41,6 +41,10 @@ Adagrad at 0.05), against one process with an `nn.Embedding`. The mark is 0.1% i
 |---|--:|--:|--:|--:|--:|
 | ac215cc | +0.188% | +0.385% | +0.231% | **+0.27%** | 3.8x |
 | ef65a10 | +0.064% | -0.026% | -0.012% | **+0.008%** | 3.4x |
+| 3ff0762 | +0.082% | +0.070% | -0.068% | **+0.028%** | 3.4x |
+
+At the last of these, seeds 3 to 5 gave +0.086%, +0.051% and -0.082%. Single runs scatter by about 0.08%, and
+depend on timing, so a mean of three can now and then miss the mark by chance.
 
 Our guess was staleness. Taking it away made things worse (seed 0, before the fix):
 
