@@ -187,8 +187,9 @@ class Episode:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
         cluster, kill = self._cluster, self._faults.kill
         # After failovers one server may hold a copy of every shard, leaving none to go on serving.
-        holders = cluster.holders()
-        server = min(cluster.servers, key=lambda server: sum(server in pair for pair in holders.values()))
+        # Another may hold none, and its death would stop nothing.
+        copies = [server for pair in cluster.holders().values() for server in pair]
+        server = min(copies, key=copies.count)
         with kill(*cluster.coordinators), kill(server), cluster.recorder.call("outage"):
             time.sleep(_LONG_S + 2)
 
@@ -231,8 +232,7 @@ class Episode:
             self._strike_while_copying(self._server, self._second, *self._cluster.coordinators)
             with suppress(CommandFailed):  # It may lose patience; the recovery must not.
                 draining.result()
-            with suppress(CommandFailed):  # A drained server that seemed dead has been forgotten.
-                operator.command("drain", drained, "--undo")
+            operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
 
     def _strike_while_copying(self, *candidates: Process, keep_running: Process | None = None) -> None:

@@ -30,9 +30,9 @@ class NotRecovered(Exception):
 
 
 class Operator:
-    """Operates the cluster at `address`, which is whole with at least `servers` servers."""
+    """Operates the cluster at `address`, which is whole with exactly `servers` servers, if that is given."""
 
-    def __init__(self, recorder: Recorder, address: str, servers: int, checkpoints: str) -> None:
+    def __init__(self, recorder: Recorder, address: str, servers: int | None, checkpoints: str) -> None:
         self.recorder, self.address = recorder, address
         self._servers, self._checkpoints = servers, checkpoints
         self.saved: list[int] = []
@@ -112,7 +112,7 @@ class Operator:
 
     def _shortfall(self, status: dict[str, Any]) -> str:
         up = {server["id"] for server in status["servers"] if server["state"] == "up"}
-        if len(up) < self._servers:
+        if self._servers not in (None, len(up)):
             states = {server["id"]: server["state"] for server in status["servers"]}
             return f"{len(up)} of {self._servers} servers are up: {states}"
         short = [

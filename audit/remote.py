@@ -23,7 +23,7 @@ def attend(out: Path, address: str, beacon: clocks.Address, bounds: oracle.Bound
         signal.signal(number, lambda number, _: signals.append(number))
     clocks.start_beacon(beacon)
     recorder = Recorder(out, "operator", beacon)
-    operator = Operator(recorder, address, servers=2, checkpoints=(out / "checkpoints").resolve().as_uri())
+    operator = Operator(recorder, address, None, checkpoints=(out / "checkpoints").resolve().as_uri())
     ending = threading.Event()
 
     def keep_saving() -> None:
