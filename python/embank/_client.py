@@ -241,7 +241,13 @@ class Client:
         _native.prefetch([(table._open(), as_batch(ids)._native) for table, ids in wanted])
 
     def flush(self) -> None:
-        """Flush every table that this client has opened."""
+        """Flush every table that this client has opened.
+
+        Raises:
+            Unavailable: Some updates are still waiting after the timeout. They go on being retried.
+            UpdatesLost: Some will never be acknowledged, perhaps because their table was dropped or
+                their history is over. Each is reported once.
+        """
         self._connect().flush()
 
     def close(self) -> None:

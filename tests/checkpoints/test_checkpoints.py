@@ -100,6 +100,21 @@ def test_a_restore_needs_a_flag_to_overwrite_and_then_cuts_off_the_old_workers(t
         assert (contents(client), contents(client, "newer")) == (saved, newer)
 
 
+def test_a_clients_flush_owns_up_to_the_updates_that_a_restore_cut_off(tmp_path: Path) -> None:
+    with embank.local() as client, embank.connect(client.address) as worker:
+        train(client, 1)
+        client.checkpoint(tmp_path)
+        table = worker.table("ads", max_age=3600, adaptive=False)
+        for _ in range(3):
+            table.update(IDS[:5], np.ones_like(table.lookup(IDS[:5])))
+        client.restore(tmp_path, overwrite=True)
+        worker.table("ads")  # By now it knows of the new history.
+        with pytest.raises(embank.UpdatesLost) as lost:
+            worker.flush()
+        assert lost.value.refused + lost.value.unknown + table.stats().updates_acknowledged == 15
+        worker.flush()
+
+
 def flip(path: Path, offset: int) -> None:
     data = bytearray(path.read_bytes())
     data[offset] ^= 1

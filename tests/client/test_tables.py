@@ -130,6 +130,7 @@ def test_a_dropped_table_refuses_its_workers_and_its_name_starts_afresh(client, 
         table.flush()
         client.drop_table(name)
         assert "dropped" in wait_until(lambda: refusal(table), "the worker hears of it")
+        other.flush()  # Or it could never again flush, checkpoint or export its other tables.
     assert new_table(dim=3).lookup([1]).tolist() == [[0, 0, 0]]
 
 

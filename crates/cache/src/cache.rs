@@ -189,6 +189,11 @@ impl Cache {
         self.failure.get_or_insert(refusal);
     }
 
+    /// Whether the cache's use has been ended by [`Self::fail`].
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     /// When [`Self::handle_timer`] is due. Calling it early or often does no harm.
     pub fn next_timer(&self) -> Option<Time> {
         let sweep = (self.entries.dirty_rows() > 0).then(|| self.sweep.deadline());

@@ -75,6 +75,11 @@ impl Cache {
         self.is_closing = true;
         let shards: Vec<_> = self.awaited_shards().map(|shard| shard.to_string()).collect();
         self.give_up(&format!("no answer in time from shard {}", shards.join(", ")));
+        self.report_lost()
+    }
+
+    /// Says, once, which updates have been lost and not yet reported.
+    pub fn report_lost(&mut self) -> Result<(), Lost> {
         self.lost.take().map_or(Ok(()), Err)
     }
 

@@ -83,11 +83,13 @@ impl Client {
         *self.shared.traffic.lock()
     }
 
-    /// Flushes every open table of the current history.
+    /// Flushes every open table. Of one that was dropped or whose history is over, it reports the loss once.
     pub fn flush(&self) -> Result<()> {
         let mut state = self.shared.state.lock();
-        let handles: Vec<_> = state.current().collect();
-        table::flush(&self.shared, &mut state, &handles, self.shared.options.timeout)
+        let has_failed = |&handle: &_| state.has_failed(handle);
+        let (failed, live): (Vec<_>, Vec<_>) = state.handles().into_iter().partition(has_failed);
+        failed.into_iter().try_for_each(|handle| Ok::<_, Error>(state.cache(handle)?.report_lost()?))?;
+        table::flush(&self.shared, &mut state, &live, self.shared.options.timeout)
     }
 
     /// Frees the cache of `table` if its history is over, and gives up its updates without a word.

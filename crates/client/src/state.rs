@@ -146,6 +146,10 @@ impl State {
         self.open.iter().filter(|(_, open)| open.history == self.history).map(|(&handle, _)| handle)
     }
 
+    pub fn has_failed(&self, handle: Handle) -> bool {
+        self.open[&handle].cache.has_failed()
+    }
+
     pub fn handles(&self) -> Vec<Handle> {
         self.open.keys().copied().collect()
     }
