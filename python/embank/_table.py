@@ -117,10 +117,10 @@ class Table:
         """
         batch = as_batch(ids)
         flat = as_gradients(gradients, (*_lines(ids, batch), self.dim))
-        self._open().update(batch._native, flat, not isinstance(ids, Batch), lr)
         self._updates += 1
         if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
-            self._warn_of_sway()
+            self._warn_of_sway()  # First, because a filter may turn the warning into an error.
+        self._open().update(batch._native, flat, not isinstance(ids, Batch), lr)
 
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by two machines.

@@ -94,3 +94,14 @@ def test_hot_rows_that_are_never_read_again_bring_a_warning(workers):
     with pytest.warns(embank.StalenessWarning):
         for _ in range(256):
             table.update([7, 7], table.lookup([7, 7]) - 1)
+
+
+@pytest.mark.filterwarnings("error::embank.StalenessWarning")
+def test_an_update_whose_warning_is_raised_is_not_accepted(workers):
+    table, _ = workers(2, optimizer=ADAGRAD, adaptive=False, read_bound=10**9)
+    accepted = table.stats().updates_accepted
+    with pytest.raises(embank.StalenessWarning):
+        for _ in range(256):
+            table.update([7, 7], table.lookup([7, 7]) - 1)
+            accepted += 1
+    assert table.stats().updates_accepted == accepted
