@@ -1,6 +1,7 @@
 """A cluster of one server that lives as long as its client: for laptops, notebooks and tests."""
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -36,8 +37,9 @@ def local(path: str | os.PathLike[str] | None = None, *, shards: int = 4, timeou
 
 class _LocalCluster:
     def __init__(self, path: str | os.PathLike[str] | None, shards: int) -> None:
-        self._temporary = tempfile.TemporaryDirectory(prefix="embank-") if path is None else None
-        data = self._temporary.name if self._temporary else os.fspath(path or ".")
+        # Not a TemporaryDirectory, which a forked child would delete as it exits.
+        self._temporary = tempfile.mkdtemp(prefix="embank-") if path is None else None
+        data = self._temporary or os.fspath(path or ".")
         self._log = tempfile.TemporaryFile("w+")  # noqa: SIM115 (closed by `stop`)
         command = ["up", "--servers", "1", "--shards", str(shards), "--data", data, "--until-stdin-closes"]
         self._process = subprocess.Popen(
@@ -66,4 +68,4 @@ class _LocalCluster:
         self._process.communicate()
         self._log.close()
         if self._temporary:
-            self._temporary.cleanup()
+            shutil.rmtree(self._temporary)

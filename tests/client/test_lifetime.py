@@ -94,6 +94,18 @@ def test_a_forked_child_gets_a_clear_error_and_can_connect_afresh(client, new_ta
     assert table.read([1])[1] == [3]
 
 
+def test_a_forked_child_that_exits_leaves_a_local_clusters_files_alone():
+    run_python("""
+        import warnings; warnings.simplefilter("ignore", DeprecationWarning)
+        with embank.local() as client:
+            data = client.status()["servers"][0]["data"]
+            if os.fork() == 0:
+                sys.exit()
+            assert os.wait()[1] == 0 and os.path.isdir(data)
+        assert not os.path.exists(data)
+    """)
+
+
 def test_a_pickle_holds_an_address_and_no_token(client, new_table):
     with embank.connect(client.address, token="hunter2") as worker:
         pickled = pickle.dumps((new_table(worker), embank.Batch([[1, 1]])))
