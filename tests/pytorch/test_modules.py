@@ -199,3 +199,9 @@ def test_mistakes_get_errors_that_say_what_to_do(make_table):
         Optimizer(Embedding(table).parameters())
     with pytest.raises(ValueError, match=r"no embank\.torch module"):
         Optimizer(torch.nn.Linear(1, 1))
+
+
+def test_padding_is_recognised_among_unsigned_ids(make_table):
+    embedding = embank.torch.Embedding(make_table(), padding_idx=2**64 - 1)
+    rows = embedding(torch.tensor([1, 2**64 - 1], dtype=torch.uint64))
+    assert rows.any(dim=1).tolist() == [True, False]

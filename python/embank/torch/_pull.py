@@ -124,7 +124,7 @@ class TableModule(nn.Module):
                 batch = Batch(ids)
                 lines = batch.inverse
             else:
-                real = ids != self.padding_idx
+                real = ids.view(np.uint64) != self.padding_idx % 2**64
                 batch = Batch(ids[real])
                 lines = np.full(len(ids), len(batch), dtype=np.int64)
                 lines[real] = batch.inverse
