@@ -166,3 +166,26 @@ def test_a_run_resumed_on_more_ranks_ends_as_if_it_had_not_stopped(table, tmp_pa
         assert_close(dense, expected[1])
     with pytest.raises(embank.HistoryChanged):
         weight_of(table)
+
+
+def test_a_folder_that_was_moved_resumes_its_own_tables(table, tmp_path):
+    state = trainer(table)
+    train_steps(state, range(2))
+    embank.torch.save(tmp_path / "run", state)
+    saved = weight_of(table)
+    (tmp_path / "run").rename(tmp_path / "best")
+    train_steps(state, range(2, 4))
+    embank.torch.save(tmp_path / "run", state)
+    embank.torch.resume(tmp_path / "best", state, tables="roll back")
+    assert torch.equal(weight_of(table), saved)
+
+
+def test_a_save_spares_the_tables_of_another_folder_at_the_same_url(table, tmp_path):
+    state, url = trainer(table), str(tmp_path / "tables")
+    train_steps(state, range(2))
+    embank.torch.save(tmp_path / "step-2", state, tables_url=url)
+    saved = weight_of(table)
+    train_steps(state, range(2, 4))
+    embank.torch.save(tmp_path / "step-4", state, tables_url=url)
+    embank.torch.resume(tmp_path / "step-2", state, tables="roll back")
+    assert torch.equal(weight_of(table), saved)

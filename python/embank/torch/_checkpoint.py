@@ -42,7 +42,8 @@ def save(
         state: Models, optimizers, schedulers and anything else with a ``state_dict``, and plain
             values such as the step. Rank 0's are saved.
         tables_url: Where the *servers* write the rows: ``s3://...``, or a folder that they all
-            see. By default ``folder/tables``.
+            see. By default ``folder/tables``. Other folders' saves may need what is at a URL that
+            you give, so old checkpoints stay there until you call :func:`embank.prune_checkpoints`.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Example::
@@ -50,7 +51,7 @@ def save(
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
     tables, ranks = _tables_of(state), _Ranks(group)
-    url = tables_url or str(Path(folder).absolute() / "tables")
+    url = tables_url or _own_tables(folder)
 
     def flush() -> None:
         for table in tables:
@@ -61,9 +62,10 @@ def save(
         plain = {key: value for key, value in state.items() if key not in stateful}
         client = tables[0].client
         checkpoint = client.checkpoint(url).id
-        saved = {"stateful": stateful, "plain": plain, "url": url, "checkpoint": checkpoint}
+        saved = {"stateful": stateful, "plain": plain, "url": tables_url, "checkpoint": checkpoint}
         _replace_file(Path(folder) / _DENSE_FILE, saved)
-        prune_checkpoints(url, keep=1)
+        if not tables_url:
+            prune_checkpoints(url, keep=1)
 
     ranks.on_all(flush)
     ranks.on_first(write)
@@ -82,10 +84,11 @@ def resume(
         folder: As given to :func:`save`. Only rank 0 reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
-            ``"roll back"`` restores the tables too, so that no step counts twice. It starts a new
-            history: any other worker on the cluster, such as a survivor of the old job, gets
-            :class:`embank.HistoryChanged`. ``"keep going"`` leaves the tables as they are, which
-            is instant; the steps since the save then reach the rows a second time.
+            ``"roll back"`` restores the tables too, so that no step counts twice: all that the
+            cluster had at the save, other jobs' as well. It starts a new history: any other worker
+            on the cluster, such as a survivor of the old job, gets :class:`embank.HistoryChanged`.
+            ``"keep going"`` leaves the tables as they are, which is instant; the steps since the
+            save then reach the rows a second time.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -113,7 +116,8 @@ def resume(
                 target.load_state_dict(saved["stateful"][key])
 
     def restore() -> None:
-        handles[0].client.restore(saved["url"], checkpoint=saved["checkpoint"], overwrite=True)
+        url = saved["url"] or _own_tables(folder)
+        handles[0].client.restore(url, checkpoint=saved["checkpoint"], overwrite=True)
 
     def reopen() -> None:
         for table in handles:
@@ -162,6 +166,11 @@ class _Ranks:
         for failure in (own, *errors):
             if failure is not None:
                 raise failure
+
+
+def _own_tables(folder: str | os.PathLike[str]) -> str:
+    """Never stored, since a folder may be moved and another run may take its place."""
+    return str(Path(folder).absolute() / "tables")
 
 
 def _tables_of(state: Mapping[str, Any]) -> list[Table]:
