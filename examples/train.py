@@ -55,7 +55,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--wire", choices=["f32", "int8"], default="f32")
     add("--prefetch", type=int, default=1, help="batches to look ahead (default: %(default)s)")
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
-    add("--tables-url", help="where the servers save the rows (default: inside that folder)")
+    add("--tables-url", help="where servers save the rows, never pruned (default: inside that folder)")
     add("--save-every", type=int, default=1000, help="steps (default: %(default)s)")
     add("--on-restart", choices=["roll back", "keep going"], default="roll back", help="the table")
     add("--report", type=Path, help="write the scores and every rank's counts here, as JSON")

@@ -106,6 +106,9 @@ class Table:
         once, in the background. The call waits only while a row is at its write bound (or, under
         `adaptive`, too far beyond its budget) or the buffers are full.
 
+        What a signal handler raises, as on Ctrl-C, is the exception: Python may deliver it just after
+        the gradients were accepted. `stats().updates_accepted` tells.
+
         Args:
             ids: The rows to update.
             gradients: Finite floats of shape `lines + (dim,)`.

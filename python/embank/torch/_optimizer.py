@@ -61,7 +61,8 @@ class Optimizer(torch.optim.Optimizer):
         """Hands the pending gradients to their tables, which send them in the background.
 
         A gradient is pushed once and then forgotten. If this raises, those not yet accepted are
-        kept: call it again, or drop them with :meth:`zero_grad`.
+        kept: call it again, or drop them with :meth:`zero_grad`. After Ctrl-C, drop them: it may
+        strike between a gradient's being accepted and forgotten.
         """
         loss = None
         if closure is not None:
