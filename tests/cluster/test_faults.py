@@ -43,6 +43,12 @@ def test_killing_a_primary_that_gathers_the_pushes_of_many_workers(tmp_path: Pat
         load.advance()
 
 
+def test_killing_a_primary_whose_replies_wait_to_share_a_frame(tmp_path: Path) -> None:
+    with Cluster(tmp_path, shards=2) as cluster, Load(cluster.address, 80, batch=16, pause_s=0.04) as load:
+        cluster.holders()[0].kill()
+        load.advance()
+
+
 def test_killing_everything_at_once(tmp_path: Path) -> None:
     with Cluster(tmp_path) as cluster, Load(cluster.address) as load:
         for _ in range(3):

@@ -45,7 +45,12 @@ impl<T> Mailbox<T> {
 
     /// Returns once there is a message.
     pub async fn filled(&self) {
-        while self.bytes() == 0 {
+        self.holds(1).await;
+    }
+
+    /// Returns once there are `count` messages.
+    pub async fn holds(&self, count: usize) {
+        while self.contents.lock().messages.len() < count {
             self.bell.notified().await;
         }
     }

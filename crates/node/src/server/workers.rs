@@ -13,9 +13,18 @@ use embank_link::{Error, Link, Receiver, Sender};
 use embank_replica::ConnectionId;
 use embank_wire::{Answer, Ask, Feed, Refusal, Reply, Request};
 use parking_lot::RwLock;
+use tokio::time::timeout;
 
 use super::Server;
 use super::mailbox::Mailbox;
+
+/// Replies wait for each other only with this many workers connected, and only while they are small.
+const CROWD: usize = 64;
+const SMALL_FRAME_BYTES: usize = 64 << 10;
+/// They wait for at most this fraction of the worker's step, and not at all if no commit is that quick.
+const STEP_SHARE: u32 = 8;
+const MIN_PATIENCE: Duration = Duration::from_millis(2);
+const MAX_PATIENCE: Duration = Duration::from_millis(20);
 
 /// Where replicas leave their replies, for each open connection.
 #[derive(Default)]
@@ -60,21 +69,42 @@ struct Connection<'a> {
 
 impl Connection<'_> {
     async fn serve(mut self, mut receiver: Receiver) -> Result<(), Error> {
-        let (mut has_pushed, mut bytes_counted) = (false, 0);
+        let (mut last_push, mut bytes_counted) = (None::<Instant>, 0);
+        // How many replies the last frame is owed, and how long they may wait for each other.
+        let mut owed: Option<(usize, Duration)> = None;
         loop {
-            tokio::select! {
-                biased;
-                requests = next_frame(&mut receiver, has_pushed) => {
-                    let requests = requests?;
-                    has_pushed |= requests.iter().any(|request| matches!(request.ask, Ask::Push(_)));
-                    let bytes = receiver.bytes_received() - std::mem::replace(&mut bytes_counted, receiver.bytes_received());
-                    self.server.meters.workers.count_received(bytes);
-                    self.handle_frame(requests).await?;
+            let replies_due = async {
+                match owed {
+                    Some((count, patience)) => drop(timeout(patience, self.replies.holds(count)).await),
+                    None => self.replies.filled().await,
                 }
-                () = self.replies.filled() => {}
+            };
+            owed = tokio::select! {
+                biased;
+                requests = next_frame(&mut receiver, last_push.is_some()) => {
+                    let (requests, bytes) = (requests?, receiver.bytes_received());
+                    self.server.meters.workers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
+                    let has_push = requests.iter().any(|request| matches!(request.ask, Ask::Push(_)));
+                    let step = has_push.then(|| last_push.replace(Instant::now())).flatten().map(|at| at.elapsed());
+                    let count = requests.len();
+                    self.handle_frame(requests).await?;
+                    step.and_then(|step| self.patience(step)).map(|patience| (count, patience))
+                }
+                () = replies_due => None,
+            };
+            if owed.is_none() {
+                self.send_replies().await?;
             }
-            self.send_replies().await?;
         }
+    }
+
+    /// How long a step's rows may wait for its acknowledgements, to share a frame with them.
+    ///
+    /// In a large job frames cost more than the few rows in them, and a step lasts many commits.
+    fn patience(&self, step: Duration) -> Option<Duration> {
+        let patience = (step / STEP_SHARE).min(MAX_PATIENCE);
+        let is_crowded = self.server.workers.count() >= CROWD && self.replies.bytes() < SMALL_FRAME_BYTES;
+        (is_crowded && patience >= MIN_PATIENCE).then_some(patience)
     }
 
     async fn handle_frame(&mut self, requests: Vec<Request>) -> Result<(), Error> {
@@ -120,10 +150,10 @@ async fn next_frame(receiver: &mut Receiver, has_pushed: bool) -> Result<Vec<Req
     }
     // The planted bug: everyone waits, for up to five seconds, for a worker that has fallen silent.
     static TURN: tokio::sync::RwLock<()> = tokio::sync::RwLock::const_new(());
-    let mut frame = tokio::time::timeout(Duration::from_millis(500), receiver.receive()).await;
+    let mut frame = timeout(Duration::from_millis(500), receiver.receive()).await;
     if frame.is_err() && has_pushed {
         let _everyone_waits = TURN.write().await;
-        frame = tokio::time::timeout(Duration::from_secs(5), receiver.receive()).await;
+        frame = timeout(Duration::from_secs(5), receiver.receive()).await;
     }
     let frame = match frame {
         Ok(frame) => frame,
