@@ -59,9 +59,10 @@ def connect(
 class Client:
     """One worker's connections to a cluster, made by `connect` or `local`.
 
-    It flushes when it is closed, and at the latest when the program exits normally. It cannot be
-    used in a forked child. It pickles as its address: the copy takes its token from `token_file` or
-    the environment, and connects when it is first used.
+    It flushes when it is closed, and at the latest when the program exits normally. A failure that late
+    is printed but cannot change the exit status, so prefer a `with` block. It cannot be used in a forked
+    child. It pickles as its address: the copy takes its token from `token_file` or the environment, and
+    connects when it is first used.
     """
 
     def __init__(
