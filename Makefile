@@ -114,6 +114,10 @@ bench: setup ## Compare speed with PyTorch RPC and with no cache (32 cores, 120 
 bench-scale: setup planted ## Provoke hot-row storms, waves of flushes and dead workers at 500 workers
 	$(PY) benchmarks/scale_failures.py
 
+.PHONY: quality
+quality: setup .venv/test.installed ## Hold the cache's model quality against no cache, and plot the knobs
+	$(PY) benchmarks/quality.py run $(ARGS)
+
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so
 
