@@ -122,7 +122,7 @@ rows mature: at 64 workers, three times the samples took them from 5.1x to 6.3x,
 
 ## What is still weak
 
-- The warning misses the control with no windows (+1.6%, sway 2.9 against 2.2 for the default): that run's harm is done in a
+- The warning misses the control with no windows (+1.6%, sway 2.9 against 2.2 for the default): probably its harm is done in a
   few dozen steps. It fires for the other two. It also fires for `safety=14` at 500 workers, which costs only 0.02%.
 - Adam with a cache *beats* Adam without one by 0.2%, probably because longer windows lower the hot rows' rate. Its calibration
   varies by 7% from run to run.
