@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::framed::{Receiver, Sender};
-use crate::security::Security;
+use crate::security::{MAX_HELLO_BYTES, Security};
 use crate::{Error, Link, tls};
 
 /// How long either side gives the whole handshake.
@@ -21,8 +21,6 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a caller's packets may go unanswered until it is let in. The peer's kernel answers them
 /// however busy its process is, so this tells a broken path from a slow node, which gets [`PATIENCE`].
 const PATIENCE_WITH_PATH: Duration = Duration::from_millis(1_500);
-/// The largest frame that is read from a peer who has not proved anything yet.
-pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
 /// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// A node's link breaks once bytes go unacknowledged for this long. TCP's own retries get minutes

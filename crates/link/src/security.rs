@@ -11,9 +11,10 @@ use embank_wire::{Hello, Role, Secret, Welcome};
 use rustls::{ClientConfig, ServerConfig};
 use subtle::ConstantTimeEq;
 
-use crate::handshake::MAX_HELLO_BYTES;
 use crate::{Error, tls};
 
+/// The largest frame that is read from a peer who has not proved anything yet.
+pub(crate) const MAX_HELLO_BYTES: usize = 4 << 10;
 const MAX_TOKEN_BYTES: usize = MAX_HELLO_BYTES / 2;
 
 /// Where to find tokens and certificates. There is no flag for a token itself, because everyone on a

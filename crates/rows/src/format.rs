@@ -6,8 +6,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use crate::invalid::Invalid;
 use crate::lanes::{largest_magnitude, random_bits, unit, vectorised};
-use crate::table::Invalid;
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
 const ROUNDER: f32 = 1.5 * (1 << 23) as f32;

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::RowId;
+use crate::invalid::{Invalid, require};
 use crate::lanes::{random_bits, unit, vectorised};
-use crate::table::{Invalid, require};
 
 /// How the rows of a table start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::invalid::{Invalid, require};
 use crate::lanes::{accumulate, largest_magnitude, mean_of, vectorised};
-use crate::table::{Invalid, require};
 
 /// The largest magnitude allowed in one update's gradient.
 pub const MAX_GRADIENT: f32 = 1e12;

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::crowd::Crowd;
 use crate::ids::{RowId, Version};
+use crate::invalid::{Invalid, require};
 use crate::optimizer::Optimizer;
-use crate::table::{Invalid, TableSpec, require};
+use crate::table::TableSpec;
 
 /// An announcement goes to every worker, so it pays only if marks are this many rounds apart.
 const ROUNDS_WORTH_ANNOUNCING: u64 = 2;

@@ -4,26 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::RowId;
 use crate::init::Init;
+use crate::invalid::{Invalid, require};
 use crate::optimizer::Optimizer;
 
 /// The widest row allowed.
 pub const MAX_DIM: usize = 1 << 16;
-
-/// A setting or an argument that cannot be used, and why.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Invalid(pub String);
-
-/// Returns [`Invalid`] unless the condition holds. A comparison with NaN does not hold.
-macro_rules! require {
-    ($condition:expr, $($message:tt)+) => {
-        let holds: bool = $condition;
-        if !holds {
-            return Err($crate::Invalid(format!($($message)+)));
-        }
-    };
-}
-pub(crate) use require;
 
 /// The shape and arithmetic of a table's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,9 @@ use embank_rows::RowId;
 
 use crate::frame::Malformed;
 
+/// The most bytes of rows in one push or one answer to a read. Workers split what is larger.
+pub const MAX_ROWS_BYTES: usize = 16 << 20;
+
 #[inline]
 pub(crate) fn put(column: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {

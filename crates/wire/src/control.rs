@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::activity::WorkerReport;
 use crate::cluster::{Catalog, ClusterId, Routes, ServerId, Table};
 use crate::status::Status;
+pub use crate::transfer::Census;
 use crate::transfer::{Transfer, Transferred};
 
 /// To a coordinator, from a worker or an operator.
@@ -91,13 +92,4 @@ pub enum ServerAnswer {
     Refused(String),
     /// Try again, wherever the routes then point.
     Unavailable(String),
-}
-
-/// What a table holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
-    /// Rows that have been written.
-    pub rows: u64,
-    /// The sum of their versions, which is the number of updates applied.
-    pub versions: u64,
 }

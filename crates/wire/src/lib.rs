@@ -20,6 +20,7 @@ pub mod transfer;
 mod worker;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, Table};
+pub use columns::MAX_ROWS_BYTES;
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
@@ -27,6 +28,6 @@ pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRows, WantedRowsBuild
 pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder};
 pub use time::Time;
 pub use worker::{
-    Answer, Ask, Feed, MAX_ROWS_BYTES, Push, Read, Refusal, Reply, Request, RequestId, Rows, Sequence,
-    Subject, Target, WriterId,
+    Answer, Ask, Feed, Push, Read, Refusal, Reply, Request, RequestId, Rows, Sequence, Subject, Target,
+    WriterId,
 };

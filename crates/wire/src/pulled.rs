@@ -4,9 +4,8 @@ use bytes::Bytes;
 use embank_rows::{Allowance, Format, RowId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::columns::{self, ensure};
+use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
-use crate::worker::MAX_ROWS_BYTES;
 
 /// The rows that a read asks for. A row with a held version is sent only if that is no longer good.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,9 +4,8 @@ use bytes::Bytes;
 use embank_rows::{Format, MAX_PUSHED_GRADIENT, RowId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::columns::{self, ensure};
+use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
-use crate::worker::MAX_ROWS_BYTES;
 
 /// What a push says about one row, besides its gradient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

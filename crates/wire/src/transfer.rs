@@ -8,7 +8,6 @@ use embank_rows::{TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
-use crate::control::Census;
 
 number! {
     /// Drawn at random by whoever starts a job.
@@ -115,4 +114,13 @@ pub struct RestoredTable {
     pub to: TableId,
     /// The floats in a row, with its optimizer's state.
     pub floats: u32,
+}
+
+/// What a table holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// Rows that have been written.
+    pub rows: u64,
+    /// The sum of their versions, which is the number of updates applied.
+    pub versions: u64,
 }

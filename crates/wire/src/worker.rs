@@ -10,9 +10,6 @@ use crate::cluster::{ClusterId, History, LogIndex};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
-/// The most bytes of rows in one push or one answer to a read. Workers split what is larger.
-pub const MAX_ROWS_BYTES: usize = 16 << 20;
-
 number! {
     /// One worker's stream of pushes to one table on one shard. It is the index of the log entry
     /// that opened it, so a writer that was closed can never be taken for a new one.
