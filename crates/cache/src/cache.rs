@@ -8,16 +8,14 @@ use embank_wire::{Answer, Ask, PushedRowsBuilder, Refusal, Subject, Table, Time}
 
 use crate::entry::{Entries, Slot};
 use crate::error::{Error, Lost};
-use crate::exact::Gathered;
 use crate::policy::Policy;
-use crate::reader::{Manner, Reader};
+use crate::reader::{CallId, Gathered, Manner, Reader};
 use crate::rules::Rules;
 use crate::settings::Settings;
-use crate::stats::Stats;
-use crate::steps::{CallId, Steps};
+use crate::stats::{Cause, Stats};
+use crate::steps::Steps;
 use crate::sway::Sway;
 use crate::sweep::Sweep;
-use crate::update::Cause;
 use crate::writer::Writer;
 
 /// How many of the largest batch may be in flight, and the fewest rows that may be.

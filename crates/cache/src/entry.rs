@@ -7,12 +7,9 @@
 use embank_rows::{Allowance, RowId, Version, mix, prefetch};
 use embank_wire::Time;
 
+pub(crate) use crate::index::Slot;
 use crate::index::{self, Index, Tag};
 use crate::pages::{Lines, Pages};
-use crate::policy;
-
-/// A row's place in [`Entries`].
-pub(crate) type Slot = u32;
 
 /// How many rows ahead a loop over slots prefetches.
 pub(crate) const AHEAD: usize = 8;
@@ -102,14 +99,10 @@ pub(crate) struct Entries {
 }
 
 impl Entries {
-    /// The most memory that one slot costs, wherever it is spent.
+    /// The most memory that one slot costs, here and in the queues that name it.
     pub fn bytes_per_row(dim: usize) -> usize {
         let queues = 3 * size_of::<Slot>();
-        size_of::<Entry>()
-            + 2 * dim * size_of::<f32>()
-            + index::BYTES_PER_ROW
-            + policy::BYTES_PER_ROW
-            + queues
+        size_of::<Entry>() + 2 * dim * size_of::<f32>() + index::BYTES_PER_ROW + queues
     }
 
     /// No slots yet. There will be about `capacity`, and with none no gradient is ever buffered.

@@ -8,19 +8,11 @@ use embank_wire::{Found, Time, WantedRows, WantedRowsBuilder};
 use crate::cache::Cache;
 use crate::entry::Standing;
 use crate::error::Error;
-use crate::reader::{Purpose, Question};
-use crate::steps::CallId;
+use crate::reader::{CallId, Gathered, Purpose, Question};
 
 /// An exact read under way, until it is ready or given to [`Cache::cancel_read`].
 #[must_use]
 pub struct ExactRead(CallId);
-
-/// The rows of an exact read that have come so far.
-pub(crate) struct Gathered {
-    values: Vec<f32>,
-    versions: Vec<Version>,
-    missing: usize,
-}
 
 impl Cache {
     /// Starts to read the batch's distinct rows from their shards. Buffered updates are not in them.

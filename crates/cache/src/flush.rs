@@ -8,7 +8,7 @@ use embank_wire::Time;
 use crate::cache::Cache;
 use crate::entry::{AHEAD, Standing};
 use crate::error::{Error, Lost};
-use crate::update::Cause;
+use crate::stats::Cause;
 use crate::writer::Outcome;
 
 /// A flush under way. It holds nothing, so it can simply be dropped.

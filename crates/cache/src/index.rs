@@ -7,7 +7,8 @@
 
 use embank_rows::prefetch;
 
-use crate::entry::Slot;
+/// A row's place among the entries.
+pub(crate) type Slot = u32;
 
 /// The most that the index spends on one row: it doubles when half full.
 pub(crate) const BYTES_PER_ROW: usize = 4 * size_of::<Bucket>();

@@ -15,8 +15,8 @@ use crate::entry::{AHEAD, Entry, Slot, Standing};
 use crate::error::Error;
 use crate::reader::{Purpose, Question, Ticket};
 use crate::rules;
+use crate::stats::Cause;
 use crate::steps::{self, Step};
-use crate::update::Cause;
 
 /// A lookup under way. It pins its rows until it is ready or given to [`Cache::cancel_lookup`].
 #[must_use]

@@ -5,14 +5,18 @@
 
 use std::collections::VecDeque;
 
-use embank_rows::number;
+use embank_rows::{Version, number};
 use embank_wire::{LogIndex, Read, RequestId, Rows, Sequence, Time, WantedRows};
 
 use crate::entry::{Entries, Entry, Slot, Standing};
 use crate::pace::Pace;
 use crate::stats::Stats;
-use crate::steps::CallId;
 use crate::writer::{Incarnation, Writer};
+
+number! {
+    /// The call on whose behalf a read is made.
+    CallId(u64)
+}
 
 number! {
     /// A read's place among those for its shard. It stays the same through retries.
@@ -31,6 +35,13 @@ pub(crate) enum Purpose {
     Copies { slots: Vec<Slot>, after_own_pushes: bool },
     /// To fill these places of an exact read.
     Exact { places: Vec<u32> },
+}
+
+/// The rows of an exact read that have come so far.
+pub(crate) struct Gathered {
+    pub values: Vec<f32>,
+    pub versions: Vec<Version>,
+    pub missing: usize,
 }
 
 /// How every read of a table is made.

@@ -6,6 +6,7 @@ use embank_rows::{Format, Invalid};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entries;
+use crate::policy;
 
 /// Buffered gradients are sent by a timer, which cannot be trusted with less.
 const LEAST_MAX_AGE: Duration = Duration::from_millis(10);
@@ -44,7 +45,7 @@ impl Default for Settings {
 impl Settings {
     /// Refuses settings that could not be kept on a table with rows of `dim`.
     pub fn check(&self, dim: usize) -> Result<(), Invalid> {
-        let row_bytes = Entries::bytes_per_row(dim) as u64;
+        let row_bytes = bytes_per_row(dim);
         if (1..row_bytes).contains(&self.cache_bytes) {
             return Err(Invalid(format!(
                 "cache_bytes={} cannot hold one row, which takes {row_bytes} bytes with its gradient \
@@ -64,6 +65,11 @@ impl Settings {
 
     /// How many rows of `dim` fit.
     pub fn rows(&self, dim: usize) -> usize {
-        (self.cache_bytes / Entries::bytes_per_row(dim) as u64).min(1 << 30) as usize
+        (self.cache_bytes / bytes_per_row(dim)).min(1 << 30) as usize
     }
+}
+
+/// The most memory that one cached row costs, wherever it is spent.
+fn bytes_per_row(dim: usize) -> u64 {
+    (Entries::bytes_per_row(dim) + policy::BYTES_PER_ROW) as u64
 }

@@ -3,6 +3,16 @@
 use embank_wire::Histogram;
 use serde::{Deserialize, Serialize};
 
+/// Why a gradient is pushed.
+#[derive(Clone, Copy)]
+pub(crate) enum Cause {
+    Uncached,
+    AtBound,
+    Aged,
+    Evicted,
+    Flushed,
+}
+
 /// Where lookups were served, why rows moved, how stale they got and how long steps waited.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {

@@ -6,21 +6,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embank_rows::{Batch, ShardId, number};
+use embank_rows::{Batch, ShardId};
 
 use crate::entry::Slot;
-use crate::reader::Ticket;
+use crate::reader::{CallId, Ticket};
 
 /// The most steps that wait for their lookup, and the most that wait for their update.
 const MOST_WAITING: usize = 64;
 /// Evaluation looks up and never updates. Its steps are let go beyond this many of the largest batch.
 const BATCHES_AWAITING_UPDATE: usize = 2;
 const BATCHES_A_PERIOD: usize = 256;
-
-number! {
-    /// The call on whose behalf a read is made.
-    CallId(u64)
-}
 
 pub(crate) struct Step {
     pub id: CallId,

@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use embank_wire::Time;
 
-use crate::cache::Cache;
-use crate::update::Cause;
-
 /// A hand that passes every slot within `max_age`, and sends what is buffered there.
 ///
 /// It moves evenly from the start, so workers that begin together cause no wave when `max_age`
@@ -18,7 +15,7 @@ pub(crate) struct Sweep {
 }
 
 impl Sweep {
-    const TICKS_A_TURN: u64 = 2048;
+    pub const TICKS_A_TURN: u64 = 2048;
     /// Updates move the hand. A timer does so only when there has been none for this many ticks.
     const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
 
@@ -33,19 +30,10 @@ impl Sweep {
     }
 
     /// Moves the hand, and returns the parts of the slots that it passed.
-    fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
+    pub fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
         let stride = if embank_planted::is_on("flushes-in-lockstep") { Self::TICKS_A_TURN } else { 1 };
         let end = now.0 / self.tick_nanos / stride * stride + 1;
         let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
         (start..end).map(|tick| (tick % Self::TICKS_A_TURN) as usize)
-    }
-}
-
-impl Cache {
-    /// Queues the gradients that the hand has passed by now.
-    pub(crate) fn sweep_aged(&mut self, now: Time) {
-        for part in self.sweep.advance(now) {
-            self.make_part_due(part, Sweep::TICKS_A_TURN as usize, Cause::Aged);
-        }
     }
 }

@@ -13,21 +13,13 @@ use crate::cache::Cache;
 use crate::entry::{AHEAD, Slot, Standing};
 use crate::error::Error;
 use crate::rules;
+use crate::stats::Cause;
 use crate::steps::{self, Step};
+use crate::sweep::Sweep;
 use crate::writer::Line;
 
 /// Buffered gradients go at the newest rate, unless it changes by more than this factor at once.
 const LARGE_RATE_CHANGE: f32 = 1.5;
-
-/// Why a gradient is pushed.
-#[derive(Clone, Copy)]
-pub(crate) enum Cause {
-    Uncached,
-    AtBound,
-    Aged,
-    Evicted,
-    Flushed,
-}
 
 /// A push being put together.
 struct Draft {
@@ -208,6 +200,13 @@ impl Cache {
             }
         }
         cause
+    }
+
+    /// Queues the gradients that the hand has passed by now.
+    pub(crate) fn sweep_aged(&mut self, now: Time) {
+        for part in self.sweep.advance(now) {
+            self.make_part_due(part, Sweep::TICKS_A_TURN as usize, Cause::Aged);
+        }
     }
 
     /// Queues the buffered gradients of every `parts`th slot, from slot `part`.

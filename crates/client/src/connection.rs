@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::router::Event;
+use crate::event::{ConnectionId, Event};
 
 /// A server that owes an answer and sends nothing for this long is dialled again. After a partition
 /// TCP would recover too, but only when its retransmission timer, by then very long, next fires.
@@ -39,10 +39,6 @@ pub(crate) struct Dialler {
     pub events: mpsc::Sender<Event>,
     pub traffic: Arc<Mutex<Traffic>>,
 }
-
-/// Names a connection, and so tells its news from a predecessor's. Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ConnectionId(u64);
 
 /// The router's end of a connection. Dropping it closes the socket.
 pub(crate) struct Connection {

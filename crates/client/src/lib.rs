@@ -23,6 +23,7 @@
 mod client;
 mod connection;
 mod error;
+mod event;
 mod operator;
 mod options;
 mod report;

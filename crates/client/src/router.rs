@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_rows::ShardId;
-use embank_wire::{Reply, Routes, Time};
+use embank_wire::{Routes, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{Connection, ConnectionId, Dialler};
+use crate::connection::{Connection, Dialler};
+use crate::event::{ConnectionId, Event};
 use crate::options::backoff;
 use crate::shared::Shared;
 use crate::state::{Reach, State};
@@ -22,16 +23,6 @@ use crate::watch::watch;
 /// At this many unhandled events, connections stop reading.
 const MAX_EVENTS: usize = 1024;
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-
-/// What the router hears from its tasks.
-pub(crate) enum Event {
-    Routes(Routes),
-    /// Why no coordinator is being followed, or `None` once one is.
-    Coordinator(Option<String>),
-    Connected(ConnectionId),
-    Replies(ConnectionId, Vec<Reply>),
-    Disconnected(ConnectionId, String),
-}
 
 /// Runs until the client is closed.
 pub(crate) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: Routes) {

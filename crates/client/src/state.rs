@@ -8,8 +8,9 @@ use embank_cache::{Awaited, Cache, Lost, Settings, Stats};
 use embank_rows::{ShardId, TableId};
 use embank_wire::{Ask, ClusterId, History, Refusal, Reply, Request, Routes, Table, Target, Time};
 
-use crate::connection::{ConnectionId, Outbox};
+use crate::connection::Outbox;
 use crate::error::{Error, Result};
+use crate::event::ConnectionId;
 
 /// How long an update's pushes wait for the next step's reads, so that both share a frame.
 const LINGER: Duration = Duration::from_millis(1);

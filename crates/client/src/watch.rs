@@ -12,9 +12,9 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Result};
+use crate::event::Event;
 use crate::options::backoff;
 use crate::report::Reporter;
-use crate::router::Event;
 use crate::shared::Shared;
 
 /// Three missed heartbeats. A coordinator may die with a primary, and then this is part of the stall.

@@ -1,0 +1,17 @@
+//! What the router's tasks tell it.
+
+use embank_wire::{Reply, Routes};
+
+/// News of the coordinators, or of one connection to a server.
+pub(crate) enum Event {
+    Routes(Routes),
+    /// Why no coordinator is being followed, or `None` once one is.
+    Coordinator(Option<String>),
+    Connected(ConnectionId),
+    Replies(ConnectionId, Vec<Reply>),
+    Disconnected(ConnectionId, String),
+}
+
+/// Names a connection, and so tells its news from a predecessor's. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ConnectionId(pub u64);
