@@ -6,7 +6,6 @@ use std::time::Duration;
 use embank_rows::ShardId;
 use embank_store::Command;
 use embank_wire::{Refusal, Reply, ServerId};
-use serde::{Deserialize, Serialize};
 
 use crate::message::{Message, PeerMessage};
 
@@ -55,20 +54,6 @@ impl Default for Config {
 /// Tells workers' connections apart, so that replies find their way back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
-
-/// Whether the server can take more. A shard refuses writes while either holder lacks room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
-    /// It is within its memory budget.
-    pub memory: bool,
-    /// Its disk has more than the reserve free.
-    pub disk: bool,
-}
-
-impl Room {
-    /// Room for everything.
-    pub const AMPLE: Self = Self { memory: true, disk: true };
-}
 
 /// Something for the driver to do.
 #[derive(Debug)]

@@ -11,8 +11,8 @@ use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Refusal, ServerId};
 
 use crate::Core;
-use crate::interface::Room;
 use crate::message::Message;
+use crate::message::Room;
 use crate::progress::Progress;
 
 /// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.

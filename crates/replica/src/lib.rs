@@ -9,6 +9,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod caller;
 mod copy;
 mod follow;
 mod interface;
@@ -30,14 +31,15 @@ use embank_shard::{Entry, Shard};
 use embank_store::{Completion, Recovered};
 use embank_wire::{Epoch, Refusal, Request, ServerId, Time};
 
+use crate::caller::Caller;
 use crate::follow::Follow;
 use crate::interface::Outbox;
-pub use crate::interface::{Config, ConnectionId, Output, Room, Stats};
+pub use crate::interface::{Config, ConnectionId, Output, Stats};
 use crate::lead::Lead;
 use crate::log::Log;
-pub use crate::message::PeerMessage;
 use crate::message::{Ack, Message};
-use crate::serve::{Caller, Service};
+pub use crate::message::{PeerMessage, Room};
+use crate::serve::Service;
 use crate::state::State;
 
 /// How many failure timeouts a sync may take before the disk counts as stalled.

@@ -10,7 +10,6 @@ use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::interface::Room;
 use crate::shape::Shape;
 
 /// From one replica of a shard to another.
@@ -131,4 +130,18 @@ impl Ack {
             chunks: None,
         }
     }
+}
+
+/// Whether the server can take more. A shard refuses writes while either holder lacks room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// It is within its memory budget.
+    pub memory: bool,
+    /// Its disk has more than the reserve free.
+    pub disk: bool,
+}
+
+impl Room {
+    /// Room for everything.
+    pub const AMPLE: Self = Self { memory: true, disk: true };
 }

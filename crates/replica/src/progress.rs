@@ -7,9 +7,9 @@ use embank_placement::{Member, RowsHeld};
 use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::copy::Copier;
-use crate::interface::Room;
 use crate::lag::Lag;
 use crate::log::{Cursor, weight};
+use crate::message::Room;
 use crate::message::{Ack, Append, Message, Probe, Stamp};
 use crate::{Core, DISK_PATIENCE};
 

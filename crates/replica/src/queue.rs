@@ -10,7 +10,7 @@ use std::ops::Bound;
 use embank_shard::Entry;
 use embank_wire::{Refusal, WriterId};
 
-use crate::serve::Caller;
+use crate::caller::Caller;
 
 /// Requests for a writer have this place, and go first. No real writer is named 0.
 const OPENING: WriterId = WriterId(0);

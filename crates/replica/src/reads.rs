@@ -8,8 +8,8 @@ use embank_shard::{Shard, WriterState};
 use embank_wire::{Answer, Read, Refusal, Sequence, Time};
 
 use crate::Core;
+use crate::caller::{Caller, HOLD_PATIENCE};
 use crate::lead::Lead;
-use crate::serve::{Caller, HOLD_PATIENCE};
 
 #[derive(Default)]
 pub(crate) struct Reads {

@@ -5,10 +5,11 @@
 
 use embank_placement::ClusterMap;
 use embank_shard::Entry;
-use embank_wire::{Answer, Ask, Catalog, ClusterId, History, Refusal, Reply, Request, Subject, Target};
+use embank_wire::{Ask, Catalog, ClusterId, Refusal, Request};
 
 use crate::Core;
-use crate::interface::{ConnectionId, Outbox, Output};
+use crate::caller::Caller;
+use crate::interface::{ConnectionId, Outbox};
 use crate::lead::Lead;
 use crate::queue::Write;
 use crate::reads::Reads;
@@ -16,8 +17,6 @@ use crate::writes::Writes;
 
 /// Counted for each held request on top of its rows.
 const REQUEST_OVERHEAD: usize = 256;
-/// How many failure timeouts a request is held for.
-pub(crate) const HOLD_PATIENCE: u32 = 2;
 
 pub(crate) struct Service {
     cluster: ClusterId,
@@ -26,13 +25,6 @@ pub(crate) struct Service {
     catalog_logged: u64,
     writes: Writes,
     reads: Reads,
-}
-
-/// Whom an answer is for.
-#[derive(Clone, Copy)]
-pub(crate) enum Caller {
-    Worker { connection: ConnectionId, target: Target, history: History, subject: Subject },
-    Operator { ticket: u64 },
 }
 
 impl Service {
@@ -112,26 +104,5 @@ impl Service {
 
     pub fn held_bytes(&self) -> usize {
         self.writes.held.bytes + self.reads.held_bytes
-    }
-}
-
-impl Caller {
-    pub fn answer(self, answer: Answer, out: &mut Outbox) {
-        if let Self::Worker { connection, target, .. } = self {
-            out.push(Output::Reply(connection, Reply { target, answer }));
-        }
-    }
-
-    pub fn refuse(self, refusal: Refusal, out: &mut Outbox) {
-        match refusal {
-            Refusal::Busy => out.stats.refused_busy += 1,
-            Refusal::Full(_) => out.stats.refused_full += 1,
-            Refusal::Invalid(_) => out.stats.invalid += 1,
-            _ => {}
-        }
-        match self {
-            Self::Worker { subject, .. } => self.answer(Answer::Refused { subject, refusal }, out),
-            Self::Operator { ticket } => out.push(Output::Submitted(ticket, Err(refusal))),
-        }
     }
 }

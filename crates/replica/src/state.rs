@@ -13,8 +13,9 @@ use embank_shard::{Entry, Loader, Scan, Settings, Shard};
 use embank_store::{Command, Completion, Recovered, SegmentSpan};
 use embank_wire::{LogIndex, Time};
 
-use crate::interface::{Config, Outbox, Room, time_for};
+use crate::interface::{Config, Outbox, time_for};
 use crate::log::{Cursor, Log, weight};
+use crate::message::Room;
 
 /// How long to wait after the disk had no room for a segment.
 const RETRY_SEGMENT: Duration = Duration::from_secs(5);

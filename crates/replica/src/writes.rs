@@ -11,10 +11,10 @@ use embank_shard::{Entry, Shard, WriterState};
 use embank_wire::{Answer, LogIndex, Refusal, Sequence, Subject, Time, WriterId};
 
 use crate::Core;
+use crate::caller::{Caller, HOLD_PATIENCE};
 use crate::interface::Output;
 use crate::lead::Lead;
 use crate::queue::{Queue, Write};
-use crate::serve::{Caller, HOLD_PATIENCE};
 
 /// Writes are gathered until there are enough for this many commits to take one from every writer.
 const COMMITS_PER_ROUND: usize = 16;

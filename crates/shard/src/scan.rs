@@ -14,7 +14,8 @@ use embank_wire::{Catalog, LogIndex, Malformed, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
-use crate::shard::{Settings, Shard};
+use crate::settings::Settings;
+use crate::shard::Shard;
 use crate::table::Traffic;
 use crate::writers::Writers;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Format, RowId, ShardId, TableId, Version, check_rate, mix};
+use embank_rows::{Format, RowId, TableId, Version, check_rate, mix};
 use embank_store::{RowStore, Slot};
 use embank_wire::{
     Catalog, Feed, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, Rows, Sequence, WriterId, frame,
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::entry::{Applied, Entry, Outcome};
+use crate::settings::Settings;
 use crate::snapshot::Snapshots;
 use crate::table::{At, Table};
 use crate::writers::{WriterState, Writers};
@@ -20,30 +21,6 @@ const DIGEST_ONE_IN: u64 = 32;
 
 /// A table's workers are counted again after this many pushes, and whenever one comes or goes.
 const RECOUNT_EVERY: u64 = 64;
-
-/// Which shard this is, and the bounds on what it remembers.
-#[derive(Clone, Copy, Debug)]
-pub struct Settings {
-    /// Which shard.
-    pub shard: ShardId,
-    /// Out of how many.
-    pub shards: u32,
-    /// Keys the index. It changes no result, and should be random so that nobody can choose ids that collide.
-    pub hash_seed: u64,
-    /// How many announcements each table's feed remembers.
-    pub feed_ids: usize,
-    /// How many closed writers are remembered. Replicas must agree on it.
-    pub tombstones: usize,
-    /// A [`crate::Snapshot`] may hold this many bytes of rows, or a tenth of the shard if that is more.
-    pub snapshot_bytes: u64,
-}
-
-impl Settings {
-    /// The usual settings for `shard` out of `shards`.
-    pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
-        Self { shard, shards, hash_seed, feed_ids: 1 << 18, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
-    }
-}
 
 /// The size of one table on one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

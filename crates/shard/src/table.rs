@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 
 use crate::block::{RowBlock, RowBlockBuilder};
 use crate::feed::FeedRing;
-use crate::shard::Settings;
+use crate::settings::Settings;
 
 /// Fewer than the rows that are prefetched ahead, so that the header that names the window has arrived.
 const WINDOWS_AHEAD: usize = 4;

@@ -1,0 +1,36 @@
+//! Who waits for an answer, and how it reaches them.
+
+use embank_wire::{Answer, History, Refusal, Reply, Subject, Target};
+
+use crate::interface::{ConnectionId, Outbox, Output};
+
+/// How many failure timeouts a request is held for.
+pub(crate) const HOLD_PATIENCE: u32 = 2;
+
+/// Whom an answer is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    Worker { connection: ConnectionId, target: Target, history: History, subject: Subject },
+    Operator { ticket: u64 },
+}
+
+impl Caller {
+    pub fn answer(self, answer: Answer, out: &mut Outbox) {
+        if let Self::Worker { connection, target, .. } = self {
+            out.push(Output::Reply(connection, Reply { target, answer }));
+        }
+    }
+
+    pub fn refuse(self, refusal: Refusal, out: &mut Outbox) {
+        match refusal {
+            Refusal::Busy => out.stats.refused_busy += 1,
+            Refusal::Full(_) => out.stats.refused_full += 1,
+            Refusal::Invalid(_) => out.stats.invalid += 1,
+            _ => {}
+        }
+        match self {
+            Self::Worker { subject, .. } => self.answer(Answer::Refused { subject, refusal }, out),
+            Self::Operator { ticket } => out.push(Output::Submitted(ticket, Err(refusal))),
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! What a shard is told when it starts.
+
+use embank_rows::ShardId;
+
+/// Which shard this is, and the bounds on what it remembers.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Which shard.
+    pub shard: ShardId,
+    /// Out of how many.
+    pub shards: u32,
+    /// Keys the index. It changes no result, and should be random so that nobody can choose ids that collide.
+    pub hash_seed: u64,
+    /// How many announcements each table's feed remembers.
+    pub feed_ids: usize,
+    /// How many closed writers are remembered. Replicas must agree on it.
+    pub tombstones: usize,
+    /// A [`crate::Snapshot`] may hold this many bytes of rows, or a tenth of the shard if that is more.
+    pub snapshot_bytes: u64,
+}
+
+impl Settings {
+    /// The usual settings for `shard` out of `shards`.
+    pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
+        Self { shard, shards, hash_seed, feed_ids: 1 << 18, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
+    }
+}
