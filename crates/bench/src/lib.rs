@@ -6,6 +6,7 @@
 
 mod cluster;
 mod collector;
+mod dice;
 mod job;
 mod line;
 mod memory;

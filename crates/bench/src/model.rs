@@ -4,7 +4,7 @@
 //! of a sample's linear weights and of the dot products of all its pairs of rows. The loss is the log
 //! loss *summed* over the batch, so that many workers' gradients add up to the joint batch's.
 
-use crate::workload::Dice;
+use crate::dice::Dice;
 
 /// Every logit starts here, at about the rate at which people click.
 pub(crate) const BIAS: f32 = -1.5;

@@ -7,7 +7,8 @@ use embank_placement::{Change, ClusterMap, Coordinator, CoordinatorId, Placement
 use embank_rows::ShardId;
 use embank_wire::Time;
 
-use crate::env::{Clock, Env, Host, Input, Message};
+use crate::env::{Clock, Env, Input, Message};
+use crate::fault::Host;
 
 const TICK: Duration = Duration::from_millis(100);
 const RELOAD: Duration = Duration::from_millis(250);

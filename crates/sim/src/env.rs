@@ -12,20 +12,9 @@ use embank_wire::{Reply, Request, ServerId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fault::Fault;
+use crate::fault::{Fault, Host};
 use crate::oracle::Oracle;
 use crate::plan::Plan;
-
-/// A place where a process runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs, reason = "numbered from 0")]
-pub enum Host {
-    Server(usize),
-    Coordinator(usize),
-    Worker(usize),
-    /// The store that holds the map.
-    Etcd,
-}
 
 /// How often each thing of note happened.
 pub type Tally = BTreeMap<&'static str, u64>;

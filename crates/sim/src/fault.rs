@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use embank_placement::Change;
 use embank_replica::Room;
-use embank_store::Fs;
-use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
 
-use crate::coordinator;
-use crate::env::{Event, Host};
-use crate::server::ID_STRIDE;
-use crate::world::World;
+/// A place where a process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "numbered from 0")]
+pub enum Host {
+    Server(usize),
+    Coordinator(usize),
+    Worker(usize),
+    /// The store that holds the map.
+    Etcd,
+}
 
 /// A fault, its repair, or an operator's act. Servers are named by their hosts' numbers.
 #[derive(Clone, Debug)]
@@ -70,99 +73,4 @@ pub enum DiskFault {
     Corrupt,
     /// The last bit flips in each shard's segment, which is found out only while it loads.
     CorruptRows,
-}
-
-impl World {
-    /// Makes `fault` happen now.
-    pub fn inject(&mut self, fault: Fault) {
-        let env = &mut self.env;
-        env.trace(format_args!("{fault:?}"));
-        match fault {
-            Fault::Stop(server, how) => {
-                self.paused.remove(&Host::Server(server));
-                self.servers[server].stop(how, env);
-            }
-            Fault::Leave(server) => self.servers[server].leave(env),
-            Fault::Harm(server, how) => self.harm(server, how),
-            Fault::CopyDisk(server) => self.servers[server].old_copy = self.servers[server].copy_disk(),
-            Fault::FailDisk(server, writes) => {
-                let replicas =
-                    self.servers[server].process.iter_mut().flat_map(|process| process.replicas.values_mut());
-                replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(writes));
-            }
-            Fault::SlowDisk(server, delay) => self.servers[server].disk_delay = delay,
-            Fault::SetRoom(server, room) => self.servers[server].room = room,
-            Fault::Kill(host) => {
-                self.paused.remove(&host);
-                match host {
-                    Host::Coordinator(number) => self.coordinators[number] = None,
-                    Host::Worker(number) => self.workers[number].restart(env),
-                    Host::Server(_) | Host::Etcd => panic!("{host:?} cannot be killed in this way"),
-                }
-            }
-            Fault::Start(Host::Server(server)) => self.servers[server].start(env),
-            Fault::Start(Host::Coordinator(number)) => {
-                self.coordinators[number].get_or_insert_with(|| coordinator::Process::start(number, env));
-            }
-            Fault::Start(Host::Worker(_) | Host::Etcd) => {}
-            Fault::Pause(host) => {
-                self.paused.entry(host).or_default();
-            }
-            Fault::Resume(host) => {
-                for input in self.paused.remove(&host).into_iter().flatten() {
-                    env.schedule(Duration::ZERO, Event::Input(host, input));
-                }
-                env.wake(host, Duration::ZERO);
-            }
-            Fault::Cut(links) => env.cuts.extend(links),
-            Fault::Mend(links) => env.cuts.retain(|link| !links.contains(link)),
-            Fault::Ask(change) => {
-                self.coordinators
-                    .iter_mut()
-                    .flatten()
-                    .for_each(|process| process.wishes = vec![change.clone()]);
-            }
-        }
-    }
-
-    /// Every link, either way, between one of `hosts` and any other host.
-    pub fn links_around(&self, hosts: &[Host]) -> Vec<(Host, Host)> {
-        let others: Vec<Host> = self.hosts().filter(|host| !hosts.contains(host)).collect();
-        hosts
-            .iter()
-            .flat_map(|&one| others.iter().flat_map(move |&other| [(one, other), (other, one)]))
-            .collect()
-    }
-
-    fn harm(&mut self, number: usize, how: DiskFault) {
-        self.inject(Fault::Stop(number, Stop::PowerCut));
-        self.has_harmed_disk = true;
-        let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
-        match how {
-            DiskFault::Wipe => server.folders.clear(),
-            DiskFault::Replace => {
-                server.folders.clear();
-                server.old_copy.clear();
-                server.id.0 += ID_STRIDE;
-            }
-            DiskFault::RollBack => server.folders = server.old_copy.clone(),
-            DiskFault::CorruptRows => {
-                for fs in server.folders.values_mut() {
-                    if let Ok(bytes) = fs.size("segment") {
-                        fs.flip_bit("segment", bytes as usize * 8 - 1).expect("the file has a size");
-                    }
-                }
-            }
-            DiskFault::Corrupt => {
-                for fs in server.folders.values_mut() {
-                    let Some(name) = fs.list().ok().and_then(|names| names.choose(rng).cloned()) else {
-                        continue;
-                    };
-                    let bits = fs.size(&name).map_or(0, |bytes| bytes as usize * 8);
-                    let bit = (0..bits).choose(rng).unwrap_or_else(|| rng.random_range(0..8));
-                    fs.flip_bit(&name, bit).expect("the file was just listed");
-                }
-            }
-        }
-    }
 }

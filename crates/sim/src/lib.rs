@@ -10,6 +10,7 @@
 mod coordinator;
 mod env;
 mod fault;
+mod inject;
 mod nemesis;
 mod oracle;
 mod plan;
@@ -21,8 +22,8 @@ mod world;
 
 use std::panic::catch_unwind;
 
-pub use env::{Host, Tally};
-pub use fault::{DiskFault, Fault, Stop};
+pub use env::Tally;
+pub use fault::{DiskFault, Fault, Host, Stop};
 pub use plan::Plan;
 pub use world::World;
 

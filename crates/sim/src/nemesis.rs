@@ -10,8 +10,8 @@ use embank_replica::Room;
 use embank_wire::Table;
 use rand::Rng;
 
-use crate::env::{Event, Host};
-use crate::fault::{DiskFault, Fault, Stop};
+use crate::env::Event;
+use crate::fault::{DiskFault, Fault, Host, Stop};
 use crate::plan::pick;
 use crate::world::World;
 

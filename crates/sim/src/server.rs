@@ -11,8 +11,8 @@ use embank_store::{Command, Disk, DiskSettings, SimFs};
 use embank_wire::{LogIndex, Refusal, ServerId, Time};
 use rand::Rng;
 
-use crate::env::{Clock, Env, Event, Host, Input, Message};
-use crate::fault::Stop;
+use crate::env::{Clock, Env, Event, Input, Message};
+use crate::fault::{Host, Stop};
 
 /// A server's id is its host's number plus a multiple of this, raised when its disk is replaced.
 pub(crate) const ID_STRIDE: u32 = 100;

@@ -9,8 +9,8 @@ use embank_rows::{Format, ShardId, Version};
 use embank_wire::{Found, Read, RequestId, Sequence, ServerId, Table, WantedRowsBuilder};
 
 use crate::coordinator::summary;
-use crate::env::{Host, Tally};
-use crate::fault::Fault;
+use crate::env::Tally;
+use crate::fault::{Fault, Host};
 use crate::worker::row;
 use crate::world::World;
 

@@ -11,7 +11,8 @@ use embank_rows::{Batch, Format, RowId, ShardId, Version, mix};
 use embank_wire::{Answer, Ask, Found, Read, Refusal, Reply, Request, RequestId, Table, Target, Time};
 use rand::Rng;
 
-use crate::env::{Clock, Env, Host, Input, Message};
+use crate::env::{Clock, Env, Input, Message};
+use crate::fault::Host;
 use crate::promises::{Promises, Served};
 use crate::server::host_of;
 

@@ -9,7 +9,8 @@ use embank_replica::Replica;
 use embank_rows::{Init, Optimizer, ShardId, TableSpec};
 use embank_wire::{ClusterId, ServerId, Time};
 
-use crate::env::{Env, Event, Host, Input, Tally};
+use crate::env::{Env, Event, Input, Tally};
+use crate::fault::Host;
 use crate::plan::Plan;
 use crate::server::{ID_STRIDE, Server};
 use crate::worker::Worker;

@@ -5,16 +5,13 @@ use std::f64::consts::FRAC_PI_2;
 
 use anyhow::Result;
 
+use super::fields::{FIELD_ROWS, FIELDS};
 use super::visits::{self, Visits};
 use super::zipf::Zipf;
-use super::{Dice, Kind, Places, Samples, Stream, Workload, mix};
+use super::{Kind, Places, Samples, Stream, Workload, mix};
+use crate::dice::Dice;
 use crate::model::{BIAS, sigmoid};
 
-pub(super) const FIELDS: usize = 26;
-pub(super) const FIELD_ROWS: [u64; FIELDS] = [
-    1460, 583, 10131227, 2202608, 305, 24, 12517, 633, 3, 93145, 5683, 8351593, 3194, 27, 14992, 5461306, 10,
-    5652, 2173, 4, 7046547, 18, 15, 286181, 105, 142572,
-];
 const EXPONENT: f64 = 1.1;
 
 /// The standard deviations of a hidden row: its linear weight, then seven factors.

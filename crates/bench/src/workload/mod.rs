@@ -4,7 +4,7 @@
 //! see the same samples, whatever their other settings.
 
 mod clicks;
-mod dice;
+mod fields;
 mod trace;
 mod unlabelled;
 mod visits;
@@ -18,9 +18,9 @@ use embank_rows::{Batch, RowId, mix};
 use serde::{Deserialize, Serialize};
 
 use self::clicks::Clicks;
-pub(crate) use self::dice::Dice;
 use self::trace::Trace;
 use self::unlabelled::Unlabelled;
+use crate::dice::Dice;
 
 /// The generated workloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -142,7 +142,7 @@ impl Workload {
     /// How many different ids the workload starts with.
     pub(crate) fn row_count(&self) -> Result<u64> {
         Ok(match self.checked_kind()? {
-            Kind::Criteo | Kind::Visits => clicks::FIELD_ROWS.iter().sum(),
+            Kind::Criteo | Kind::Visits => fields::FIELD_ROWS.iter().sum(),
             kind => unlabelled::row_count(kind, self.rows),
         })
     }

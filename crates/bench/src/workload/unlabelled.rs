@@ -3,7 +3,8 @@
 use anyhow::Result;
 
 use super::zipf::Zipf;
-use super::{Dice, Kind, Places, Samples, Stream, Workload, scatter};
+use super::{Kind, Places, Samples, Stream, Workload, scatter};
+use crate::dice::Dice;
 
 const STORM_ROWS: u64 = 10_000;
 /// Enough for a batch of 512 to hold every one of the storm's rows.

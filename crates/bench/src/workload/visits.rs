@@ -3,8 +3,9 @@
 //! A visit repeats one user's ids on one worker for a few batches, however rare that user is, and
 //! then ends. A burst makes an unknown item the most popular of its field, on all workers at once.
 
-use super::clicks::{FIELD_ROWS, FIELDS};
-use super::{Dice, mix};
+use super::fields::{FIELD_ROWS, FIELDS};
+use super::mix;
+use crate::dice::Dice;
 
 /// The default period of both kinds of drift.
 pub(super) const DRIFT_SAMPLES: u64 = 100_000_000;
