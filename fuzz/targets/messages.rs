@@ -7,7 +7,7 @@ mod between_nodes;
 
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::frame::{self, Header, MAX_BODY_BYTES};
-use embank_wire::{Hello, Reply, Request, Welcome, shared};
+use embank_wire::{Hello, Reply, Request, Welcome};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -39,7 +39,7 @@ fn open<T: Serialize + DeserializeOwned>(frame: &[u8]) {
     let Some((header, body)) = frame.split_first_chunk() else { return };
     let body = &bytes::Bytes::copy_from_slice(body);
     // A connection decodes without copying, which must come to the same.
-    assert_eq!(shared::decode::<T>(body).is_ok(), frame::deserialize::<T>(body).is_ok());
+    assert_eq!(frame::deserialize_shared::<T>(body).is_ok(), frame::deserialize::<T>(body).is_ok());
     let Ok(value) = Header::parse(header, MAX_BODY_BYTES).and_then(|header| header.open::<T>(body)) else {
         return;
     };

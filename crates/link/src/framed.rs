@@ -97,7 +97,7 @@ impl Receiver {
         self.arrived.advance(HEADER_BYTES);
         let body = self.arrived.split_to(header.body_bytes).freeze();
         header.check(&body)?;
-        let value = embank_wire::shared::decode(&body)?;
+        let value = embank_wire::frame::deserialize_shared(&body)?;
         self.usual_bytes = frame_bytes.min(USUAL_BYTES_AT_MOST);
         if frame_bytes > KEPT_BYTES {
             self.arrived = BytesMut::from(&self.arrived[..]);

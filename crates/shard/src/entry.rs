@@ -44,7 +44,7 @@ impl Entry {
 
     /// Reads the payload of a log record.
     pub fn decode(payload: &Bytes) -> Result<Self, Malformed> {
-        embank_wire::shared::decode(payload)
+        frame::deserialize_shared(payload)
     }
 }
 

@@ -10,6 +10,7 @@
 mod block;
 mod entry;
 mod feed;
+mod guard;
 mod scan;
 mod settings;
 mod shard;

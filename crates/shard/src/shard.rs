@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::entry::{Applied, Entry, Outcome};
+use crate::guard::Snapshots;
 use crate::settings::Settings;
-use crate::snapshot::Snapshots;
 use crate::table::{At, Table};
 use crate::writers::{WriterState, Writers};
 

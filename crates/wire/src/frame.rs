@@ -196,6 +196,11 @@ pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
+/// Like [`deserialize`], but the value's [shared] fields may be views of `buffer`.
+pub fn deserialize_shared<T: DeserializeOwned>(buffer: &Bytes) -> Result<T, Malformed> {
+    shared::lending(buffer, || deserialize(buffer))
+}
+
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)

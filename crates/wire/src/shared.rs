@@ -7,10 +7,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serializer};
-
-use crate::frame::{self, Malformed};
 
 /// A view keeps its whole buffer alive, which is too high a price for saving a short copy.
 const MIN_SHARED_BYTES: usize = 4 << 10;
@@ -19,18 +16,13 @@ thread_local! {
     static OWNER: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
 }
 
-/// Reads a value that fills `buffer` exactly. Its marked fields may be views of `buffer`.
-pub fn decode<T: DeserializeOwned>(buffer: &Bytes) -> Result<T, Malformed> {
-    lending(buffer, || frame::deserialize(buffer))
-}
-
-/// Reads a marked field: as a view under [`decode`], and otherwise as a copy.
+/// Reads a marked field: as a view under [`crate::frame::deserialize_shared`], and otherwise as a copy.
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let field = <&[u8]>::deserialize(deserializer)?;
     Ok(view(field).unwrap_or_else(|| Bytes::copy_from_slice(field)))
 }
 
-/// Writes a marked field, which [`frame::Outgoing`] can then keep a view of.
+/// Writes a marked field, which [`crate::frame::Outgoing`] can then keep a view of.
 pub fn serialize<S: Serializer>(field: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
     lending(field, || serializer.serialize_bytes(field))
 }
@@ -42,7 +34,7 @@ pub(crate) fn view(part: &[u8]) -> Option<Bytes> {
     (part.len() >= MIN_SHARED_BYTES).then(|| OWNER.with_borrow(of))?
 }
 
-fn lending<T>(owner: &Bytes, body: impl FnOnce() -> T) -> T {
+pub(crate) fn lending<T>(owner: &Bytes, body: impl FnOnce() -> T) -> T {
     if owner.len() < MIN_SHARED_BYTES {
         return body();
     }
@@ -55,6 +47,7 @@ fn lending<T>(owner: &Bytes, body: impl FnOnce() -> T) -> T {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frame;
 
     #[derive(Debug, PartialEq, serde::Serialize, Deserialize)]
     struct Pair(#[serde(with = "super")] Bytes, #[serde(with = "super")] Bytes);
@@ -70,7 +63,8 @@ mod tests {
         let buffer = Bytes::from(buffer);
         let is_view = |field: &Bytes| buffer.as_ptr_range().contains(&field.as_ptr());
 
-        let (shared, copied): (Pair, Pair) = (decode(&buffer).unwrap(), frame::deserialize(&buffer).unwrap());
+        let (shared, copied): (Pair, Pair) =
+            (frame::deserialize_shared(&buffer).unwrap(), frame::deserialize(&buffer).unwrap());
         assert_eq!((&shared, &copied), (&pair(), &pair()));
         assert_eq!([&shared.0, &shared.1, &copied.0].map(is_view), [true, false, false]);
         drop(shared);

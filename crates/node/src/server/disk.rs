@@ -5,59 +5,15 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
-use embank_replica::Replica;
 use embank_rows::ShardId;
 use embank_store::{Command, Completion, Disk, DiskSettings, RealFs};
 
 use super::Server;
+use super::disk_queue::{DiskQueue, Ending, Order};
 use super::hosted::Hosted;
-
-enum Order {
-    Run(Command),
-    Last(Ending),
-}
-
-enum Ending {
-    /// Sync, then hang up on this.
-    Stop(Sender<()>),
-    /// Free the rows here, where it keeps nobody waiting, and delete the folder.
-    Retire(Box<Replica>),
-}
-
-/// Has no bound of its own, since the replica bounds the bytes that it leaves unanswered.
-pub(super) struct DiskQueue(Sender<Order>);
-
-/// A last sync that is under way.
-pub(super) struct Synced(Receiver<()>);
-
-impl DiskQueue {
-    pub fn run(&self, command: Command) {
-        self.send(Order::Run(command));
-    }
-
-    pub fn stop(self) -> Synced {
-        let (done, synced) = channel();
-        self.send(Order::Last(Ending::Stop(done)));
-        Synced(synced)
-    }
-
-    pub fn retire(self, replica: Replica) {
-        self.send(Order::Last(Ending::Retire(Box::new(replica))));
-    }
-
-    fn send(&self, order: Order) {
-        assert!(self.0.send(order).is_ok(), "a disk thread outlives its queue");
-    }
-}
-
-impl Synced {
-    pub fn ends_by(&self, deadline: Instant) -> bool {
-        self.0.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok()
-    }
-}
 
 /// Opens the replica of `shard`, or makes an empty one, and lists it with the server.
 pub(super) fn start(server: Arc<Server>, shard: ShardId) {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::Server;
-use super::disk::{DiskQueue, Synced};
+use super::disk_queue::{DiskQueue, Synced};
 use super::peers::Peers;
 use crate::host;
 

@@ -13,6 +13,7 @@
 //! disk: a server that is merely busy is not taken for dead.
 
 mod disk;
+mod disk_queue;
 mod hosted;
 mod identity;
 mod mailbox;

@@ -1,0 +1,51 @@
+//! How a replica gives orders to its disk's thread.
+
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Instant;
+
+use embank_replica::Replica;
+use embank_store::Command;
+
+pub(super) enum Order {
+    Run(Command),
+    Last(Ending),
+}
+
+pub(super) enum Ending {
+    /// Sync, then hang up on this.
+    Stop(Sender<()>),
+    /// Free the rows here, where it keeps nobody waiting, and delete the folder.
+    Retire(Box<Replica>),
+}
+
+/// Has no bound of its own, since the replica bounds the bytes that it leaves unanswered.
+pub(super) struct DiskQueue(pub Sender<Order>);
+
+/// A last sync that is under way.
+pub(super) struct Synced(Receiver<()>);
+
+impl DiskQueue {
+    pub fn run(&self, command: Command) {
+        self.send(Order::Run(command));
+    }
+
+    pub fn stop(self) -> Synced {
+        let (done, synced) = channel();
+        self.send(Order::Last(Ending::Stop(done)));
+        Synced(synced)
+    }
+
+    pub fn retire(self, replica: Replica) {
+        self.send(Order::Last(Ending::Retire(Box::new(replica))));
+    }
+
+    fn send(&self, order: Order) {
+        assert!(self.0.send(order).is_ok(), "a disk thread outlives its queue");
+    }
+}
+
+impl Synced {
+    pub fn ends_by(&self, deadline: Instant) -> bool {
+        self.0.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok()
+    }
+}

@@ -1,0 +1,102 @@
+//! Saves a row's old value before a push changes it, for each snapshot that has yet to reach that row.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Weak;
+
+use embank_rows::TableId;
+use embank_store::{Row, Slot};
+use embank_wire::LogIndex;
+use parking_lot::Mutex;
+use zerocopy::IntoBytes;
+
+use crate::block::{RowBlock, RowBlockBuilder};
+
+/// The size of a block, and so about the longest that taking one keeps a shard from serving: 0.1 ms.
+pub(crate) const BLOCK_BYTES: usize = 1 << 20;
+
+/// The snapshots that a shard has given out.
+#[derive(Default)]
+pub(crate) struct Snapshots(pub Vec<Weak<Mutex<State>>>);
+
+impl Snapshots {
+    pub fn are_behind(&self) -> bool {
+        self.0.iter().filter_map(Weak::upgrade).any(|state| state.lock().backlog() > 1.0)
+    }
+
+    /// Runs `change`, which must show the guard each row of `table` before it changes it.
+    pub fn guard(&mut self, table: TableId, change: impl FnOnce(&mut Guard<'_>)) {
+        self.0.retain(|state| state.strong_count() > 0);
+        let alive: Vec<_> = self.0.iter().filter_map(Weak::upgrade).collect();
+        let mut guard = Guard { table, states: alive.iter().map(|state| state.lock()).collect() };
+        change(&mut guard);
+        for state in guard.states.iter_mut().filter(|state| state.saved_bytes > 2 * state.max_bytes) {
+            **state = State { overran: true, ..State::default() };
+        }
+    }
+}
+
+pub(crate) struct Guard<'a> {
+    table: TableId,
+    states: Vec<parking_lot::MutexGuard<'a, State>>,
+}
+
+impl Guard<'_> {
+    #[inline]
+    pub fn before_change(&mut self, slot: Slot, row: Row<'_>) {
+        for state in &mut self.states {
+            state.save(self.table, slot, row);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct State {
+    pub sweeps: BTreeMap<TableId, Sweep>,
+    pub saved_bytes: u64,
+    pub max_bytes: u64,
+    pub overran: bool,
+}
+
+impl State {
+    pub fn backlog(&self) -> f32 {
+        (self.saved_bytes as f64 / self.max_bytes.max(1) as f64) as f32
+    }
+
+    fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
+        let Some(sweep) = self.sweeps.get_mut(&table) else { return };
+        if !sweep.slots.contains(&slot.0) || !sweep.wants(slot, row) {
+            return;
+        }
+        let row_bytes = RowBlock::row_bytes(row.floats.len());
+        if sweep.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
+            sweep.saved.push_back(new_block(row_bytes));
+        }
+        sweep.saved.back_mut().expect("just made sure").add(row.header, row.floats.as_bytes());
+        self.saved_bytes += row_bytes as u64;
+    }
+}
+
+/// One table's part of a snapshot.
+pub(crate) struct Sweep {
+    pub since: LogIndex,
+    pub until: LogIndex,
+    /// The slots that the sweep has not reached.
+    pub slots: Range<u32>,
+    /// Rows as they were before a push changed them. All blocks but the last are full.
+    pub saved: VecDeque<RowBlockBuilder>,
+}
+
+impl Sweep {
+    /// A row that changed after `until` is not wanted as it is: it was saved before that change.
+    #[inline]
+    pub fn wants(&self, slot: Slot, row: Row<'_>) -> bool {
+        let changed_at = row.header.changed_at;
+        let is_missed = embank_planted::is_on("checkpoint-misses-rows") && slot.0 % 16 == 15;
+        self.since < changed_at && changed_at <= self.until && !is_missed
+    }
+}
+
+pub(crate) fn new_block(row_bytes: usize) -> RowBlockBuilder {
+    RowBlockBuilder::new(BLOCK_BYTES + row_bytes)
+}
