@@ -1,0 +1,44 @@
+"""The documents keep up with the code and with each other. test_wheel.py runs their examples."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent
+PAGES = [page for folder in (".", "audit", "docs", "journal") for page in (ROOT / folder).glob("*.md")]
+
+
+def prose(page: Path) -> str:
+    return re.sub(r"^```.*?^```", "", page.read_text(), flags=re.DOTALL | re.MULTILINE)
+
+
+def links(page: Path) -> list[tuple[Path, str]]:
+    """The file and the heading that each link within the repository names."""
+    found = re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose(page))
+    return [((page.parent / (path or page.name)).resolve(), heading) for path, heading in found]
+
+
+def headings(page: Path) -> set[str]:
+    titles = re.findall(r"^#+ (.*)", prose(page), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", title).lower().replace(" ", "-") for title in titles}
+
+
+def test_the_api_reference_is_what_the_docstrings_say() -> None:
+    written = subprocess.check_output([sys.executable, ROOT / "scripts/write-api-reference"], text=True)
+    assert (ROOT / "docs/api.md").read_text() == written, "docs/api.md is stale: run `make docs`"
+
+
+def test_every_link_leads_somewhere() -> None:
+    broken = [
+        f"{page.relative_to(ROOT)}: {target.name}#{heading}"
+        for page in PAGES
+        for target, heading in links(page)
+        if not target.exists() or (heading and heading not in headings(target))
+    ]
+    assert not broken
+
+
+def test_the_readme_links_every_page_of_the_docs() -> None:
+    linked = {target for target, _ in links(ROOT / "README.md")}
+    assert not {page.resolve() for page in (ROOT / "docs").glob("*.md")} - linked
