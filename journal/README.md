@@ -1,0 +1,36 @@
+# The journal
+
+Why things are as they are. Each entry has a problem, the options tried with their figures, and what went wrong.
+Figures are of the commits that they name; today's are in [performance](../docs/performance.md) and
+[tuning](../docs/tuning.md). Read [the architecture](../docs/architecture.md) first.
+
+**The idea: a cache on every worker**
+
+1. [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
+2. [feed](feed.md): shards announce the rows that have moved, against asking at every use.
+3. [cache-policy](cache-policy.md): which rows the cache keeps.
+4. [max-age](max-age.md): how long a gradient may wait.
+5. [worker-speed](worker-speed.md): what a step costs the worker.
+6. [client](client.md): one lock, one thread, one frame a step.
+
+**Keeping the rows**
+
+7. [storage](storage.md): the index and rows in memory, the log and segments on disk.
+8. [replication](replication.md): why two copies and a coordinator, and what the simulator found.
+9. [control-plane](control-plane.md): where the map lives, and how long a failover takes.
+10. [server](server.md): the server's threads, and what a row and a frame cost it.
+11. [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
+
+**Using it and running it**
+
+12. [pytorch](pytorch.md): making a remote table behave like a parameter.
+13. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
+14. [security](security.md): TLS, tokens and strangers.
+15. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+
+**The evidence**
+
+16. [benchmark](benchmark.md): how to count, and what fooled us.
+17. [baseline](baseline.md): the first whole run, which later speed is held against.
+18. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+19. [audit](audit.md): refuting the promises from outside, and what that found.
