@@ -48,7 +48,7 @@ pub(crate) struct Entry {
     /// Steps, reads and queues that name this slot.
     pub pins: u16,
     pub copy: Standing,
-    /// Whether the row is cached, and how often it was used lately: see [`policy`].
+    /// Whether the row is cached, and how often it was used lately: see [`crate::policy`].
     pub uses: u8,
     /// Whether a read of the row is on its way.
     pub asked: bool,

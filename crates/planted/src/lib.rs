@@ -1,7 +1,7 @@
 //! Bugs that can be switched on, because a checker is trusted only once it has caught one.
 //!
 //! Without the `enabled` feature, which no shipped build has, [`is_on`] is a constant `false` and
-//! the bugs compile to nothing. With it, a test switches one on for its own thread with [`with`],
+//! the bugs compile to nothing. With it, a test switches one on for its own thread with `with`,
 //! or for whole processes with `EMBANK_PLANTED=name`.
 
 /// Whether the bug called `name` is switched on.

@@ -1,6 +1,6 @@
 //! The coordinator: it hears the servers, changes the map, and tells everyone.
 //!
-//! Connections are tasks on one thread, and never wait for the register. The [`keeper`] has a thread
+//! Connections are tasks on one thread, and never wait for the register. The `keeper` has a thread
 //! of its own for that, so an outage of etcd stops changes to the map and nothing else.
 
 mod callers;
