@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from audit import chaos, clocks, oracle, remote, workers
+from audit import chaos, clocks, crowd, oracle, remote, workers
 from audit.episodes import STORIES
 from audit.record import Recorder
 
@@ -14,7 +14,10 @@ def main() -> bool:
     options = _parser().parse_args()
     match options.command:
         case "sandbox":
-            chaos.run(options.out, options.seed, options.stories, options.haste)
+            chaos.run(options.out, options.seed, options.stories, options.haste, options.crowd)
+            return True
+        case "crowd":
+            crowd.run(options.address, options.size)
             return True
         case "work":
             recorder = Recorder(options.out, options.name, options.beacon)
@@ -39,6 +42,7 @@ def _judge(options: argparse.Namespace) -> bool:
                     seed,
                     options.story or chaos.stories_for(seed),
                     options.haste,
+                    options.crowd,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -88,6 +92,12 @@ def _parser() -> argparse.ArgumentParser:
 
     sandbox = command("sandbox", "what `chaos` runs inside its namespaces")
     sandbox.add_argument("stories", nargs="*")
+    for each in (runs, sandbox):
+        each.add_argument("--crowd", type=int, default=0, help="more workers, which record nothing")
+
+    throng = commands.add_parser("crowd", help="be many workers that record nothing, until killed")
+    throng.add_argument("address", help="of the coordinators")
+    throng.add_argument("size", type=int)
     return parser
 
 

@@ -41,6 +41,7 @@ class Plan:
     seed: int
     stories: Sequence[str]
     haste: float = 1.0
+    crowd: int = 0
     planted: str | None = None
 
 
@@ -110,7 +111,7 @@ def carry_out(plan: Plan) -> Outcome:
     shutil.rmtree(plan.out, ignore_errors=True)
     plan.out.mkdir(parents=True)
     command = [sys.executable, "-m", "audit", "sandbox", str(plan.out.resolve()), *plan.stories]
-    command += ["--seed", str(plan.seed), "--haste", str(plan.haste)]
+    command += ["--seed", str(plan.seed), "--haste", str(plan.haste), "--crowd", str(plan.crowd)]
     environment = (
         os.environ | {"PATH": hosts.PATH} | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
     )

@@ -36,7 +36,7 @@ def stories_for(seed: int) -> list[str]:
     return random.Random(seed).sample(STORIES, len(STORIES))
 
 
-def run(out: Path, seed: int, stories: Sequence[str], haste: float) -> None:
+def run(out: Path, seed: int, stories: Sequence[str], haste: float, crowd: int) -> None:
     """Leaves records and logs in `out`. Must be the first process of a sandbox."""
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     network = Network()
@@ -45,6 +45,8 @@ def run(out: Path, seed: int, stories: Sequence[str], haste: float) -> None:
     with recorder.call("run", name=f"of seed {seed}"):
         cluster = Cluster(out, network, recorder, bounds, seed, haste)
         cluster.start()
+        if crowd:
+            cluster.draw_crowd(crowd)
         time.sleep(1.0)
         for index, story in enumerate(stories):
             Episode(cluster, random.Random(f"{seed} {index}")).play(story)

@@ -67,6 +67,13 @@ class Cluster:
         self.operator.await_redundancy()
         self.hire(*workers.ROLES)
 
+    def draw_crowd(self, size: int) -> None:
+        """Adds workers that no fault touches, on a host of their own."""
+        command = [sys.executable, "-m", "audit", "crowd", self.operator.address, str(size)]
+        crowd = Process("crowd", self._network.add_host("crowd"), command, self._logs)
+        crowd.start()
+        _await_ready([crowd])
+
     def hire(self, *roles: str) -> None:
         """Starts a new worker in each role, and waits until they have opened their tables."""
         for role in roles:
@@ -81,12 +88,7 @@ class Cluster:
                 self._writers += 1
             self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
             self.workers[role].start()
-        deadline = time.monotonic() + _START_S
-        for worker in (self.workers[role] for role in roles):
-            while "ready" not in worker.log.read_text():
-                if time.monotonic() > deadline or worker.exit_status() is not None:
-                    raise RuntimeError(f"a worker did not start: see {worker.log}")
-                time.sleep(0.05)
+        _await_ready([self.workers[role] for role in roles])
 
     def dismiss(self, *roles: str) -> None:
         """Lets workers flush and leave."""
@@ -163,3 +165,12 @@ class Cluster:
     def _node(self, host: Host, verb: str, *flags: str) -> Process:
         command = [*EMBANK, verb, "--listen", f"{host.address}:{_PORT}", "--insecure", *flags]
         return Process(host.name, host, command, self._logs)
+
+
+def _await_ready(starting: list[Process]) -> None:
+    deadline = time.monotonic() + _START_S
+    for worker in starting:
+        while "ready" not in worker.log.read_text():
+            if time.monotonic() > deadline or worker.exit_status() is not None:
+                raise RuntimeError(f"a worker did not start: see {worker.log}")
+            time.sleep(0.05)

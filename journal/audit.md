@@ -73,5 +73,7 @@ Legal, but nobody would want it:
 - **Faults "during" a copy or a checkpoint were timed by guess,** and such a copy takes a fraction of a second. Now
   links are throttled, the fault waits until the status shows a copy, and the summary counts those that hit.
 - **"Other shards go on serving" killed a server that held all eight shards** (seed 113). It now takes the least loaded.
+- **Seeds 517 and 519 reported three processes that stopped without cause.** They died of SIGHUP at one moment, in two
+  sandboxes: the shell that had started the campaign in the background ended while exactly those three were paused.
 - **On separate machines it demanded a destroyed machine back within a minute.** It now demands two copies of
   every shard on those that are left.
