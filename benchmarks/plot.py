@@ -71,4 +71,4 @@ def many_machines():
 if __name__ == "__main__":
     plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "font.size": 9})
     for plot in (many_machines, one_machine):
-        plot().savefig(ROOT / f"docs/{plot.__name__.replace('_', '-')}.png", dpi=130)
+        plot().savefig(ROOT / f"docs/plots/{plot.__name__.replace('_', '-')}.png", dpi=130)

@@ -35,8 +35,7 @@ We expected the cache to win by a fifth, and it lost by 4%. Three things explain
   embank, in the tunnel. Moving a fifth fewer rows in the same frames left that CPU where it was.
 - **Prefetch doubled the frames.** With 880 workers the hottest rows never earn enough staleness to be read a step early,
   so every step read them again, late, from every server. That turning prefetch *off* was 20% faster showed it. Since then a
-  late read rides in the frame of the step's pushes, which took frames from 1.96 to 1.05 at 32 workers. **The big run has
-  not been repeated with that change.**
+  late read rides in the frame of the step's pushes, which took frames from 1.96 to 1.05 at 32 workers. The repeats are below.
 - **The rows were young.** A budget is counted in everyone's updates, so 880 workers need far more steps than 16 to earn
   the same saving. After 570 steps, a fifth of all ids were still cached rows that had to be asked about.
 
@@ -44,15 +43,28 @@ The same cost of frames, and the fact that a step waits for the slowest of 60 un
 fell from 69 thousand at 15 servers to 28 at 120. One process on each machine that merges its workers' frames would attack
 this directly; it was only reasoned about.
 
+## Fewer frames
+
+| Commit | Frames out, and back, for a server in a step | Million samples/s | No cache | Ratio |
+|---|--:|--:|--:|--:|
+| `7793dec` | 2.3, 2.3 | 3.52 | 3.66 | 0.96 |
+| `b432a0b`: late reads ride with pushes | 1.3, 2.3 | 3.50 | 3.30 | 1.06 |
+| `a64105c`: rows and acknowledgements share a frame (a run of 61 s) | 1.0, 1.4 | 3.34 | 2.98 | 1.12 |
+
+The ratio rose, but the speed did not, as it should have if frames were the whole story. The repeats ran on other machines, which differ by
+up to twice, and each is one run, so they neither prove nor refute it.
+
 ## Losing a machine
 
 Detection and new epochs took 1.2 s, and the longest step 1.9 s. But throughput came back only to 84%, and stayed there. With
 one shard for each server, a lost copy cannot be spread: four servers went from two copies to three, and everyone waits for
 them. Several shards for each server would spread it, at the price of more and smaller requests; we did not measure that.
+Those four servers also shared two machines, because ties went to the lowest ids. With new backups on distinct machines (`b432a0b`) the stall was
+2.0 s, and throughput 82% after 10 s and over 90% once the copies had ended, after 25 s.
 
 The default of one second's silence is tight for crowded virtual machines. In twelve minutes of full load, nine live servers
-were declared dead, seven of them in one burst. No update was lost, but one such failover held steps for 3.2 s. In three runs a
-few steps waited from 5 to 10 s, with no failover to blame; we did not find out why.
+were declared dead, seven of them in one burst. No update was lost, but one such failover held steps for 3.2 s. After it a few
+steps waited up to 9.8 s, and in two runs without any failover a step waited 5.5 s. We did not find out why.
 
 ## On one machine
 
