@@ -15,19 +15,31 @@ use crate::options::Servers;
 
 /// The module that holds both sides of the PyTorch RPC peer.
 const PEER_MODULE: &str = "embank._torch_rpc";
+const IS_CHILD: &str = "EMBANK_BENCH_CHILD";
 /// Removes the folder `$0` when its input ends, which it does however the bench dies. It waits a
 /// little first, for the servers to stop writing.
 const JANITOR: &str = r#"trap "" INT TERM HUP; read -r _; sleep 3; rm -rf -- "$0""#;
 
-/// Processes that are killed when this is dropped. If the bench itself is killed, servers see their
-/// standard input close and workers their collector's connection.
+/// Processes that are killed when this is dropped. If the bench itself is killed, they see their
+/// standard input close.
 #[derive(Default)]
 pub(crate) struct Children(pub Vec<Child>);
 
 impl Children {
     pub(crate) fn spawn(&mut self, command: &mut Command) -> Result<&mut Child> {
-        let child = command.stdin(Stdio::piped()).spawn();
+        let child = command.stdin(Stdio::piped()).env(IS_CHILD, "1").spawn();
         Ok(self.0.push_mut(child.with_context(|| format!("cannot run {:?}", command.get_program()))?))
+    }
+}
+
+/// In a worker that is one of [`Children`], ends the process with its parent. It would otherwise wait
+/// out its client's timeouts, for servers that have gone too.
+pub(crate) fn end_with_parent() {
+    if std::env::var_os(IS_CHILD).is_some() {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(1);
+        });
     }
 }
 

@@ -91,6 +91,8 @@ fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Secu
     for _ in 0..options.training.workers {
         workers.spawn(&mut launcher.worker(collector, options))?;
     }
+    // Waiting for a child closes its input, which would end it.
+    let _inputs: Vec<_> = workers.0.iter_mut().map(|worker| worker.stdin.take()).collect();
     let codes = workers.0.iter_mut().map(|worker| Ok(worker.wait()?.code())).collect::<Result<Vec<_>>>()?;
     ensure!(codes.iter().flatten().all(|&code| code == 0), "some workers failed");
     Ok(())

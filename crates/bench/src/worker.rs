@@ -47,6 +47,7 @@ pub fn work<S: Store>(
     security: &Security,
     open: impl Fn(&Job, u32) -> Result<S>,
 ) -> Result<()> {
+    crate::cluster::end_with_parent();
     let mut line = Line::connect(address, security)?;
     let Order::Assign { job, index } = line.receive()? else { bail!("the collector assigned no job") };
     let result = Worker::new(&job, index, &mut line).and_then(|mut worker| {
