@@ -114,7 +114,8 @@ workers costs 0.18%, with a sway of only 2.8.
 
 The gate holds everywhere that we tried, at +0.01% to +0.03%, with 10.2, 5.1 and 2.3 times fewer rows at 8, 64 and 500
 workers. Those runs were made with the tree as of `eb620c2` and a few commits after. Late reads then changed frames (`eefde44`);
-three seeds at 500 workers after that gave +0.03%, +0.03% and +0.01%, and one with a barrier +0.02%.
+three seeds at 500 workers after that gave +0.03%, +0.03% and +0.01%, and one with a barrier +0.02%. After rows and
+acknowledgements came to share a frame (`f5d6371`), two seeds at 500 workers and three at 64 gave +0.02% to +0.03%.
 
 The goal of 0.02% at ten times fewer rows is missed, narrowly at 8 workers (0.018% at 9.1x, 0.030% at 10.2x) and widely at
 500. There each worker sees only 128,000 samples, and even with no bound at all the saving is 3.9x. Savings do grow as

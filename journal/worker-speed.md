@@ -57,3 +57,7 @@ shrinks: under 4% of the link in `int8`, and 1% in `f32`. For that the primary w
 To fit in 32 GB, the last two ran with narrow rows, and with the safety and the number of cached rows that dim 64 has by default. `marigold` makes 50,000 new rows a step on each worker, so it could
 not run for long. Its floor is the share of ids that a worker sees for the first time in those steps, by calculation; over steps 1,500 to 3,000 that would be 0.32. `criteo`'s pushes have almost
 no margin, and a slower machine sends more of them for `max_age`.
+
+**Fat LTO with one codegen unit** was tried last, because iterator adapters showed up uninlined in a profile. In three alternating
+pairs on `standin` with 2 servers and 4 workers it gave 207 to 225 thousand samples/s against 194 to 224, and the build took 142 s
+in place of 52. It is two lines of `Cargo.toml`, and was not kept.

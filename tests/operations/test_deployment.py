@@ -27,7 +27,7 @@ def test_every_setting_in_the_manifests_and_guides_exists():
     assert {setting for setting in used if not re.search(rf"{setting}\b(?!-)", known)} == set()
 
 
-def test_a_cluster_runs_on_the_credentials_that_the_script_makes(tmp_path):
+def test_nodes_run_on_the_credentials_that_the_script_makes(tmp_path):
     subprocess.run([ROOT / "deploy/make-credentials", tmp_path, "127.0.0.1", "*.example"], check=True)
     files = {"TOKEN_FILE": "operator-token", "WORKER_TOKEN_FILE": "worker-token"}
     files |= {"TLS_CA": "ca.pem", "TLS_CERT": "node.pem", "TLS_KEY": "node.key"}
