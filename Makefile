@@ -54,12 +54,12 @@ planted: .venv/setup.installed ## Build a copy of the package with deliberate bu
 	$(PY) -m maturin build --quiet --profile dev --features planted --compatibility linux --out target/planted-wheel
 	$(PY) -m zipfile -e target/planted-wheel/*.whl target/planted
 
-# For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 10". See audit/README.md.
+# For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 10". See testing/audit/README.md.
 chaos: setup .tools/bin/etcd .tools/bin/nft ## Inject faults under load, and judge every promise
-	$(PY) -m audit chaos target/chaos $(CHAOS)
+	$(PY) -m testing.audit chaos target/chaos $(CHAOS)
 
 chaos-planted: setup planted .tools/bin/etcd .tools/bin/nft ## See that the audit catches each deliberate bug
-	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m audit planted target/chaos --jobs $(TEST_JOBS)
+	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m testing.audit planted target/chaos --jobs $(TEST_JOBS)
 
 .PHONY: docs
 docs: setup ## Write docs/api.md from the docstrings
@@ -97,12 +97,12 @@ bench-checkpoint: ## Measure checkpoints of 20 million rows, idle and under load
 # No sanitizer, since no decoder has unsafe code; so a stable compiler will do. libFuzzer needs a C++ one.
 .PHONY: fuzz
 FUZZ_SECONDS ?= 60
-FUZZERS := $(basename $(notdir $(wildcard fuzz/targets/*.rs)))
+FUZZERS := $(basename $(notdir $(wildcard testing/fuzz/targets/*.rs)))
 fuzz: $(addprefix fuzz-,$(FUZZERS)) ## Fuzz every decoder for FUZZ_SECONDS each; -j runs several at once
 
 fuzz-%: .tools/bin/cargo-fuzz
-	mkdir -p fuzz/corpus/$*
-	nice .tools/bin/cargo-fuzz run --sanitizer none $* fuzz/corpus/$* $(wildcard fuzz/seeds/$*) -- \
+	mkdir -p testing/fuzz/corpus/$*
+	nice .tools/bin/cargo-fuzz run --fuzz-dir testing/fuzz --sanitizer none $* testing/fuzz/corpus/$* $(wildcard testing/fuzz/seeds/$*) -- \
 		-max_total_time=$(FUZZ_SECONDS) -timeout=20 -use_value_profile=1 -verbosity=0 -print_final_stats=1
 
 .tools/bin/cargo-fuzz:

@@ -6,6 +6,9 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+# Cargo reads the manifest of every member of the workspace, whether or not it builds it.
+COPY benchmarks benchmarks
+COPY testing testing
 RUN cargo build --release --locked -p embank-cli
 
 FROM debian:bookworm-slim

@@ -2,7 +2,7 @@
 
 **The problem.** The simulator and the model test the protocol that its authors had in mind. They cannot see
 sockets, timeouts, start-up code or the data folder, and they share their authors' blind spots. So the
-[audit](../audit/README.md) was written without reading `crates/`: from the promises, the docs and `--help`.
+[audit](../testing/audit/README.md) was written without reading `crates/`: from the promises, the docs and `--help`.
 Its results are in [docs/guarantees.md](../docs/guarantees.md). This is how it came to be, and what it found.
 
 ## Choices

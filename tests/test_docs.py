@@ -6,7 +6,9 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
-PAGES = [page for folder in (".", "audit", "docs", "journal") for page in (ROOT / folder).glob("*.md")]
+PAGES = [
+    page for folder in (".", "testing/audit", "docs", "journal") for page in (ROOT / folder).glob("*.md")
+]
 
 
 def prose(page: Path) -> str:

@@ -6,9 +6,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from audit import clocks, oracle
-from audit.operations import NotRecovered, Operator
-from audit.record import Call, Recorder
+from testing.audit import clocks, oracle
+from testing.audit.operations import NotRecovered, Operator
+from testing.audit.record import Call, Recorder
 
 _CHECKPOINT_PERIOD_S = 60.0
 

@@ -12,12 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 
-from audit import workers
-from audit.cluster import Cluster
-from audit.faults import Faults
-from audit.hosts import Process
-from audit.liveness import SLACK_S
-from audit.operations import CommandFailed
+from testing.audit import workers
+from testing.audit.cluster import Cluster
+from testing.audit.faults import Faults
+from testing.audit.hosts import Process
+from testing.audit.liveness import SLACK_S
+from testing.audit.operations import CommandFailed
 
 _LONG_S = 3.0
 """Long enough for a failover to finish."""

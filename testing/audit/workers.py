@@ -14,8 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 import embank
-from audit import oracle
-from audit.record import Recorder
+from testing.audit import oracle
+from testing.audit.record import Recorder
 
 Rows = NDArray[np.int64]
 

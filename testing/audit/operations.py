@@ -10,8 +10,8 @@ from typing import Any
 import numpy as np
 
 import embank
-from audit import oracle, workers
-from audit.record import Recorder
+from testing.audit import oracle, workers
+from testing.audit.record import Recorder
 
 EMBANK = [sys.executable, "-m", "embank"]
 

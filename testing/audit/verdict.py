@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from audit import oracle
-from audit.history import Array, History, Served
-from audit.record import Call
+from testing.audit import oracle
+from testing.audit.history import Array, History, Served
+from testing.audit.record import Call
 
 PROMISES = {
     "1": "saved means saved",

@@ -6,10 +6,10 @@ first fault until full redundancy is back; outside episodes the cluster is calm.
 
 import numpy as np
 
-from audit.history import Array, History, Updates
-from audit.record import NEVER, OPEN, Call
-from audit.safety import holds_at_least
-from audit.verdict import Verdict
+from testing.audit.history import Array, History, Updates
+from testing.audit.record import NEVER, OPEN, Call
+from testing.audit.safety import holds_at_least
+from testing.audit.verdict import Verdict
 
 SLACK_S = 2.5
 """How late a timer may fire, or a healthy call return, on a busy machine."""

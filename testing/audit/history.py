@@ -13,8 +13,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from audit import oracle
-from audit.record import NEVER, OPEN, Call
+from testing.audit import oracle
+from testing.audit.record import NEVER, OPEN, Call
 
 Array = NDArray[Any]
 

@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from audit import campaign
-from audit.verdict import PROMISES
+from testing.audit import campaign
+from testing.audit.verdict import PROMISES
 
 
 def test_every_promise_holds_through_a_few_faults(tmp_path: Path) -> None:

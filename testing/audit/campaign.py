@@ -12,9 +12,9 @@ from pathlib import Path
 
 import numpy as np
 
-from audit import hosts, liveness, record, remote, safety, timeline
-from audit.history import History
-from audit.verdict import PROMISES, Verdict, headline
+from testing.audit import hosts, liveness, record, remote, safety, timeline
+from testing.audit.history import History
+from testing.audit.verdict import PROMISES, Verdict, headline
 
 PLANTED = {
     "no-wait-for-backup": ("1", ["strand_primary_with_all_workers", "wipe_disk"]),
@@ -110,7 +110,7 @@ def carry_out(plan: Plan) -> Outcome:
     """Runs and judges one plan. Records are kept only if they hold a surprise."""
     shutil.rmtree(plan.out, ignore_errors=True)
     plan.out.mkdir(parents=True)
-    command = [sys.executable, "-m", "audit", "sandbox", str(plan.out.resolve()), *plan.stories]
+    command = [sys.executable, "-m", "testing.audit", "sandbox", str(plan.out.resolve()), *plan.stories]
     command += ["--seed", str(plan.seed), "--haste", str(plan.haste), "--crowd", str(plan.crowd)]
     environment = (
         os.environ | {"PATH": hosts.PATH} | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
@@ -118,7 +118,7 @@ def carry_out(plan: Plan) -> Outcome:
     with (plan.out / "operator.log").open("w") as log:
         subprocess.run(
             hosts.sandboxed(command),
-            cwd=Path(__file__).parent.parent,
+            cwd=Path(__file__).parents[2],
             env=environment,
             stdout=log,
             stderr=log,

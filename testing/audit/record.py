@@ -17,7 +17,7 @@ from typing import Any
 
 import numpy as np
 
-from audit import clocks
+from testing.audit import clocks
 
 NEVER = 1e6
 """A beacon time, in seconds, after the end of any run."""

@@ -7,8 +7,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from audit.cluster import Cluster
-from audit.hosts import Process
+from testing.audit.cluster import Cluster
+from testing.audit.hosts import Process
 
 Group = Sequence[Process]
 

@@ -12,13 +12,13 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit import clocks, oracle, workers
-from audit.cluster import BEACON, Cluster
-from audit.episodes import STORIES, Episode
-from audit.faults import Faults
-from audit.hosts import Network
-from audit.liveness import SLACK_S
-from audit.record import Recorder
+from testing.audit import clocks, oracle, workers
+from testing.audit.cluster import BEACON, Cluster
+from testing.audit.episodes import STORIES, Episode
+from testing.audit.faults import Faults
+from testing.audit.hosts import Network
+from testing.audit.liveness import SLACK_S
+from testing.audit.record import Recorder
 
 _BOUNDS = [
     oracle.Bounds(read_bound=32, write_bound=4, adaptive=False),

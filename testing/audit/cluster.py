@@ -7,10 +7,10 @@ import time
 from dataclasses import asdict
 from pathlib import Path
 
-from audit import oracle, workers
-from audit.hosts import OPERATOR, Disk, Host, Network, Process
-from audit.operations import EMBANK, Operator
-from audit.record import Recorder
+from testing.audit import oracle, workers
+from testing.audit.hosts import OPERATOR, Disk, Host, Network, Process
+from testing.audit.operations import EMBANK, Operator
+from testing.audit.record import Recorder
 
 SERVERS = 4
 SHARDS = 8
@@ -69,7 +69,7 @@ class Cluster:
 
     def draw_crowd(self, size: int) -> None:
         """Adds workers that no fault touches, on a host of their own."""
-        command = [sys.executable, "-m", "audit", "crowd", self.operator.address, str(size)]
+        command = [sys.executable, "-m", "testing.audit", "crowd", self.operator.address, str(size)]
         crowd = Process("crowd", self._network.add_host("crowd"), command, self._logs)
         crowd.start()
         _await_ready([crowd])
@@ -79,7 +79,7 @@ class Cluster:
         for role in roles:
             self._lives += 1
             name = f"{role}-{self._lives}"
-            command = [sys.executable, "-m", "audit", "work", str(self._out), role, *self._workload]
+            command = [sys.executable, "-m", "testing.audit", "work", str(self._out), role, *self._workload]
             command += ["--name", name, "--seed", str(1000 * self._seed + self._lives)]
             command += ["--address", self.operator.address, "--beacon", f"{BEACON[0]}:{BEACON[1]}"]
             if role in workers.TRAINERS:

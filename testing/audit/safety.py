@@ -6,10 +6,10 @@ it, and an update that may have been applied is allowed to be, but is never requ
 
 import numpy as np
 
-from audit import oracle
-from audit.history import Array, History, Served, Staircase, Updates
-from audit.record import OPEN, Call
-from audit.verdict import Verdict
+from testing.audit import oracle
+from testing.audit.history import Array, History, Served, Staircase, Updates
+from testing.audit.record import OPEN, Call
+from testing.audit.verdict import Verdict
 
 
 def check(history: History, verdict: Verdict) -> None:

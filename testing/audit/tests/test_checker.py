@@ -6,10 +6,10 @@ from typing import Any
 import numpy as np
 import pytest
 
-from audit import clocks, liveness, oracle, record, safety
-from audit.history import History
-from audit.record import NEVER, OPEN, Call
-from audit.verdict import Verdict
+from testing.audit import clocks, liveness, oracle, record, safety
+from testing.audit.history import History
+from testing.audit.record import NEVER, OPEN, Call
+from testing.audit.verdict import Verdict
 
 ROW = np.array([5])
 TAG = 3

@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure
 
-from audit.history import History
+from testing.audit.history import History
 
 _BIN_S = 0.25
 

@@ -1,13 +1,13 @@
-"""python -m audit: see audit/README.md."""
+"""python -m testing.audit: see testing/audit/README.md."""
 
 import argparse
 import json
 import sys
 from pathlib import Path
 
-from audit import chaos, clocks, crowd, oracle, remote, workers
-from audit.episodes import STORIES
-from audit.record import Recorder
+from testing.audit import chaos, clocks, crowd, oracle, remote, workers
+from testing.audit.episodes import STORIES
+from testing.audit.record import Recorder
 
 
 def main() -> bool:
@@ -32,7 +32,7 @@ def main() -> bool:
 
 
 def _judge(options: argparse.Namespace) -> bool:
-    from audit import campaign  # Workers start faster without matplotlib.
+    from testing.audit import campaign  # Workers start faster without matplotlib.
 
     match options.command:
         case "chaos":
@@ -56,7 +56,7 @@ def _judge(options: argparse.Namespace) -> bool:
 
 
 def _parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="python -m audit", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python -m testing.audit", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
 
     def command(name: str, summary: str, loaded: bool = True) -> argparse.ArgumentParser:
