@@ -54,13 +54,13 @@ def family(name, flags, variants, *, cache_mib=128, seeds=1):
 
 
 def gate_trials():
-    safeties = {f"safety {value}": f"--safety {value}" for value in [1.75, 3.5, 14, 28]}
-    ages = {f"max_age {value}": f"--max-age {value}" for value in [1, 5, 1000]}
+    scales = {f"staleness_scale {value}": f"--staleness-scale {value}" for value in [1.75, 3.5, 14, 28]}
+    ages = {f"flush_interval {value}": f"--flush-interval {value}" for value in [1, 5, 1000]}
     bounds = {f"read_bound {value}": f"--read-bound {value}" for value in [64, 256, 1024]}
     for workers, cache_mib, more in [
-        (500, 32, safeties),
-        (64, 128, safeties | ages | bounds),
-        (8, 512, safeties),
+        (500, 32, scales),
+        (64, 128, scales | ages | bounds),
+        (8, 512, scales),
     ]:
         name, variants = f"{workers} workers", {"int8": "--wire int8"} | more
         yield from family(name, job(workers), variants, cache_mib=cache_mib, seeds=SEEDS)
@@ -86,7 +86,7 @@ def trials():
         "control with no bound": "--no-adaptive --read-bound 1000000000 --write-bound 60000",
         "control with one bound": "--no-adaptive --read-bound 4000 --write-bound 8",
         "control with no windows": "--no-windows",
-        "safety 28": "--safety 28",
+        "staleness_scale 28": "--staleness-scale 28",
     }
     for trial in [it for it in earlier if it.name.endswith(": default") and it.seeds == SEEDS]:
         name, flags = trial.name.removesuffix(": default"), trial.flags.replace("--warmup 75%", "--warmup 0")
@@ -119,8 +119,10 @@ def record(name, report):
         "auc": report["heldout_auc"],
         "calibration": report["heldout_calibration"],
         "saving": 2 * report["distinct_rows"] / moved if moved else 1,
-        "sway": counts.get("sway_hundredths", 0) / 100 / max(counts.get("sway_steps", 0), 1),
-        "swaying": counts.get("swaying_steps", 0) / max(counts.get("steps", 0), 1),
+        "oscillation": counts.get("oscillation_hundredths", 0)
+        / 100
+        / max(counts.get("oscillation_steps", 0), 1),
+        "oscillating": counts.get("oscillating_steps", 0) / max(counts.get("steps", 0), 1),
     }
     rounded = {key: f"{value:.6g}" for key, value in figures.items()}
     save("quality", {"trial": name, "seed": report["setting"]["seed"], **rounded})
@@ -135,7 +137,7 @@ def rises(trial, found):
 
 def report():
     found = results()
-    print("| Trial | Pairs | Rise in log loss | Upper limit | AUC | Calibration | Fewer rows | Sway |")
+    print("| Trial | Pairs | Rise in log loss | Upper limit | AUC | Calibration | Fewer rows | Oscillation |")
     print("|---|--:|--:|--:|--:|--:|--:|--:|")
     for trial in trials():
         if not (paired := rises(trial, found)):
@@ -150,7 +152,7 @@ def report():
             f"| {trial.name} | {len(paired)} | {mean:+.3f}% | {limit} "
             f"| {average(own, 'auc') - average(other, 'auc'):+.4f} "
             f"| {min(calibrations):.3f} to {max(calibrations):.3f} | {average(own, 'saving'):.1f}x "
-            f"| {average(own, 'sway'):.1f}{' (warned)' if average(own, 'swaying') else ''} |"
+            f"| {average(own, 'oscillation'):.1f}{' (warned)' if average(own, 'oscillating') else ''} |"
         )
     plot(found)
 
@@ -164,7 +166,7 @@ def plot(found):
 
     figure, axes = plt.subplots(1, 3, figsize=(12, 4.4), sharey=True, layout="constrained")
     for workers, axis in zip([8, 64, 500], axes, strict=True):
-        for knob, default in ("safety", 7), ("read_bound", 32000), ("max_age", 30):
+        for knob, default in ("staleness_scale", 7), ("read_bound", 32000), ("flush_interval", 30):
             points = {}
             for trial in trials():
                 match = re.fullmatch(rf"{workers} workers: (?:default|{knob} (\S+))", trial.name)

@@ -15,7 +15,7 @@ from runner import bench, save
 SERVERS = 8
 CLUSTER = f"--servers {SERVERS} --shards {SERVERS} --data /dev/shm"
 HOT_ROWS = 10_000
-MAX_AGE = 36
+FLUSH_INTERVAL = 36
 
 
 def mark(name, value, *, at_most=None, above=None):
@@ -56,14 +56,12 @@ def storm(workers):
 def flushes(workers):
     """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
     common = f"--workload criteo {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += (
-        f" --barrier --per-step --cache-bytes 2MiB --max-age {MAX_AGE} --steps 220 --warmup 70 --step-ms 110"
-    )
+    common += f" --barrier --per-step --cache-bytes 2MiB --flush-interval {FLUSH_INTERVAL} --steps 220 --warmup 70 --step-ms 110"
 
     def peak(figure, flags="", planted=None):
-        # The caches are full by step 70, and max_age first runs out after that.
+        # The caches are full by step 70, and flush_interval first runs out after that.
         report = bench(f"{common} {flags}", planted=planted)
-        assert report["warmup_s"] < MAX_AGE * 0.85 < report["warmup_s"] + report["seconds"], report[
+        assert report["warmup_s"] < FLUSH_INTERVAL * 0.85 < report["warmup_s"] + report["seconds"], report[
             "warmup_s"
         ]
         rows = np.array([step[figure] for step in report["rows_by_step"][70:]])

@@ -90,7 +90,7 @@ groups:
           runbook: docs/runbook.md#a-trainer-got-an-error
 
       - alert: EmbankStalenessHurts
-        expr: sum(increase(embank_worker_swaying_steps_total[15m])) > 0
+        expr: sum(increase(embank_worker_oscillating_steps_total[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The hottest rows keep overshooting, which hurts the model."

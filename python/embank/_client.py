@@ -98,10 +98,10 @@ class Client:
         read_bound: int | None = None,
         write_bound: int | None = None,
         adaptive: bool | None = None,
-        safety: float | None = None,
+        staleness_scale: float | None = None,
         window_rows: int | None = None,
-        freshness: float = 1.0,
-        max_age: float = 30.0,
+        max_read_delay: float = 1.0,
+        flush_interval: float = 30.0,
         cache_bytes: int = 1 << 30,
         wire: Literal["f32", "int8"] = "f32",
     ) -> Table:
@@ -119,10 +119,10 @@ class Client:
             read_bound: The most updates that a served row may lack. By default 32,000.
             write_bound: The most unacknowledged updates of one row on one worker. By default 64.
             adaptive: Hold young and very hot rows to tighter bounds. By default true.
-            safety: Scales the staleness that rows earn. By default it follows from the optimizer.
+            staleness_scale: Scales the staleness that rows earn. By default it follows from the optimizer.
             window_rows: How long overlapping gradients may join one step. 0 turns that off.
-            freshness: Other workers' updates count against the read bound after this many seconds.
-            max_age: The seconds within which every update is sent.
+            max_read_delay: Other workers' updates count against the read bound after this many seconds.
+            flush_interval: The seconds within which every update is sent.
             cache_bytes: This worker's memory for the table. 0 turns the cache off.
             wire: `"f32"` is exact; `"int8"` sends a quarter of the bytes, with unbiased rounding.
 
@@ -131,13 +131,13 @@ class Client:
         """
         fixed = {"dim": dim, "optimizer": optimizer, "init": init}
         bounds = {"read_bound": read_bound, "write_bound": write_bound, "adaptive": adaptive}
-        tuning = {"safety": safety, "window_rows": window_rows}
+        tuning = {"staleness_scale": staleness_scale, "window_rows": window_rows}
         given: dict[str, Any] = {key: it for key, it in (fixed | bounds | tuning).items() if it is not None}
         existing = self._existing(name)
         if existing is None and dim is None:
             raise ValueError(f"there is no table called {name!r}; to create it, give its dim")
         info = replace(existing, **given) if existing else TableInfo(name, **given)
-        cache = CacheSettings(freshness, max_age, cache_bytes, wire)
+        cache = CacheSettings(max_read_delay, flush_interval, cache_bytes, wire)
         opened = self._connect().table(info, cache)
         table = Table(self, opened.info(), cache)
         table._opened = opened
@@ -152,9 +152,9 @@ class Client:
         status: dict[str, Any] = json.loads(self._connect().status())
         return status
 
-    def census(self, name: str) -> tuple[int, int]:
+    def table_stats(self, name: str) -> tuple[int, int]:
         """Return a table's rows, and the updates applied to them. This needs the operator's token."""
-        return self._connect().census(name)
+        return self._connect().table_stats(name)
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token."""

@@ -75,7 +75,7 @@ class TableInfo:
     read_bound: int = 32_000
     write_bound: int = 64
     adaptive: bool = True
-    safety: float | None = None
+    staleness_scale: float | None = None
     window_rows: int = 1 << 20
 
 
@@ -83,7 +83,7 @@ class TableInfo:
 class CacheSettings:
     """The settings that each worker chooses for itself. `Client.table` explains them."""
 
-    freshness: float
-    max_age: float
+    max_read_delay: float
+    flush_interval: float
     cache_bytes: int
     wire: str

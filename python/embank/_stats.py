@@ -49,16 +49,16 @@ class Stats:
     hits: int
     """Of those, the ones for which not even the id was sent."""
 
-    asked_missing: int
+    misses_absent: int
     """Rows asked for because no copy was held."""
-    asked_announced: int
+    misses_announced: int
     """Rows asked for because their shard announced that they had moved on."""
-    asked_unwatched: int
+    misses_unwatched: int
     """Rows asked for because they are too young to be left unchecked."""
-    asked_late: int
+    misses_late: int
     """Prefetched rows asked for again because they tolerate no delay."""
-    asked_expired: int
-    """Rows asked for again because the news about them was older than `freshness`."""
+    misses_expired: int
+    """Rows asked for again because the news about them was older than `max_read_delay`."""
 
     rows_pulled: int
     """Rows that came back new."""
@@ -87,17 +87,17 @@ class Stats:
     pushed_at_bound: int
     """Those sent because the row's budget or the write bound was reached."""
     pushed_aged: int
-    """Those sent to keep `max_age`."""
+    """Those sent to keep `flush_interval`."""
     pushed_evicted: int
     """Those sent because the row was evicted."""
     pushed_flushed: int
     """Those sent by a flush, or before a large change of rate."""
 
-    sway_steps: int
-    """Steps after which `sway` was measured."""
-    sway_hundredths: int
+    oscillation_steps: int
+    """Steps after which `oscillation` was measured."""
+    oscillation_hundredths: int
     """The sum of those measures, in hundredths."""
-    swaying_steps: int
+    oscillating_steps: int
     """Of those steps, the ones in which staleness had been shaking the hot rows for long enough to hurt."""
 
     requests: int
@@ -141,12 +141,12 @@ class Stats:
         return max(1 - self.rows_pulled / self.lookups, 0.0) if self.lookups else 0.0
 
     @property
-    def sway(self) -> float:
+    def oscillation(self) -> float:
         """How far the hottest rows have moved, against how far noise alone would take them, on average.
 
         About 1 or 2 in healthy training, and 0 if no row is hot. See `docs/tuning.md`.
         """
-        return self.sway_hundredths / 100 / max(self.sway_steps, 1)
+        return self.oscillation_hundredths / 100 / max(self.oscillation_steps, 1)
 
     @property
     def wait_seconds(self) -> float:
@@ -168,7 +168,7 @@ class Stats:
             f"wait     mean {wait.mean / 1e3:.2f} ms, p99 at most {wait.quantile(0.99) / 1e3:.2f} ms, "
             f"longest {wait.max / 1e3:.2f} ms\n"
             f"stale    mean {self.staleness.mean:.1f} updates, most {self.staleness.max:,}; "
-            f"sway {self.sway:.1f}, harmful in {self.swaying_steps:,} steps\n"
+            f"oscillation {self.oscillation:.1f}, harmful in {self.oscillating_steps:,} steps\n"
             f"cache    {self.cached_rows:,} rows, {self.dirty_rows:,} dirty, {self.bytes / 2**20:,.1f} MiB"
         )
 

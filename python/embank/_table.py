@@ -122,7 +122,7 @@ class Table:
         flat = as_gradients(gradients, (*_lines(ids, batch), self.dim))
         self._updates += 1
         if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
-            self._warn_of_sway()  # First, because a filter may turn the warning into an error.
+            self._warn_of_oscillation()  # First, because a filter may turn the warning into an error.
         self._open().update(batch._native, flat, not isinstance(ids, Batch), lr)
 
     def flush(self) -> None:
@@ -159,12 +159,13 @@ class Table:
         if old is not None:
             self._client._connect().forget_if_superseded(old)
 
-    def _warn_of_sway(self) -> None:
-        if not self._has_warned and self.stats().swaying_steps:
+    def _warn_of_oscillation(self) -> None:
+        if not self._has_warned and self.stats().oscillating_steps:
             self._has_warned = True
             warnings.warn(
                 f"staleness is hurting table {self.name!r}: its hottest rows keep overshooting. Leave "
-                "`adaptive` and `window_rows` at their defaults; if they are, halve `safety` or else `lr`.",
+                "`adaptive` and `window_rows` at their defaults; "
+                "if they are, halve `staleness_scale` or else `lr`.",
                 StalenessWarning,
                 stacklevel=3,
             )

@@ -22,7 +22,7 @@ PLANTED = {
     "no-dedup": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "half-applied-push": ("3", ["kill_server", "wipe_disk"]),
     "skipped-announcement": ("4", ["pause_worker"]),
-    "stale-after-freshness": ("4", ["strand_primary", "isolate_worker"]),
+    "stale-after-read-delay": ("4", ["strand_primary", "isolate_worker"]),
     "in-flight-uncounted": ("5", ["isolate_worker"] * 3),
     "default-row-on-timeout": ("6", ["outage"]),
     "own-gradient-twice": ("7", ["lose_acknowledgements"]),

@@ -62,7 +62,7 @@ def _close_the_books(cluster: Cluster, bounds: oracle.Bounds) -> None:
     # Trainers fall idle with updates in hand, which must leave without a flush.
     for role in workers.TRAINERS:
         cluster.workers[role].send(signal.SIGUSR1)
-    time.sleep(max(role.max_age for role in workers.ROLES.values()) + SLACK_S + 0.3)
+    time.sleep(max(role.flush_interval for role in workers.ROLES.values()) + SLACK_S + 0.3)
     cluster.operator.read_everything(bounds)
     cluster.dismiss(*workers.TRAINERS, "bulk")
     cluster.operator.read_everything(bounds)

@@ -3,7 +3,7 @@
 Every recorder times its calls by its own monotonic clock and keeps asking one beacon for the
 beacon's time. The answer was given between the question and its arrival, which brackets any local
 moment on the beacon's scale. One event precedes another only if their brackets do not touch. The
-single assumption is the one that `freshness` needs too: clocks tick at about the same rate.
+single assumption is the one that `max_read_delay` needs too: clocks tick at about the same rate.
 """
 
 import socket

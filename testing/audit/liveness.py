@@ -1,4 +1,4 @@
-"""Tries to refute the promises about waiting and failing: `max_age`, 6, 9, restores and recovery.
+"""Tries to refute the promises about waiting and failing: `flush_interval`, 6, 9, restores and recovery.
 
 These depend on what was broken when, which the operator's record tells. An *episode* runs from its
 first fault until full redundancy is back; outside episodes the cluster is calm.
@@ -23,7 +23,7 @@ _CLIENT_CALLS = (
 def check(history: History, verdict: Verdict) -> None:
     calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
     for writer in history.writers:
-        _updates_leave_within_max_age(history, verdict, writer)
+        _updates_leave_within_flush_interval(history, verdict, writer)
     _calls_end_at_their_timeout(history, verdict, calls)
     _other_shards_serve(history, verdict, calls)
     _nobody_waits_for_bystanders(history, verdict, calls)
@@ -34,9 +34,9 @@ def check(history: History, verdict: Verdict) -> None:
         verdict.calls("R", "no process stops without cause", not call.data["excused"], call)
 
 
-def _updates_leave_within_max_age(history: History, verdict: Verdict, writer: Updates) -> None:
+def _updates_leave_within_flush_interval(history: History, verdict: Verdict, writer: Updates) -> None:
     episodes = [call for call in history.of("episode") if _disturbs(call, writer.who)]
-    allowed = history.settings[writer.who]["max_age"] + SLACK_S
+    allowed = history.settings[writer.who]["flush_interval"] + SLACK_S
     deadline: Array = writer.accepted + allowed
     for episode in episodes:  # In order, so each can put off a deadline that the last put off.
         overlaps = (deadline - allowed < episode.latest) & (deadline > episode.earliest)
@@ -46,7 +46,7 @@ def _updates_leave_within_max_age(history: History, verdict: Verdict, writer: Up
             deadline = np.where(deadline > death.earliest, NEVER, deadline)
     reads = history.reads
     due = writer.counts_by(deadline).before(reads.row, reads.earliest)
-    holds_at_least(verdict, "5", "an update is sent within max_age", writer, reads, due)
+    holds_at_least(verdict, "5", "an update is sent within flush_interval", writer, reads, due)
 
 
 def _disturbs(episode: Call, who: str) -> bool:
@@ -115,7 +115,7 @@ def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Ca
     for restore in history.of("accept-loss", "restore")[:1]:
         told = {call.who for call in calls if call.error == "HistoryChanged"}
         for call in calls:
-            since = restore.latest + 1.01 * history.settings[call.who]["freshness"]
+            since = restore.latest + 1.01 * history.settings[call.who]["max_read_delay"]
             if call.kind == "lookup" and call.earliest > since:
                 broken = call.error is None or call.who not in told
                 verdict.calls("8", "workers of the old history get an error", broken, restore, call)

@@ -144,7 +144,7 @@ def _by_others(history: History, lookups: Served) -> Array:
 
 def _read_bound(history: History, verdict: Verdict) -> None:
     lookups, reads = history.lookups, history.reads
-    since = lookups.earliest - 1.01 * history.setting("freshness", lookups.who)
+    since = lookups.earliest - 1.01 * history.setting("max_read_delay", lookups.who)
     # Two proofs that a shard had reached a version: it served it, or flushes add up to it.
     reached, witness = Staircase(
         np.concatenate([reads.row, lookups.row]),

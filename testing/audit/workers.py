@@ -1,6 +1,6 @@
 """The recording workers: real clients that use the `oracle` tables and judge nothing themselves.
 
-SIGUSR1 makes a worker fall idle without flushing, which puts `max_age` to the test. SIGTERM makes
+SIGUSR1 makes a worker fall idle without flushing, which puts `flush_interval` to the test. SIGTERM makes
 it flush and leave.
 """
 
@@ -32,19 +32,19 @@ class Role:
     job: str
     pause_s: float = 0.02
     timeout: float = 1.5
-    freshness: float = 0.3
-    max_age: float = 1.0
+    max_read_delay: float = 0.3
+    flush_interval: float = 1.0
     cache_bytes: int = 1 << 24
 
 
 ROLES = {
     "cached": Role("train"),
-    "cramped": Role("train", cache_bytes=1 << 14, freshness=1.0, timeout=20.0),
-    "strict": Role("train", freshness=0.0),
+    "cramped": Role("train", cache_bytes=1 << 14, max_read_delay=1.0, timeout=20.0),
+    "strict": Role("train", max_read_delay=0.0),
     "uncached": Role("train", cache_bytes=0),
     "reader": Role("browse", timeout=1.0),
     "observer": Role("observe", pause_s=0.04),
-    "sentry": Role("patrol", timeout=0.2, freshness=0.0),
+    "sentry": Role("patrol", timeout=0.2, max_read_delay=0.0),
     "bulk": Role("haul", pause_s=0.05, cache_bytes=0),
 }
 TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
@@ -132,7 +132,7 @@ class Worker:
         if self._random.random() < 0.01:
             with self._recorder.call("prefetch"):
                 self._table.prefetch(oracle.ids(rows))
-            time.sleep(self._random.uniform(0, 5 * self._role.freshness))
+            time.sleep(self._random.uniform(0, 5 * self._role.max_read_delay))
         elif self._random.random() < 0.05:
             _fetch(self._recorder, "read", self._table, rows)
         _fetch(self._recorder, "lookup", self._table, rows)
@@ -159,7 +159,11 @@ class Worker:
 
     def _open(self, address: str, bounds: oracle.Bounds) -> embank.Table:
         role = self._role
-        own = {"freshness": role.freshness, "max_age": role.max_age, "cache_bytes": role.cache_bytes}
+        own = {
+            "max_read_delay": role.max_read_delay,
+            "flush_interval": role.flush_interval,
+            "cache_bytes": role.cache_bytes,
+        }
         deadline = time.monotonic() + _PATIENCE_S
         while True:
             try:

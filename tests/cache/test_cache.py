@@ -38,7 +38,7 @@ def client() -> Iterator[embank.Client]:
 
 
 def test_hits_put_less_than_a_byte_a_row_on_the_wire(client: embank.Client) -> None:
-    table = client.table("hot", dim=64, optimizer=embank.Sgd(lr=1.0), adaptive=False, max_age=1e9)
+    table = client.table("hot", dim=64, optimizer=embank.Sgd(lr=1.0), adaptive=False, flush_interval=1e9)
     ids, gradients = np.arange(10_000), np.ones((10_000, 64), np.float32)
     table.lookup(ids)
     before = table.stats()
@@ -51,7 +51,7 @@ def test_hits_put_less_than_a_byte_a_row_on_the_wire(client: embank.Client) -> N
 
 
 def test_an_idle_worker_sends_what_it_buffered_with_no_flush(client: embank.Client) -> None:
-    table = client.table("idle", dim=4, optimizer=embank.Sgd(lr=1.0), adaptive=False, max_age=0.5)
+    table = client.table("idle", dim=4, optimizer=embank.Sgd(lr=1.0), adaptive=False, flush_interval=0.5)
     ids = np.arange(1000)
     table.lookup(ids)
     table.update(ids, np.ones((1000, 4), np.float32))

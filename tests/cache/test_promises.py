@@ -27,9 +27,9 @@ from harness.process import PATIENCE_S
 
 WORKERS = 4
 IDS = np.random.default_rng(0).integers(2**64, size=64, dtype=np.uint64)
-TIGHT = {"read_bound": 0, "write_bound": 1, "freshness": 0.0}
-WATCHED = {"read_bound": 24, "write_bound": 4, "freshness": 0.02, "adaptive": False}
-LOOSE = {"read_bound": 500, "write_bound": 64, "freshness": 0.5, "safety": 10.0}
+TIGHT = {"read_bound": 0, "write_bound": 1, "max_read_delay": 0.0}
+WATCHED = {"read_bound": 24, "write_bound": 4, "max_read_delay": 0.02, "adaptive": False}
+LOOSE = {"read_bound": 500, "write_bound": 64, "max_read_delay": 0.5, "staleness_scale": 10.0}
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
 
@@ -109,7 +109,7 @@ class Job:
                 self.steps[worker] += 1
 
     def check_lookup(self, worker: int, rows: Any, began: float, values: Any, versions: Any) -> None:
-        horizon = began - self.settings["freshness"]
+        horizon = began - self.settings["max_read_delay"]
         _, saved = self.saved[bisect.bisect(self.saved, horizon, key=lambda seen: seen[0]) - 1]
         assert (versions + self.settings["read_bound"] >= saved[rows]).all(), "the read bound is broken"
         assert (values[:, worker] == self.accepted[rows, worker]).all(), "own updates are not read once"
@@ -172,7 +172,7 @@ def test_calls_block_and_fail_at_the_bounds_while_nothing_answers(tmp_path: Path
     ("bug", "test", "complaint"),
     [
         ("skipped-announcement", "calm_cluster", "the read bound is broken"),
-        ("stale-after-freshness", "calm_cluster", "the read bound is broken"),
+        ("stale-after-read-delay", "calm_cluster", "the read bound is broken"),
         ("own-gradient-twice", "calm_cluster", "own updates are not read once"),
         ("in-flight-uncounted", "block_and_fail", "the write bound is broken"),
         ("default-row-on-timeout", "block_and_fail", "a default row was served"),

@@ -86,7 +86,7 @@ def test_stale_rows_that_swing_bring_a_warning_and_calm_ones_none(workers, adapt
     distance = np.abs(tables[0].read(batch)[0] - 1).mean()
     warned = [it for it in caught if it.category is embank.StalenessWarning]
     assert (distance < 0.3, len(warned)) == ((True, 0) if adaptive else (False, 8))
-    assert all("safety" in str(it.message) for it in warned)
+    assert all("staleness_scale" in str(it.message) for it in warned)
 
 
 def test_hot_rows_that_are_never_read_again_bring_a_warning(workers):

@@ -83,7 +83,7 @@ def test_a_restore_needs_a_flag_to_overwrite_and_then_cuts_off_the_old_workers(t
         newer = contents(client, "newer")
 
         worker = embank.connect(running.address)
-        table = worker.table("ads", max_age=3600, adaptive=False)
+        table = worker.table("ads", flush_interval=3600, adaptive=False)
         with pytest.raises(embank.Refused, match="overwrite"):
             client.restore(url)
         table.update(IDS[:5], np.ones_like(table.lookup(IDS[:5])))
@@ -104,7 +104,7 @@ def test_a_clients_flush_owns_up_to_the_updates_that_a_restore_cut_off(tmp_path:
     with embank.local() as client, embank.connect(client.address) as worker:
         train(client, 1)
         client.checkpoint(tmp_path)
-        table = worker.table("ads", max_age=3600, adaptive=False)
+        table = worker.table("ads", flush_interval=3600, adaptive=False)
         for _ in range(3):
             table.update(IDS[:5], np.ones_like(table.lookup(IDS[:5])))
         client.restore(tmp_path, overwrite=True)

@@ -84,7 +84,7 @@ def test_one_matrix_of_a_model_is_imported(
 def test_a_bad_import_says_why_and_leaves_the_live_table(client: embank.Client, tmp_path: Path) -> None:
     train(client, 1)
     client.export("ads", tmp_path)
-    before, ones = client.census("ads"), np.ones((3, 2), np.float32)
+    before, ones = client.table_stats("ads"), np.ones((3, 2), np.float32)
     for why, source, settings in [
         ("distinct", ones, {"ids": [1, 2, 1], "optimizer": SGD}),
         ("2 ids for 3 rows", ones, {"ids": [1, 2], "optimizer": SGD}),
@@ -103,4 +103,4 @@ def test_a_bad_import_says_why_and_leaves_the_live_table(client: embank.Client, 
         part.write_bytes(damaged)
         with pytest.raises(embank.Refused, match=f"{part.name}.*{why}"):
             client.import_table("ads", tmp_path, overwrite=True)
-    assert client.census("ads") == before
+    assert client.table_stats("ads") == before

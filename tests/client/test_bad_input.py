@@ -40,7 +40,7 @@ def test_a_bad_update_accepts_none_of_its_rows(client, new_table, arguments, err
     with pytest.raises(error, match=says):
         table.update(*arguments)
     table.flush()
-    assert client.census(table.name) == (0, 0)
+    assert client.table_stats(table.name) == (0, 0)
     table.update([1], [[1, 1]])
     assert table.lookup([1, 2]).tolist() == [[-1, -1], [0, 0]]
 
@@ -63,8 +63,8 @@ def test_a_bad_update_accepts_none_of_its_rows(client, new_table, arguments, err
         ({"init": 0}, TypeError, "embank.Zeros"),
         ({"read_bound": -1}, ValueError, "read_bound"),
         ({"write_bound": 0}, ValueError, "write_bound"),
-        ({"freshness": -1}, ValueError, "freshness"),
-        ({"max_age": float("nan")}, ValueError, "max_age"),
+        ({"max_read_delay": -1}, ValueError, "max_read_delay"),
+        ({"flush_interval": float("nan")}, ValueError, "flush_interval"),
         ({"cache_bytes": -1}, ValueError, "cache_bytes"),
         ({"cache_bytes": 10}, ValueError, "cannot hold one row"),
         ({"wire": "f16"}, ValueError, "int8"),

@@ -168,7 +168,7 @@ def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(
             assert time.monotonic() - began >= 3
         cluster.servers[0].resume()
         wait_until(lambda: table.stats().updates_pending == 0, "the retries get through")
-        assert client.census(table.name) == (100, 100)
+        assert client.table_stats(table.name) == (100, 100)
 
 
 def test_closing_without_a_cluster_counts_what_is_lost(tmp_path, new_table):
@@ -184,7 +184,7 @@ def test_closing_without_a_cluster_counts_what_is_lost(tmp_path, new_table):
         assert lost.value.refused + lost.value.unknown == 100 and lost.value.unknown > 0
 
 
-@pytest.mark.parametrize("call", ["table.lookup([1])", "table.flush()", "client.census('t')"])
+@pytest.mark.parametrize("call", ["table.lookup([1])", "table.flush()", "client.table_stats('t')"])
 def test_ctrl_c_ends_a_blocked_call_which_did_not_hold_the_gil(tmp_path, call):
     with Cluster(tmp_path, servers=1, shards=1) as cluster:
         code = f"""
@@ -244,7 +244,7 @@ def test_a_connection_that_falls_silent_is_replaced_though_the_routes_do_not_cha
                 table.update(EVERY_SHARD, ONES)
                 table.flush()
                 relay.fall_silent()
-            assert client.census(table.name) == (100, 200)
+            assert client.table_stats(table.name) == (100, 200)
         relay.shutdown()
 
 

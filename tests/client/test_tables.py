@@ -94,10 +94,10 @@ def test_first_values_follow_the_initialiser_and_are_the_same_on_worker_and_shar
     first = table.lookup(ids)
     assert (first.mean(), first.std()) == pytest.approx((mean, std), abs=0.02)
     table.read(ids)
-    assert client.census(table.name) == (0, 0), "looking created rows"
+    assert client.table_stats(table.name) == (0, 0), "looking created rows"
     table.update(ids, np.zeros_like(first))
     table.flush()
-    assert client.census(table.name) == (4_000, 4_000)
+    assert client.table_stats(table.name) == (4_000, 4_000)
     assert (table.read(ids)[0] == first).all()
 
 
@@ -136,7 +136,7 @@ def test_a_dropped_table_refuses_its_workers_and_its_name_starts_afresh(client, 
 
 def test_a_held_update_is_sent_in_the_background_with_no_further_call(client, new_table):
     with embank.connect(client.address) as worker:
-        table = new_table(worker, adaptive=False, max_age=0.5)
+        table = new_table(worker, adaptive=False, flush_interval=0.5)
         for _ in range(5):
             table.lookup([1])
             table.update([1], [[1, 1]])
@@ -165,7 +165,7 @@ def test_threads_can_share_a_table(new_table, cache_bytes):
 
 def test_a_worker_whose_bounds_were_changed_stops_reading_until_it_reopens(client, new_table):
     with embank.connect(client.address) as worker:
-        table = new_table(worker, freshness=0)
+        table = new_table(worker, max_read_delay=0)
         table.update([1], [[1, 1]])
         new_table(read_bound=3)
         assert "bounds" in wait_until(lambda: refusal(table), "the worker hears of it")

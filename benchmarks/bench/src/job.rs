@@ -59,7 +59,7 @@ impl Job {
             faults: options.faults.clone(),
         };
         job.spec().check()?;
-        job.table.bounds().check()?;
+        job.table.staleness().check()?;
         ensure!(job.fate(0) == Fate::Steady, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
         let stream = job.workload.open(Reader::Worker(0))?;

@@ -44,13 +44,13 @@ pub(crate) fn check(job: &Job, servers: &Servers) -> Result<()> {
     let is_in_memory = rustix::fs::statfs(&folder).is_ok_and(|disk| disk.f_type as u64 == TMPFS_MAGIC);
     // A log is cut once it outgrows its table, and the table is written beside it.
     let pushed = samples / batch * rows_in(batch) + if job.table.fill { rows } else { 0.0 };
-    let logs = copies * pushed * (job.cache.wire.line_bytes(job.table.dim) as f64 + LOG_BYTES_A_ROW);
+    let logs = copies * pushed * (job.cache.wire.row_bytes(job.table.dim) as f64 + LOG_BYTES_A_ROW);
     let files = if is_in_memory { logs.min(2.0 * table) } else { 0.0 };
 
-    let line_bytes = 4.0 * job.table.dim as f64;
-    let cache = (rows_in(samples / workers) * CACHED_SHARE * 2.0 * line_bytes)
-        .min(job.cache.settings().cache_bytes as f64);
-    let worker = WORKER_BASE_BYTES + cache + COPIES_OF_A_BATCH * rows_in(batch) * line_bytes;
+    let row_bytes = 4.0 * job.table.dim as f64;
+    let cache =
+        (rows_in(samples / workers) * CACHED_SHARE * 2.0 * row_bytes).min(job.cache.settings().bytes as f64);
+    let worker = WORKER_BASE_BYTES + cache + COPIES_OF_A_BATCH * rows_in(batch) * row_bytes;
     let processes =
         workers * worker + f64::from(servers.count) * (SERVER_BASE_BYTES + workers * CONNECTION_BYTES);
 

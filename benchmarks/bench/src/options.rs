@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum, value_parser};
-use embank_client::Settings;
+use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
-use embank_rows::{Bounds, Format, Init, Optimizer, TableSpec};
+use embank_rows::{Format, Init, Optimizer, Staleness, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::units;
@@ -157,14 +157,14 @@ pub(crate) struct Table {
     #[arg(long, value_name = "X", default_value_t = 0.1)]
     pub initial_accumulator: f32,
     /// R: how many updates a served row may lack
-    #[arg(long, value_name = "R", default_value_t = Bounds::default().read_bound)]
+    #[arg(long, value_name = "R", default_value_t = Staleness::default().read_bound)]
     pub read_bound: u32,
     /// S: how many of a worker's updates to a row may be unacknowledged
-    #[arg(long, value_name = "S", default_value_t = Bounds::default().write_bound)]
+    #[arg(long, value_name = "S", default_value_t = Staleness::default().write_bound)]
     pub write_bound: u32,
     /// Scales the staleness that rows earn [default: from the optimizer and its rate]
     #[arg(long, value_name = "X")]
-    pub safety: Option<f32>,
+    pub staleness_scale: Option<f32>,
     /// Give every row R and S from the start
     #[arg(long)]
     pub no_adaptive: bool,
@@ -195,14 +195,14 @@ impl Table {
         TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }
     }
 
-    pub(crate) fn bounds(&self) -> Bounds {
-        let mut bounds = Bounds::default();
-        (bounds.read_bound, bounds.write_bound) = (self.read_bound, self.write_bound);
-        (bounds.adaptive, bounds.safety) = (!self.no_adaptive, self.safety);
+    pub(crate) fn staleness(&self) -> Staleness {
+        let mut staleness = Staleness::default();
+        (staleness.read_bound, staleness.write_bound) = (self.read_bound, self.write_bound);
+        (staleness.adaptive, staleness.staleness_scale) = (!self.no_adaptive, self.staleness_scale);
         if self.no_windows {
-            bounds.window_rows = 0;
+            staleness.window_rows = 0;
         }
-        bounds
+        staleness
     }
 }
 
@@ -213,31 +213,31 @@ pub(crate) struct Cache {
     #[arg(long, conflicts_with = "cache_bytes")]
     pub no_cache: bool,
     /// The cache's size
-    #[arg(long, value_name = "SIZE", default_value_t = Settings::default().cache_bytes, value_parser = embank_node::bytes::parse)]
+    #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_node::bytes::parse)]
     pub cache_bytes: u64,
     /// How rows and gradients are sent: f32 or int8
-    #[arg(long, value_name = "FORMAT", default_value_t = Settings::default().wire)]
+    #[arg(long, value_name = "FORMAT", default_value_t = CacheConfig::default().wire)]
     pub wire: Format,
     /// How many batches ahead to fetch
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub prefetch: usize,
     /// D: how old a worker's news of a shard may be [default: the client's]
     #[arg(long, value_name = "SECONDS", value_parser = units::seconds)]
-    pub freshness: Option<Duration>,
+    pub max_read_delay: Option<Duration>,
     /// How long a gradient may be held [default: the client's]
     #[arg(long, value_name = "SECONDS", value_parser = units::seconds)]
-    pub max_age: Option<Duration>,
+    pub flush_interval: Option<Duration>,
     /// Check every cached row by asking, and ignore announcements
     #[arg(long)]
     pub no_feed: bool,
 }
 
 impl Cache {
-    pub(crate) fn settings(&self) -> Settings {
-        let mut settings = Settings::default();
-        settings.cache_bytes = if self.no_cache { 0 } else { self.cache_bytes };
-        settings.freshness = self.freshness.unwrap_or(settings.freshness);
-        settings.max_age = self.max_age.unwrap_or(settings.max_age);
+    pub(crate) fn settings(&self) -> CacheConfig {
+        let mut settings = CacheConfig::default();
+        settings.bytes = if self.no_cache { 0 } else { self.cache_bytes };
+        settings.max_read_delay = self.max_read_delay.unwrap_or(settings.max_read_delay);
+        settings.flush_interval = self.flush_interval.unwrap_or(settings.flush_interval);
         (settings.wire, settings.feed) = (self.wire, !self.no_feed);
         settings
     }

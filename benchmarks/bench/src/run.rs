@@ -200,7 +200,7 @@ fn setting(options: &Options) -> Setting {
         batch: training.batch,
         dim: table.dim,
         filled: table.fill,
-        cache_bytes: if servers.peer.is_none() { cache.settings().cache_bytes } else { 0 },
+        cache_bytes: if servers.peer.is_none() { cache.settings().bytes } else { 0 },
         wire: if servers.peer.is_none() { cache.wire } else { embank_rows::Format::F32 }.to_string(),
         link_mbit: servers.link_mbit,
     }

@@ -29,7 +29,7 @@ impl Connection {
     pub(crate) fn open(job: &Job, security: &Security) -> Result<Self> {
         let options = Options { security: security.clone(), ..Options::default() };
         let client = Client::connect(&job.address, options.clone())?;
-        let table = client.table(&job.table_name, job.spec(), job.table.bounds(), job.cache.settings())?;
+        let table = client.table(&job.table_name, job.spec(), job.table.staleness(), job.cache.settings())?;
         let operator = Operator::new(&job.address, options)?;
         Ok(Self {
             table,
@@ -50,9 +50,9 @@ impl Connection {
     }
 
     /// The table's rows, and the sum of their versions.
-    pub(crate) fn census(&self) -> Result<(u64, u64)> {
-        let census = self.operator.census(&self.name)?;
-        Ok((census.rows, census.versions))
+    pub(crate) fn table_stats(&self) -> Result<(u64, u64)> {
+        let table_stats = self.operator.table_stats(&self.name)?;
+        Ok((table_stats.rows, table_stats.versions))
     }
 
     pub(crate) fn servers(&self) -> Result<u32> {

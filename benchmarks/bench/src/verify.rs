@@ -42,7 +42,7 @@ impl Check {
 
     /// Compares the totals, and the tallied rows one by one.
     pub(crate) fn of_table(record: &Record, table: &mut Connection) -> Result<Self> {
-        let (rows, sum_of_versions) = table.census()?;
+        let (rows, sum_of_versions) = table.table_stats()?;
         let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, sum_of_versions) };
         for ids in record.expected.ids().chunks(IDS_IN_A_READ / 16) {
             let versions = table.read(&Arc::new(Batch::new(ids)))?.1;

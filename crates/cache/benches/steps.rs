@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_cache::{Cache, Settings};
-use embank_rows::{Batch, Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
-use embank_shard::{Entry, Outcome, Shard};
-use embank_wire::{Answer, Ask, Catalog, Table, Time};
+use embank_cache::{Cache, CacheConfig};
+use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, mix};
+use embank_shard::{LogEntry, Outcome, Shard};
+use embank_wire::{Catalog, ReplyBody, RequestBody, TableInfo, Time};
 
 const WORKERS: u64 = 4;
 const SHARDS: u32 = 4;
@@ -24,32 +24,32 @@ fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
     println!("{:<14}{PHASES:>8?}  in CPU-s per million distinct rows", "");
     for wire in [Format::F32, Format::Int8] {
-        for (size, cache_bytes) in [("none", 0), ("64MiB", 64 << 20), ("1GiB", 1 << 30)] {
+        for (size, bytes) in [("none", 0), ("64MiB", 64 << 20), ("1GiB", 1 << 30)] {
             let name = format!("{wire}-{size}");
             if name.contains(&filter) {
-                measure(&name, Settings { wire, cache_bytes, ..Settings::default() });
+                measure(&name, CacheConfig { wire, bytes, ..CacheConfig::default() });
             }
         }
     }
 }
 
-fn measure(name: &str, settings: Settings) {
+fn measure(name: &str, config: CacheConfig) {
     let optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.1 };
     let spec = TableSpec { dim: DIM, optimizer, init: Init::Uniform { low: -0.01, high: 0.01, seed: 0 } };
-    let table = Table {
+    let table = TableInfo {
         id: TableId(1),
         name: name.into(),
         spec,
-        bounds: Bounds::default(),
+        staleness: Staleness::default(),
         revision: 1,
         loading: false,
     };
     let catalog =
         Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };
     let mut shards: Vec<_> =
-        (0..SHARDS).map(|id| Shard::new(embank_shard::Settings::new(ShardId(id), SHARDS, 0))).collect();
-    shards.iter_mut().for_each(|shard| drop(commit(shard, Entry::Catalog(catalog.clone()))));
-    let worker = |seed| (Cache::new(&table, SHARDS, settings, seed).unwrap(), draw(seed));
+        (0..SHARDS).map(|id| Shard::new(embank_shard::ShardConfig::new(ShardId(id), SHARDS, 0))).collect();
+    shards.iter_mut().for_each(|shard| drop(commit(shard, LogEntry::Catalog(catalog.clone()))));
+    let worker = |seed| (Cache::new(&table, SHARDS, config, seed).unwrap(), draw(seed));
     let mut workers: Vec<_> = (0..WORKERS).map(worker).collect();
 
     let mut spent = [Duration::ZERO; PHASES.len()];
@@ -83,22 +83,22 @@ fn exchange(now: Time, cache: &mut Cache, shards: &mut [Shard], spent: &mut Dura
     while let Some((id, ask)) = timed(spent, || cache.poll_request(now)) {
         let (shard, table) = (&mut shards[id.0 as usize], TableId(1));
         let answer = match ask {
-            Ask::Read(read) => Answer::Rows(shard.read(table, &read).unwrap()),
-            Ask::Open(id) => match commit(shard, Entry::Open { table }) {
-                Outcome::Opened { writer } => Answer::Opened { id, writer },
+            RequestBody::Read(read) => ReplyBody::Rows(shard.read(table, &read).unwrap()),
+            RequestBody::Open(id) => match commit(shard, LogEntry::Open { table }) {
+                Outcome::Opened { writer } => ReplyBody::Opened { id, writer },
                 outcome => panic!("{outcome:?}"),
             },
-            Ask::Push(push) => match commit(shard, Entry::Push { table, push }) {
-                Outcome::Acknowledged { writer, applied } => Answer::Acknowledged { writer, applied },
+            RequestBody::Push(push) => match commit(shard, LogEntry::Push { table, push }) {
+                Outcome::Acknowledged { writer, applied } => ReplyBody::Acknowledged { writer, applied },
                 outcome => panic!("{outcome:?}"),
             },
-            Ask::Close(_) => continue,
+            RequestBody::Close(_) => continue,
         };
         timed(spent, || cache.handle_reply(now, id, answer));
     }
 }
 
-fn commit(shard: &mut Shard, entry: Entry) -> Outcome {
+fn commit(shard: &mut Shard, entry: LogEntry) -> Outcome {
     shard.apply(shard.applied().next(), &entry).outcome
 }
 

@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embank_rows::{Bounds, Invalid, RowId, ShardId, TableSpec, mix};
-use embank_wire::{Answer, Ask, PushedRowsBuilder, Refusal, Subject, Table, Time};
+use embank_rows::{Invalid, RowId, ShardId, Staleness, TableSpec, mix};
+use embank_wire::{PushedRowsBuilder, Refusal, ReplyBody, RequestBody, Subject, TableInfo, Time};
 
+use crate::config::CacheConfig;
 use crate::entry::{Entries, Slot};
 use crate::error::{Error, Lost};
+use crate::oscillation::Oscillation;
 use crate::policy::Policy;
 use crate::reader::{CallId, Gathered, Manner, Reader};
 use crate::rules::Rules;
-use crate::settings::Settings;
 use crate::stats::{Cause, Stats};
 use crate::steps::Steps;
-use crate::sway::Sway;
 use crate::sweep::Sweep;
 use crate::writer::Writer;
 
@@ -30,13 +30,13 @@ const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
 /// arrange for [`Self::handle_timer`] to be called at [`Self::next_timer`].
 pub struct Cache {
     pub(crate) spec: TableSpec,
-    pub(crate) bounds: Bounds,
-    pub(crate) settings: Settings,
+    pub(crate) staleness: Staleness,
+    pub(crate) config: CacheConfig,
     pub(crate) rules: Rules,
     pub(crate) seed: u64,
     manner: Manner,
     pub(crate) most_pushed_rows: usize,
-    /// How many slots fit in `cache_bytes`.
+    /// How many slots fit in `bytes`.
     pub(crate) capacity: usize,
     /// The most workers that a shard has lately counted.
     pub(crate) workers: u32,
@@ -46,7 +46,7 @@ pub struct Cache {
     pub(crate) steps: Steps,
     pub(crate) exact_reads: BTreeMap<CallId, Gathered>,
     pub(crate) sweep: Sweep,
-    pub(crate) sway: Sway,
+    pub(crate) oscillation: Oscillation,
     /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
     pub(crate) had_late_rows: bool,
     /// The rate at which gradients are pushed.
@@ -84,36 +84,36 @@ pub(crate) struct Shard {
 
 impl Cache {
     /// An empty cache of a `table` that lies on so many `shards`. Each worker needs its own `seed`.
-    pub fn new(table: &Table, shards: u32, settings: Settings, seed: u64) -> Result<Self, Invalid> {
-        let Table { spec, bounds, revision, .. } = *table;
+    pub fn new(table: &TableInfo, shards: u32, config: CacheConfig, seed: u64) -> Result<Self, Invalid> {
+        let TableInfo { spec, staleness, revision, .. } = *table;
         spec.check()?;
-        bounds.check()?;
-        settings.check(spec.dim)?;
+        staleness.check()?;
+        config.check(spec.dim)?;
         if shards == 0 {
             return Err(Invalid("a cluster has at least one shard".into()));
         }
-        let (capacity, seed) = (settings.rows(spec.dim), mix(seed));
+        let (capacity, seed) = (config.rows(spec.dim), mix(seed));
         Ok(Self {
             spec,
-            bounds,
-            settings,
-            rules: Rules::new(&spec, &bounds, 1, seed),
+            staleness,
+            config,
+            rules: Rules::new(&spec, &staleness, 1, seed),
             seed,
             manner: Manner {
                 revision,
-                follows_feed: settings.feed && capacity > 0,
-                confirms: settings.freshness.is_zero(),
+                follows_feed: config.feed && capacity > 0,
+                confirms: config.max_read_delay.is_zero(),
             },
-            most_pushed_rows: PushedRowsBuilder::max_rows(settings.wire, spec.dim),
+            most_pushed_rows: PushedRowsBuilder::max_rows(config.wire, spec.dim),
             capacity,
             workers: 1,
             entries: Entries::new(spec.dim, capacity, seed),
             policy: Policy::new(capacity, seed),
             steps: Steps::default(),
             exact_reads: BTreeMap::new(),
-            sway: Sway::new(table.spec.optimizer.is_linear(), settings.wire),
+            oscillation: Oscillation::new(table.spec.optimizer.is_linear(), config.wire),
             had_late_rows: false,
-            sweep: Sweep::new(settings.max_age),
+            sweep: Sweep::new(config.flush_interval),
             rate: if spec.optimizer.is_linear() { 1.0 } else { spec.optimizer.lr() },
             shards: (0..shards).map(|_| Shard::default()).collect(),
             stirred: BTreeSet::new(),
@@ -136,7 +136,7 @@ impl Cache {
     }
 
     /// The next request to send. Requests for one shard must be sent in the order yielded.
-    pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, Ask)> {
+    pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, RequestBody)> {
         while let Some(&id) = self.stirred.first() {
             if let Some(ask) = self.poll_shard(now, id) {
                 self.stats.requests += 1;
@@ -148,15 +148,15 @@ impl Cache {
     }
 
     /// Takes an answer from a shard's primary. Answers may be late, repeated or out of order.
-    pub fn handle_reply(&mut self, now: Time, shard: ShardId, answer: Answer) {
+    pub fn handle_reply(&mut self, now: Time, shard: ShardId, answer: ReplyBody) {
         let now = self.tick(now);
         let Some(Shard { writer, .. }) = self.shards.get_mut(shard.0 as usize) else { return };
         match answer {
-            Answer::Opened { id, writer: opened } => writer.handle_opened(now, id, opened),
-            Answer::Acknowledged { writer: id, applied } => writer.handle_applied(now, id, applied),
-            Answer::Closed { writer: id, applied } => writer.handle_closed(now, id, applied),
-            Answer::Rows(rows) => self.handle_rows(now, shard, &rows),
-            Answer::Refused { subject, refusal } => self.handle_refusal(now, shard, subject, refusal),
+            ReplyBody::Opened { id, writer: opened } => writer.handle_opened(now, id, opened),
+            ReplyBody::Acknowledged { writer: id, applied } => writer.handle_applied(now, id, applied),
+            ReplyBody::Closed { writer: id, applied } => writer.handle_closed(now, id, applied),
+            ReplyBody::Rows(rows) => self.handle_rows(now, shard, &rows),
+            ReplyBody::Refused { subject, refusal } => self.handle_refusal(now, shard, subject, refusal),
         }
         self.settle_pushes(shard);
         self.stirred.insert(shard);
@@ -279,7 +279,7 @@ impl Cache {
         self.failure.as_ref()
     }
 
-    fn poll_shard(&mut self, now: Time, id: ShardId) -> Option<Ask> {
+    fn poll_shard(&mut self, now: Time, id: ShardId) -> Option<RequestBody> {
         if self.shards[id.0 as usize].is_disconnected || self.failure.is_some() {
             return None;
         }
@@ -292,7 +292,7 @@ impl Cache {
         let mut ask = writer.poll(now, &mut self.stats);
         let mut deadlines = [self.retry_at, writer.deadline(), None];
         if ask.is_none() && self.read_failure.is_none() {
-            ask = reader.poll(now, self.manner, writer, &mut self.stats).map(Ask::Read);
+            ask = reader.poll(now, self.manner, writer, &mut self.stats).map(RequestBody::Read);
             deadlines[2] = reader.deadline();
         }
         self.retry_at = deadlines.into_iter().flatten().min();

@@ -11,31 +11,31 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cache;
+mod config;
 mod entry;
 mod error;
 mod exact;
 mod flush;
 mod index;
 mod lookup;
+mod oscillation;
 mod pace;
 mod pages;
 mod policy;
 mod reader;
 mod refresh;
 mod rules;
-mod settings;
 mod stats;
 mod steps;
-mod sway;
 mod sweep;
 mod update;
 mod writer;
 
 pub use cache::Cache;
+pub use config::CacheConfig;
 pub use embank_wire::Histogram;
 pub use error::{Error, Lost};
 pub use exact::ExactRead;
 pub use flush::Flush;
 pub use lookup::{Awaited, Lookup};
-pub use settings::Settings;
 pub use stats::Stats;

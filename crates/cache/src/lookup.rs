@@ -2,7 +2,7 @@
 //!
 //! These are two separate judgements. A step *asks*, once, for every row whose budget may be spent:
 //! that keeps the model's quality. It is *served* once those answers are in and every copy is known
-//! to be within the read bound as of `freshness` before the lookup began: that keeps the promise.
+//! to be within the read bound as of `max_read_delay` before the lookup began: that keeps the promise.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -225,10 +225,10 @@ impl Cache {
             self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
             let entry = &self.entries[slot];
             let shard = self.shard_of(entry.id).0 as usize;
-            let is_covered = self.settings.feed && self.shards[shard].reader.covers(entry);
+            let is_covered = self.config.feed && self.shards[shard].reader.covers(entry);
             let want = &mut wants.shards[shard];
             let reason = match entry.copy {
-                _ if !is_caching => &mut self.stats.asked_missing,
+                _ if !is_caching => &mut self.stats.misses_absent,
                 _ if is_covered && entry.watched => {
                     want.need = want.need.max(Need::Feed);
                     step.hits += 1;
@@ -240,9 +240,9 @@ impl Cache {
                     step.hits += 1;
                     continue;
                 }
-                Standing::Missing => &mut self.stats.asked_missing,
-                _ if entry.watched && self.settings.feed => &mut self.stats.asked_announced,
-                _ => &mut self.stats.asked_unwatched,
+                Standing::Missing => &mut self.stats.misses_absent,
+                _ if entry.watched && self.config.feed => &mut self.stats.misses_announced,
+                _ => &mut self.stats.misses_unwatched,
             };
             *reason += 1;
             want.slots.push(slot);
@@ -272,7 +272,7 @@ impl Cache {
                 wants.shards[shard.0 as usize].slots.clear();
             }
         }
-        self.stats.asked_late += wants.shards.iter().map(|want| want.slots.len() as u64).sum::<u64>();
+        self.stats.misses_late += wants.shards.iter().map(|want| want.slots.len() as u64).sum::<u64>();
         let earlier = step.awaited.len();
         self.ask(step, wants);
         step.late_reads.extend_from_slice(&step.awaited[earlier..]);
@@ -281,11 +281,12 @@ impl Cache {
     /// Asks about every copy that is not known to keep the read bound, and says whether there is one.
     fn ask_for_unvouched(&mut self, step: &mut Step, began: Time) -> bool {
         // The worker's clock may run slow, by as much as leases allow for.
-        let freshness = u64::try_from(self.settings.freshness.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
-        let horizon = if embank_planted::is_on("stale-after-freshness") {
+        let max_read_delay =
+            u64::try_from(self.config.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
+        let horizon = if embank_planted::is_on("stale-after-read-delay") {
             0
         } else {
-            began.0.saturating_sub(freshness)
+            began.0.saturating_sub(max_read_delay)
         };
         let mut wants = None;
         for &slot in &step.slots {
@@ -299,7 +300,7 @@ impl Cache {
             if self.follows_feed() && reader.covers(entry) {
                 want.need = Need::FeedNow;
             } else {
-                self.stats.asked_expired += 1;
+                self.stats.misses_expired += 1;
                 want.slots.push(slot);
             }
         }
@@ -313,7 +314,7 @@ impl Cache {
 
     fn ask(&mut self, step: &mut Step, wants: Wants) {
         let Wants { shards, is_conditional, after_own_pushes } = wants;
-        let format = self.settings.wire;
+        let format = self.config.wire;
         for (id, Want { slots, need }) in (0..).map(ShardId).zip(shards) {
             let reader = &mut self.shards[id.0 as usize].reader;
             let is_idle = reader.is_done_with(reader.last_ticket());
@@ -350,8 +351,8 @@ impl Cache {
             entry.read_at = rules::read_at(entry);
             let count = step.batch.counts()[place];
             had_late_rows |= self.rules.calls_for_late_read(entry, count);
-            if self.sway.wants(count) {
-                self.sway.served(entry, count, line, self.workers);
+            if self.oscillation.wants(count) {
+                self.oscillation.served(entry, count, line, self.workers);
             }
             if let Some(versions) = &mut versions {
                 versions[place] = Version(entry.version.0.saturating_sub(falls.into()));
@@ -361,7 +362,7 @@ impl Cache {
         self.stats.distinct_rows += step.slots.len() as u64;
         self.stats.hits += step.hits as u64;
         self.had_late_rows = had_late_rows && self.workers > 1;
-        self.sway.end_step(step.batch.counts(), &mut self.stats);
+        self.oscillation.end_step(step.batch.counts(), &mut self.stats);
         self.record_uses(step);
     }
 }

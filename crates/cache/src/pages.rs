@@ -1,7 +1,7 @@
 //! Growing arrays that move only while they are small.
 //!
 //! Doubling a large one would pause the trainer, and for a moment hold half as much again as
-//! `cache_bytes`. They do not ask for huge pages: `journal/worker-speed.md` says why.
+//! `bytes`. They do not ask for huge pages: `journal/worker-speed.md` says why.
 
 use std::ops::{Deref, DerefMut};
 

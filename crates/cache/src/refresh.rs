@@ -81,7 +81,7 @@ impl Cache {
     #[inline]
     fn refresh_one(&mut self, shard: ShardId, slot: Slot, found: Found, as_of: Time, scratch: &mut [f32]) {
         let (entry, values, buffered) = self.entries.row_mut(slot);
-        let (optimizer, format) = (&self.spec.optimizer, self.settings.wire);
+        let (optimizer, format) = (&self.spec.optimizer, self.config.wire);
         entry.asked = false;
         let unacknowledged = u64::from(entry.in_flight) + u64::from(entry.buffered);
         if let (Some(held), Found::Row { version, .. } | Found::StillGood { version, .. }) =
@@ -120,7 +120,7 @@ impl Cache {
     fn count_workers(&mut self, shard: ShardId, workers: u32) {
         if std::mem::replace(&mut self.shards[shard.0 as usize].workers, workers) != workers {
             self.workers = self.shards.iter().map(|shard| shard.workers).fold(1, u32::max);
-            self.rules = Rules::new(&self.spec, &self.bounds, self.workers, self.seed);
+            self.rules = Rules::new(&self.spec, &self.staleness, self.workers, self.seed);
         }
     }
 }

@@ -1,9 +1,9 @@
 //! The worker's half of the trade between model quality and traffic.
 //!
-//! The shard's half is [`embank_rows::Staleness`]. Nothing here can break a promise: the bounds are
+//! The shard's half is [`embank_rows::Budgets`]. Nothing here can break a promise: the bounds are
 //! enforced elsewhere, whatever these rules say.
 
-use embank_rows::{Allowance, Bounds, Crowd, Staleness, TableSpec, Version, mix};
+use embank_rows::{Allowance, Budgets, Staleness, TableSpec, Version, WorkerStats, mix};
 
 use crate::entry::Entry;
 
@@ -31,12 +31,12 @@ pub(crate) struct Rules {
 }
 
 impl Rules {
-    pub fn new(spec: &TableSpec, bounds: &Bounds, workers: u32, seed: u64) -> Self {
+    pub fn new(spec: &TableSpec, staleness: &Staleness, workers: u32, seed: u64) -> Self {
         Self {
             workers: workers.max(1),
-            most_buffered: bounds.write_bound.min(u16::MAX.into()) as f32 * SHARE_OF_WRITE_BOUND,
+            most_buffered: staleness.write_bound.min(u16::MAX.into()) as f32 * SHARE_OF_WRITE_BOUND,
             seed,
-            unwritten: Staleness::new(spec, bounds, &Crowd { workers, ..Crowd::default() })
+            unwritten: Budgets::new(spec, staleness, &WorkerStats { workers, ..WorkerStats::default() })
                 .allowance(Version(0), 0.0),
         }
     }

@@ -24,15 +24,15 @@ pub struct Stats {
     pub hits: u64,
 
     /// Rows asked for because no copy was held.
-    pub asked_missing: u64,
+    pub misses_absent: u64,
     /// Rows asked for because the feed announced them, or lapsed.
-    pub asked_announced: u64,
+    pub misses_announced: u64,
     /// Rows asked for because their budget is too small for the feed to watch them.
-    pub asked_unwatched: u64,
+    pub misses_unwatched: u64,
     /// Prefetched rows asked for again because they tolerate no delay.
-    pub asked_late: u64,
-    /// Rows asked for again because the news about them was older than `freshness` at their use.
-    pub asked_expired: u64,
+    pub misses_late: u64,
+    /// Rows asked for again because the news about them was older than `max_read_delay` at their use.
+    pub misses_expired: u64,
 
     /// Rows that came back new.
     pub rows_pulled: u64,
@@ -60,20 +60,20 @@ pub struct Stats {
     pub pushed_uncached: u64,
     /// Those sent because the row's budget or the write bound was reached.
     pub pushed_at_bound: u64,
-    /// Those sent to keep `max_age`.
+    /// Those sent to keep `flush_interval`.
     pub pushed_aged: u64,
     /// Those sent because the row was evicted.
     pub pushed_evicted: u64,
     /// Those sent by a flush, or before a large change of rate.
     pub pushed_flushed: u64,
 
-    /// Steps after which sway was measured: how far the hottest rows move, against how far noise alone
+    /// Steps after which oscillation was measured: how far the hottest rows move, against how far noise alone
     /// would take them. Near 1 in healthy training.
-    pub sway_steps: u64,
+    pub oscillation_steps: u64,
     /// The sum of those measures, in hundredths.
-    pub sway_hundredths: u64,
+    pub oscillation_hundredths: u64,
     /// Of those steps, the ones in which the rows had been swinging for long enough to hurt the model.
-    pub swaying_steps: u64,
+    pub oscillating_steps: u64,
 
     /// Requests sent, retries included.
     pub requests: u64,

@@ -1,12 +1,12 @@
-//! Keeping `max_age`.
+//! Keeping `flush_interval`.
 
 use std::time::Duration;
 
 use embank_wire::Time;
 
-/// A hand that passes every slot within `max_age`, and sends what is buffered there.
+/// A hand that passes every slot within `flush_interval`, and sends what is buffered there.
 ///
-/// It moves evenly from the start, so workers that begin together cause no wave when `max_age`
+/// It moves evenly from the start, so workers that begin together cause no wave when `flush_interval`
 /// first runs out, and no row needs a timer of its own.
 pub(crate) struct Sweep {
     tick_nanos: u64,
@@ -19,9 +19,9 @@ impl Sweep {
     /// Updates move the hand. A timer does so only when there has been none for this many ticks.
     const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
 
-    pub fn new(max_age: Duration) -> Self {
-        // The rest of `max_age` is for the idle ticks, a late timer and the way to the socket.
-        let turn = u64::try_from(max_age.as_nanos()).unwrap_or(u64::MAX) / 8 * 7;
+    pub fn new(flush_interval: Duration) -> Self {
+        // The rest of `flush_interval` is for the idle ticks, a late timer and the way to the socket.
+        let turn = u64::try_from(flush_interval.as_nanos()).unwrap_or(u64::MAX) / 8 * 7;
         Self { tick_nanos: (turn / Self::TICKS_A_TURN).max(1), next: 0 }
     }
 

@@ -110,7 +110,7 @@ impl Cache {
                 return false;
             }
             has_room &= !self.rules.is_too_far_ahead(entry, step.batch.counts()[place]);
-            if in_flight + u32::from(entry.buffered) >= self.bounds.write_bound {
+            if in_flight + u32::from(entry.buffered) >= self.staleness.write_bound {
                 self.make_due(slot, Cause::AtBound);
                 has_room = false;
             }
@@ -137,8 +137,8 @@ impl Cache {
                 scaled.iter_mut().zip(gradient).for_each(|(scaled, g)| *scaled = scale * g);
                 gradient = &scaled;
             }
-            if self.sway.wants(counts[place]) {
-                self.sway.updated(&self.entries[slot], gradient, self.rate);
+            if self.oscillation.wants(counts[place]) {
+                self.oscillation.updated(&self.entries[slot], gradient, self.rate);
             }
             if let Some(cause) = self.absorb(slot, counts[place], gradient) {
                 let shard = self.shard_of(self.entries[slot].id);
@@ -187,7 +187,7 @@ impl Cache {
         }
         let cause = if !entry.is_cached() {
             Some(Cause::Uncached)
-        } else if self.settings.max_age.is_zero() {
+        } else if self.config.flush_interval.is_zero() {
             Some(Cause::Aged)
         } else {
             self.rules.is_ripe(entry, u32::from(entry.buffered) + 1).then_some(Cause::AtBound)
@@ -221,7 +221,7 @@ impl Cache {
     fn draft(&self, rows: usize) -> Draft {
         let rows = rows + rows / 8;
         Draft {
-            rows: PushedRowsBuilder::new(self.settings.wire, self.spec.dim, rows),
+            rows: PushedRowsBuilder::new(self.config.wire, self.spec.dim, rows),
             lines: Vec::with_capacity(rows),
         }
     }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embank_wire::{Ask, Push, PushedRows, Refusal, RequestId, Sequence, Subject, Time, WriterId};
+use embank_wire::{Push, PushedRows, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId};
 
 use crate::entry::{Entry, Slot};
 use crate::pace::{Pace, Window};
@@ -159,9 +159,9 @@ impl Writer {
     }
 
     /// The next request to send.
-    pub fn poll(&mut self, now: Time, stats: &mut Stats) -> Option<Ask> {
+    pub fn poll(&mut self, now: Time, stats: &mut Stats) -> Option<RequestBody> {
         if let Some(id) = self.farewell.take() {
-            return Some(Ask::Close(id));
+            return Some(RequestBody::Close(id));
         }
         if self.pace.gives_up(now) {
             self.window.lost(self.sent);
@@ -173,7 +173,7 @@ impl Writer {
         let ask = match &mut self.state {
             State::Absent if !self.pushes.is_empty() => {
                 self.state = State::Opening;
-                Ask::Open(RequestId(self.ended))
+                RequestBody::Open(RequestId(self.ended))
             }
             State::Open(id) if self.window.has_room(self.sent) => {
                 let Unacknowledged { rate, rows, .. } = self.pushes.get(self.sent)?;
@@ -181,11 +181,11 @@ impl Writer {
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 let sequence = Sequence(self.acknowledged.0 + self.sent as u64);
-                Ask::Push(Push { writer: *id, sequence, rate: *rate, rows: rows.clone() })
+                RequestBody::Push(Push { writer: *id, sequence, rate: *rate, rows: rows.clone() })
             }
             State::Closing { id, is_sent: is_sent @ false, .. } => {
                 *is_sent = true;
-                Ask::Close(*id)
+                RequestBody::Close(*id)
             }
             _ => return None,
         };

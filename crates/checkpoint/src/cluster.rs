@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use embank_client::Operator;
 use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
-use embank_wire::control::{Answer, Call, Census, ServerAnswer, ServerCall};
+use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::{Cut, JobId, Taken, Transfer, Transferred};
 use embank_wire::{Catalog, ClusterId, History, LogIndex};
 
@@ -82,12 +82,12 @@ impl Cluster {
     }
 
     /// What each of these tables holds, over all shards.
-    pub(crate) fn census(&self, tables: &[TableId]) -> Result<Vec<Census>> {
+    pub(crate) fn table_stats(&self, tables: &[TableId]) -> Result<Vec<TableStats>> {
         let count = |shard, table| match self
             .crew_operator
-            .call_primary(shard, ServerCall::Census { cluster: self.id, shard, table })?
+            .call_primary(shard, ServerCall::TableStats { cluster: self.id, shard, table })?
         {
-            ServerAnswer::Census(census) => Ok(census),
+            ServerAnswer::TableStats(table_stats) => Ok(table_stats),
             other => Err(unexpected(other)),
         };
         let shards = self.each_shard("counting", DIRECTED_AT_ONCE, |shard, _| {
@@ -192,8 +192,8 @@ impl Drop for Job<'_> {
     }
 }
 
-pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a Census>) -> Census {
-    parts.fold(Census::default(), |sum, part| Census {
+pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableStats {
+    parts.fold(TableStats::default(), |sum, part| TableStats {
         rows: sum.rows + part.rows,
         versions: sum.versions.wrapping_add(part.versions),
     })

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Bounds, TableId, TableSpec};
+use embank_rows::{Staleness, TableId, TableSpec};
 use embank_wire::transfer::RowFile;
 use embank_wire::{ClusterId, History, LogIndex, frame};
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,7 @@ pub struct SavedTable {
     /// Its width, optimizer and initialiser.
     pub spec: TableSpec,
     /// Its limits on staleness.
-    pub bounds: Bounds,
+    pub staleness: Staleness,
     /// How many rows it has.
     pub rows: u64,
     /// The sum of their versions.

@@ -34,7 +34,7 @@ impl Cluster {
         let checkpoint = Checkpoint::load(place, options.checkpoint)?;
         checkpoint.check_present(place)?;
         let tables: Vec<_> = (checkpoint.tables.iter())
-            .map(|table| NewTable { name: &table.name, spec: table.spec, bounds: table.bounds })
+            .map(|table| NewTable { name: &table.name, spec: table.spec, staleness: table.staleness })
             .collect();
         self.load_tables(&tables, Swap { overwrite: options.overwrite, begins_history: true }, |ids| {
             let at_once = if is_direct { DIRECTED_AT_ONCE } else { RELAYED_AT_ONCE };
@@ -62,7 +62,7 @@ impl Cluster {
 
     /// The proof from end to end that no row went missing between the old shards and the new.
     fn check_counts(&self, checkpoint: &Checkpoint, ids: &[TableId]) -> Result<()> {
-        for (saved, found) in checkpoint.tables.iter().zip(self.census(ids)?) {
+        for (saved, found) in checkpoint.tables.iter().zip(self.table_stats(ids)?) {
             if (saved.rows, saved.versions) != (found.rows, found.versions)
                 && !embank_planted::is_on("checkpoint-misses-rows")
             {

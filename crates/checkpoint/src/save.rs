@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use embank_rows::ShardId;
 use embank_wire::transfer::{Cut, Transfer, Transferred};
-use embank_wire::{Catalog, LogIndex, Table};
+use embank_wire::{Catalog, LogIndex, TableInfo};
 
 use crate::cluster::{Cluster, DIRECTED_AT_ONCE, RELAYED_AT_ONCE, total, unexpected};
 use crate::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
@@ -81,9 +81,9 @@ impl Save<'_> {
             .each_shard("checkpoint", at_once, |shard, report| self.write_shard(shard, report))?;
         let (shards, cuts): (Vec<SavedShard>, Vec<Cut>) = saved.into_iter().unzip();
         let tables = self.catalog.tables.iter().enumerate().map(|(place, table)| {
-            let census = total(cuts.iter().map(|cut| &cut.tables[place]));
-            let Table { id, name, spec, bounds, .. } = table.clone();
-            SavedTable { id, name, spec, bounds, rows: census.rows, versions: census.versions }
+            let table_stats = total(cuts.iter().map(|cut| &cut.tables[place]));
+            let TableInfo { id, name, spec, staleness, .. } = table.clone();
+            SavedTable { id, name, spec, staleness, rows: table_stats.rows, versions: table_stats.versions }
         });
         let checkpoint = Checkpoint {
             id: 0,
@@ -104,7 +104,7 @@ impl Save<'_> {
     fn write_shard(&self, shard: ShardId, report: Report<'_>) -> Result<(SavedShard, Cut)> {
         let base = self.base.as_ref().map(|base| (base, &base.shards[shard.0 as usize]));
         let base = base.filter(|(_, saved)| is_worth_adding_to(saved));
-        let since = |table: &Table| match base {
+        let since = |table: &TableInfo| match base {
             Some((base, saved)) if base.tables.iter().any(|saved| saved.id == table.id) => saved.position,
             _ => LogIndex(0),
         };

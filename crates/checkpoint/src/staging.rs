@@ -1,7 +1,7 @@
 //! Hidden tables that are filled and then put in place by one change of the map, or else dropped.
 
-use embank_rows::{Bounds, TableId, TableSpec};
-use embank_wire::{Catalog, Table};
+use embank_rows::{Staleness, TableId, TableSpec};
+use embank_wire::{Catalog, TableInfo};
 
 use crate::cluster::Cluster;
 use crate::{Error, Result};
@@ -16,7 +16,7 @@ const LOADING: &str = " (loading ";
 pub(crate) struct NewTable<'a> {
     pub name: &'a str,
     pub spec: TableSpec,
-    pub bounds: Bounds,
+    pub staleness: Staleness,
 }
 
 /// What putting the tables in place may do.
@@ -37,7 +37,7 @@ impl Cluster {
         fill: impl FnOnce(&[TableId]) -> Result<T>,
     ) -> Result<T> {
         let token = format!("{LOADING}{:016x})", rand::random::<u64>());
-        let is_ours = |table: &Table| table.loading && table.name.ends_with(&token);
+        let is_ours = |table: &TableInfo| table.loading && table.name.ends_with(&token);
         let outcome =
             self.change_catalog(|catalog| stage(catalog, tables, &token, swap)).and_then(|staged| {
                 let ids: Vec<_> =
@@ -77,23 +77,24 @@ impl Cluster {
 }
 
 fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap) -> Result<()> {
-    for NewTable { name, spec, bounds } in tables {
+    for NewTable { name, spec, staleness } in tables {
         check_free(catalog, name, swap)?;
         let hidden = format!("{name}{token}");
         if catalog.tables.iter().any(|table| table.name == hidden) {
             continue;
         }
         // What an earlier call left behind would take up memory for good. If that call lives, it now fails.
-        let is_rival =
-            |table: &Table| table.loading && table.name.rsplit_once(LOADING).is_some_and(|it| it.0 == *name);
+        let is_rival = |table: &TableInfo| {
+            table.loading && table.name.rsplit_once(LOADING).is_some_and(|it| it.0 == *name)
+        };
         catalog.tables.retain(|table| !is_rival(table));
         catalog.last_table = catalog.last_table.next();
         let (id, revision) = (catalog.last_table, catalog.revision + 1);
-        catalog.tables.push(Table {
+        catalog.tables.push(TableInfo {
             id,
             name: hidden,
             spec: *spec,
-            bounds: *bounds,
+            staleness: *staleness,
             revision,
             loading: true,
         });

@@ -17,7 +17,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use embank_bench::workload::{Kind, Reader, Workload};
 use embank_checkpoint::{Cluster, ImportOptions, Place, RestoreOptions, SaveOptions};
-use embank_client::{Client, Operator, Options, Settings, Table};
+use embank_client::{CacheConfig, Client, Operator, Options, Table};
 use embank_rows::{Batch, Optimizer, RowId};
 
 const TABLE: &str = "ads";
@@ -197,7 +197,7 @@ impl Bench {
     fn open(&self) -> Result<(Client, Table)> {
         let (client, found) =
             (Client::connect(&self.address, Options::default())?, self.operator.table(TABLE)?);
-        let table = client.table(TABLE, found.spec, found.bounds, Settings::default())?;
+        let table = client.table(TABLE, found.spec, found.staleness, CacheConfig::default())?;
         Ok((client, table))
     }
 

@@ -1,7 +1,7 @@
 //! `embank tables`.
 
 use anyhow::Result;
-use embank_wire::Table;
+use embank_wire::TableInfo;
 use serde_json::json;
 
 use crate::columns::columns;
@@ -51,21 +51,21 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
         Action::Describe(OneTable { cluster, name }) => {
             let operator = cluster.operator()?;
-            let (table, census) = (operator.table(&name)?, operator.census(&name)?);
-            let Table { spec, bounds, .. } = &table;
+            let (table, table_stats) = (operator.table(&name)?, operator.table_stats(&name)?);
+            let TableInfo { spec, staleness, .. } = &table;
             let facts = [
                 ("dim", spec.dim.to_string()),
                 ("optimizer", format!("{:?}", spec.optimizer)),
                 ("init", format!("{:?}", spec.init)),
-                ("read bound", bounds.read_bound.to_string()),
-                ("write bound", bounds.write_bound.to_string()),
-                ("adaptive", bounds.adaptive.to_string()),
-                ("rows", census.rows.to_string()),
-                ("updates", census.versions.to_string()),
-                ("values and state", bytes::show(census.rows * spec.row_floats() as u64 * 4)),
+                ("read bound", staleness.read_bound.to_string()),
+                ("write bound", staleness.write_bound.to_string()),
+                ("adaptive", staleness.adaptive.to_string()),
+                ("rows", table_stats.rows.to_string()),
+                ("updates", table_stats.versions.to_string()),
+                ("values and state", bytes::show(table_stats.rows * spec.row_floats() as u64 * 4)),
             ];
             let mut json = json!(table);
-            (json["rows"], json["updates"]) = (census.rows.into(), census.versions.into());
+            (json["rows"], json["updates"]) = (table_stats.rows.into(), table_stats.versions.into());
             (columns(["name", &name], facts.map(|(label, fact)| [label.into(), fact])), json)
         }
         Action::Drop(OneTable { cluster, name }) => {
@@ -76,7 +76,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn row(Table { name, spec, bounds, .. }: &Table) -> [String; 5] {
-    let (read, write) = (bounds.read_bound.to_string(), bounds.write_bound.to_string());
+fn row(TableInfo { name, spec, staleness, .. }: &TableInfo) -> [String; 5] {
+    let (read, write) = (staleness.read_bound.to_string(), staleness.write_bound.to_string());
     [name.clone(), spec.dim.to_string(), read, write, format!("{:?}", spec.optimizer)]
 }

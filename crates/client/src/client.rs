@@ -6,8 +6,8 @@ use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use embank_cache::{Lost, Settings};
-use embank_rows::{Bounds, TableSpec};
+use embank_cache::{CacheConfig, Lost};
+use embank_rows::{Staleness, TableSpec};
 use parking_lot::Mutex;
 
 use crate::connection::Traffic;
@@ -54,12 +54,18 @@ impl Client {
     /// Opens the table called `name`, creating it if need be, and sets its bounds.
     ///
     /// Opening a table again with the same settings gives the same cache.
-    pub fn table(&self, name: &str, spec: TableSpec, bounds: Bounds, settings: Settings) -> Result<Table> {
+    pub fn table(
+        &self,
+        name: &str,
+        spec: TableSpec,
+        staleness: Staleness,
+        config: CacheConfig,
+    ) -> Result<Table> {
         spec.check()?;
-        settings.check(spec.dim)?;
-        let (description, routes) = self.operator.open_table(name, spec, bounds)?;
+        config.check(spec.dim)?;
+        let (description, routes) = self.operator.open_table(name, spec, staleness)?;
         let mut state = self.shared.state.lock();
-        let handle = state.open(&description, &routes, settings)?;
+        let handle = state.open(&description, &routes, config)?;
         // Within the timeout, so that a caller hears the reason rather than that time ran out.
         state.cache(handle)?.set_patience_when_full(PATIENCE_WHEN_FULL.min(self.shared.options.timeout / 2));
         Ok(Table { shared: self.shared.clone(), handle, description })

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, Security, Sender};
-use embank_wire::{Ask, MAX_ROWS_BYTES, Request, Role};
+use embank_wire::{MAX_ROWS_BYTES, Request, RequestBody, Role};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -163,10 +163,10 @@ fn take_frame<'a>(requests: &mut &'a [Request]) -> &'a [Request] {
     let mut bytes = 0;
     let fitting = requests.iter().take_while(|request| {
         bytes += REQUEST_BYTES
-            + match &request.ask {
-                Ask::Push(push) => push.rows.bytes(),
-                Ask::Read(read) => read.rows.bytes(),
-                Ask::Open(_) | Ask::Close(_) => 0,
+            + match &request.body {
+                RequestBody::Push(push) => push.rows.bytes(),
+                RequestBody::Read(read) => read.rows.bytes(),
+                RequestBody::Open(_) | RequestBody::Close(_) => 0,
             };
         bytes <= MAX_ROWS_BYTES
     });

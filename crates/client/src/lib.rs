@@ -35,7 +35,7 @@ mod watch;
 
 pub use client::Client;
 pub use connection::Traffic;
-pub use embank_cache::{Histogram, Lost, Settings, Stats};
+pub use embank_cache::{CacheConfig, Histogram, Lost, Stats};
 pub use error::{Error, Result};
 pub use operator::Operator;
 pub use options::Options;

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::Link;
-use embank_rows::{Bounds, ShardId, TableSpec};
+use embank_rows::{ShardId, Staleness, TableSpec};
 use embank_wire::activity::WorkerReport;
-use embank_wire::control::{Answer, Call, Census, ServerAnswer, ServerCall};
+use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::status::Status;
-use embank_wire::{Role, Routes, Table};
+use embank_wire::{Role, Routes, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -96,10 +96,15 @@ impl Operator {
     }
 
     /// Creates the table unless it exists with this `spec`, and sets its bounds.
-    pub fn open_table(&self, name: &str, spec: TableSpec, bounds: Bounds) -> Result<(Table, Routes)> {
+    pub fn open_table(
+        &self,
+        name: &str,
+        spec: TableSpec,
+        staleness: Staleness,
+    ) -> Result<(TableInfo, Routes)> {
         spec.check()?;
-        bounds.check()?;
-        match self.call(Call::OpenTable { name: name.into(), spec, bounds }) {
+        staleness.check()?;
+        match self.call(Call::OpenTable { name: name.into(), spec, staleness }) {
             Ok(Answer::Table(table, routes)) => Ok((table, routes)),
             Ok(other) => Err(unexpected(other)),
             Err(Error::Refused(why)) => Err(Error::Invalid(why)),
@@ -108,25 +113,25 @@ impl Operator {
     }
 
     /// The table called `name`.
-    pub fn table(&self, name: &str) -> Result<Table> {
+    pub fn table(&self, name: &str) -> Result<TableInfo> {
         find(&self.status()?, name).cloned()
     }
 
     /// Deletes the table called `name`, and returns what it was.
-    pub fn drop_table(&self, name: &str) -> Result<Table> {
+    pub fn drop_table(&self, name: &str) -> Result<TableInfo> {
         let table = self.table(name)?;
         self.call(Call::DropTable { table: table.id })?;
         Ok(table)
     }
 
     /// Counts the rows and the updates applied in the table called `name`, shard by shard.
-    pub fn census(&self, name: &str) -> Result<Census> {
+    pub fn table_stats(&self, name: &str) -> Result<TableStats> {
         let status = self.status()?;
         let (cluster, table) = (status.cluster, find(&status, name)?.id);
-        status.shards.iter().try_fold(Census::default(), |sum, shard| {
-            match self.call_primary(shard.id, ServerCall::Census { cluster, shard: shard.id, table })? {
-                ServerAnswer::Census(it) => {
-                    Ok(Census { rows: sum.rows + it.rows, versions: sum.versions + it.versions })
+        status.shards.iter().try_fold(TableStats::default(), |sum, shard| {
+            match self.call_primary(shard.id, ServerCall::TableStats { cluster, shard: shard.id, table })? {
+                ServerAnswer::TableStats(it) => {
+                    Ok(TableStats { rows: sum.rows + it.rows, versions: sum.versions + it.versions })
                 }
                 other => Err(unexpected(other)),
             }
@@ -232,7 +237,7 @@ async fn exchange<A: DeserializeOwned>(address: &str, link: &mut Link, call: &im
     link.receiver.receive().await.map_err(|error| Error::at(address, error))
 }
 
-fn find<'a>(status: &'a Status, name: &str) -> Result<&'a Table> {
+fn find<'a>(status: &'a Status, name: &str) -> Result<&'a TableInfo> {
     let table = status.tables.iter().find(|table| table.name == name);
     table.ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))
 }

@@ -41,7 +41,7 @@ impl Reporter {
                 rows_pushed: stats.rows_pushed,
                 updates_lost,
                 retries: stats.retries,
-                swaying_steps: stats.swaying_steps,
+                oscillating_steps: stats.oscillating_steps,
                 rows_moved: stats.rows_moved,
                 staleness: stats.staleness,
                 wait_us: stats.lookup_wait_us,

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
-use embank_cache::{Awaited, Cache, Lost, Settings, Stats};
+use embank_cache::{Awaited, Cache, CacheConfig, Lost, Stats};
 use embank_rows::{ShardId, TableId};
-use embank_wire::{Ask, ClusterId, History, Refusal, Reply, Request, Routes, Table, Target, Time};
+use embank_wire::{
+    ClusterId, History, Refusal, Reply, Request, RequestBody, Routes, TableInfo, Target, Time,
+};
 
 use crate::connection::Outbox;
 use crate::error::{Error, Result};
@@ -54,9 +56,9 @@ pub(crate) struct State {
 }
 
 struct Open {
-    table: Table,
+    table: TableInfo,
     history: History,
-    settings: Settings,
+    config: CacheConfig,
     cache: Cache,
 }
 
@@ -81,23 +83,23 @@ impl State {
     }
 
     /// Makes a cache for `table`, which came with `routes`, unless there is one just like it.
-    pub fn open(&mut self, table: &Table, routes: &Routes, settings: Settings) -> Result<Handle> {
+    pub fn open(&mut self, table: &TableInfo, routes: &Routes, config: CacheConfig) -> Result<Handle> {
         if self.is_closing {
             return Err(Error::Closed);
         }
         if routes.cluster != self.cluster {
             return Err(Error::Refused("another cluster has started at this address: connect again".into()));
         }
-        let is_alike = |it: &Open| (&it.table, it.history, it.settings) == (table, routes.history, settings);
+        let is_alike = |it: &Open| (&it.table, it.history, it.config) == (table, routes.history, config);
         if let Some((&handle, _)) = self.open.iter().find(|(_, it)| is_alike(it)) {
             return Ok(handle);
         }
-        let mut cache = Cache::new(table, self.reach.len() as u32, settings, rand::random())?;
+        let mut cache = Cache::new(table, self.reach.len() as u32, config, rand::random())?;
         for (shard, _) in (0..).zip(&self.reach).filter(|(_, reach)| reach.connection().is_none()) {
             cache.handle_reset(ShardId(shard));
         }
         let handle = (self.open.len() + self.closed.len()) as Handle;
-        self.open.insert(handle, Open { table: table.clone(), history: routes.history, settings, cache });
+        self.open.insert(handle, Open { table: table.clone(), history: routes.history, config, cache });
         self.handle_history(routes.history);
         Ok(handle)
     }
@@ -169,11 +171,11 @@ impl State {
                     unreachable!("a cache asks nothing of a shard that was reset")
                 };
                 let target = Target { shard, table: table.id, handle };
-                if self.is_closing && matches!(ask, Ask::Close(_)) {
+                if self.is_closing && matches!(ask, RequestBody::Close(_)) {
                     self.parting.insert(target);
                 }
                 let (_, requests) = frames.entry(outbox.id).or_insert((outbox, Vec::new()));
-                requests.push(Request { target, cluster: self.cluster, history: *history, ask });
+                requests.push(Request { target, cluster: self.cluster, history: *history, body: ask });
             }
         }
         frames.into_values().for_each(|(outbox, requests)| outbox.send(requests));
@@ -195,7 +197,7 @@ impl State {
         self.lingering_until.or_else(|| self.open.values().filter_map(|open| open.cache.next_timer()).min())
     }
 
-    pub fn handle_reply(&mut self, now: Time, via: ConnectionId, Reply { target, answer }: Reply) {
+    pub fn handle_reply(&mut self, now: Time, via: ConnectionId, Reply { target, body: answer }: Reply) {
         self.parting.remove(&target);
         let is_current = self.reach.get(target.shard.0 as usize).and_then(Reach::connection) == Some(via);
         if is_current && let Ok(cache) = self.cache(target.handle) {

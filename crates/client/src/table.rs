@@ -18,7 +18,7 @@ use crate::state::{Handle, State};
 pub struct Table {
     pub(crate) shared: Arc<Shared>,
     pub(crate) handle: Handle,
-    pub(crate) description: embank_wire::Table,
+    pub(crate) description: embank_wire::TableInfo,
 }
 
 /// One table's part in [`lookup_many`].
@@ -32,7 +32,7 @@ pub struct Lookup<'a> {
 
 impl Table {
     /// The table's name, shape and bounds, as they were when it was opened.
-    pub fn description(&self) -> &embank_wire::Table {
+    pub fn description(&self) -> &embank_wire::TableInfo {
         &self.description
     }
 

@@ -1,7 +1,7 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 
-use embank_rows::{Bounds, ShardId, TableSpec};
-use embank_wire::{Catalog, Epoch, ServerId, Table};
+use embank_rows::{ShardId, Staleness, TableSpec};
+use embank_wire::{Catalog, Epoch, ServerId, TableInfo};
 
 use crate::map::{ClusterMap, Member, Pair, ServerState};
 use crate::report::RowsHeld;
@@ -15,7 +15,7 @@ const MAX_TABLES: usize = 4096;
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Change {
     /// Creates the table, or checks its spec and sets its bounds.
-    OpenTable { name: String, spec: TableSpec, bounds: Bounds },
+    OpenTable { name: String, spec: TableSpec, staleness: Staleness },
     /// Drops the table if it exists.
     DropTable { name: String },
     /// Stores the next revision of the catalog, unless another change came first.
@@ -33,7 +33,7 @@ pub struct Refusal(pub String);
 
 pub(crate) fn apply(map: &mut ClusterMap, watch: &Watch, change: &Change) -> Result<(), Refusal> {
     match change {
-        Change::OpenTable { name, spec, bounds } => open_table(&mut map.catalog, name, spec, bounds),
+        Change::OpenTable { name, spec, staleness } => open_table(&mut map.catalog, name, spec, staleness),
         Change::DropTable { name } => {
             if let Some(id) =
                 map.catalog.tables.iter().find(|table| table.name == *name).map(|table| table.id)
@@ -53,8 +53,16 @@ fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Refusal
     if holds { Ok(()) } else { Err(Refusal(otherwise())) }
 }
 
-fn open_table(catalog: &mut Catalog, name: &str, spec: &TableSpec, bounds: &Bounds) -> Result<(), Refusal> {
-    Table::check_name(name).and(spec.check()).and(bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
+fn open_table(
+    catalog: &mut Catalog,
+    name: &str,
+    spec: &TableSpec,
+    staleness: &Staleness,
+) -> Result<(), Refusal> {
+    TableInfo::check_name(name)
+        .and(spec.check())
+        .and(staleness.check())
+        .map_err(|invalid| Refusal(invalid.0))?;
 
     let revision = catalog.revision + 1;
     if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.loading) {
@@ -65,17 +73,24 @@ fn open_table(catalog: &mut Catalog, name: &str, spec: &TableSpec, bounds: &Boun
                 table.spec
             )
         })?;
-        if table.bounds == *bounds {
+        if table.staleness == *staleness {
             return Ok(());
         }
-        (table.bounds, table.revision) = (*bounds, revision);
+        (table.staleness, table.revision) = (*staleness, revision);
     } else {
         ensure(catalog.tables.len() < MAX_TABLES, || {
             format!("there are {MAX_TABLES} tables: drop one first")
         })?;
         catalog.last_table = catalog.last_table.next();
         let (id, name) = (catalog.last_table, name.to_owned());
-        catalog.tables.push(Table { id, name, spec: *spec, bounds: *bounds, revision, loading: false });
+        catalog.tables.push(TableInfo {
+            id,
+            name,
+            spec: *spec,
+            staleness: *staleness,
+            revision,
+            loading: false,
+        });
     }
     catalog.revision = revision;
     Ok(())
@@ -86,7 +101,7 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal>
         return Ok(());
     }
     ensure(next.revision == catalog.revision + 1, || "the tables changed meanwhile: try again".to_owned())?;
-    let keeps_its_spec = |table: &Table| match catalog.table(table.id) {
+    let keeps_its_spec = |table: &TableInfo| match catalog.table(table.id) {
         Some(old) => old.spec == table.spec,
         None => catalog.last_table < table.id && table.id <= next.last_table,
     };
@@ -97,7 +112,7 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal>
         && next.tables.iter().all(keeps_its_spec);
     ensure(is_lawful, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
     for table in &next.tables {
-        table.spec.check().and(table.bounds.check()).map_err(|invalid| Refusal(invalid.0))?;
+        table.spec.check().and(table.staleness.check()).map_err(|invalid| Refusal(invalid.0))?;
     }
     catalog.clone_from(next);
     Ok(())

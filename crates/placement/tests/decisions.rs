@@ -8,7 +8,7 @@ use embank_placement::{
     Change, ClusterMap, Contact, Coordinator, CoordinatorId, Follower, Incarnation, Member, Position,
     ReplicaReport, Report, Reporter, RowsHeld, ServerState, Settings,
 };
-use embank_rows::{Bounds, Init, Optimizer, ShardId, TableSpec};
+use embank_rows::{Init, Optimizer, ShardId, Staleness, TableSpec};
 use embank_wire::{ClusterId, LogIndex, ServerId, Time};
 
 struct Cluster {
@@ -195,7 +195,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
     let open = |dim, write_bound| Change::OpenTable {
         name: "ads".to_owned(),
         spec: TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros },
-        bounds: Bounds { write_bound, ..Bounds::default() },
+        staleness: Staleness { write_bound, ..Staleness::default() },
     };
     assert_eq!(
         [open(8, 1), open(8, 1), open(8, 2)].map(|change| cluster.change(change)),

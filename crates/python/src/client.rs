@@ -48,9 +48,9 @@ impl Client {
     }
 
     fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>, cache: &Bound<'_, PyAny>) -> PyResult<Table> {
-        let (client, (name, spec, bounds), cache) =
+        let (client, (name, spec, staleness), cache) =
             (self.0.get()?, settings::table(info)?, settings::cache(cache)?);
-        Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, bounds, cache))?)))
+        Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, staleness, cache))?)))
     }
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
@@ -66,9 +66,9 @@ impl Client {
         Ok(serde_json::to_string(&status).expect("a status is plain data"))
     }
 
-    fn census(&self, py: Python<'_>, name: &str) -> PyResult<(u64, u64)> {
+    fn table_stats(&self, py: Python<'_>, name: &str) -> PyResult<(u64, u64)> {
         let client = self.0.get()?;
-        detached(py, || client.operator().census(name)).map(|census| (census.rows, census.versions))
+        detached(py, || client.operator().table_stats(name)).map(|stats| (stats.rows, stats.versions))
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

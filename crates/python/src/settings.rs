@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use embank_client::Settings;
-use embank_rows::{Bounds, Init, Optimizer, TableSpec};
+use embank_client::CacheConfig;
+use embank_rows::{Init, Optimizer, Staleness, TableSpec};
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 
 type Any<'py> = Bound<'py, PyAny>;
 
 /// Reads a `TableInfo`.
-pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Bounds)> {
+pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> {
     // A bound beyond the largest is kept by keeping the largest.
     let bound = |name| field::<u64>(info, name).map(|bound| bound.try_into().unwrap_or(u32::MAX));
     let spec = TableSpec {
@@ -18,25 +18,25 @@ pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Bounds)> {
         optimizer: optimizer(&info.getattr("optimizer")?)?,
         init: init(&info.getattr("init")?)?,
     };
-    let bounds = Bounds {
+    let staleness = Staleness {
         read_bound: bound("read_bound")?,
         write_bound: bound("write_bound")?,
         adaptive: field(info, "adaptive")?,
-        safety: field(info, "safety")?,
+        staleness_scale: field(info, "staleness_scale")?,
         window_rows: field(info, "window_rows")?,
     };
-    Ok((field(info, "name")?, spec, bounds))
+    Ok((field(info, "name")?, spec, staleness))
 }
 
 /// Reads a `CacheSettings`.
-pub(crate) fn cache(cache: &Any<'_>) -> PyResult<Settings> {
+pub(crate) fn cache(cache: &Any<'_>) -> PyResult<CacheConfig> {
     let wire = field::<String>(cache, "wire")?;
-    Ok(Settings {
-        freshness: seconds("freshness", field(cache, "freshness")?)?,
-        max_age: seconds("max_age", field(cache, "max_age")?)?,
-        cache_bytes: field(cache, "cache_bytes")?,
+    Ok(CacheConfig {
+        max_read_delay: seconds("max_read_delay", field(cache, "max_read_delay")?)?,
+        flush_interval: seconds("flush_interval", field(cache, "flush_interval")?)?,
+        bytes: field(cache, "cache_bytes")?,
         wire: wire.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?,
-        ..Settings::default()
+        ..CacheConfig::default()
     })
 }
 
@@ -48,7 +48,7 @@ pub(crate) fn seconds(name: &str, seconds: f64) -> PyResult<Duration> {
 }
 
 /// Makes a `TableInfo`.
-pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::Table) -> PyResult<Any<'py>> {
+pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyResult<Any<'py>> {
     let class = |name| py.import("embank")?.getattr(name);
     let optimizer = match table.spec.optimizer {
         Optimizer::Sgd { lr } => class("Sgd")?.call1((wide(lr),)),
@@ -67,8 +67,8 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::Table) -> PyResult
         Init::Uniform { low, high, seed } => class("Uniform")?.call1((wide(low), wide(high), seed)),
         Init::Normal { mean, std, seed } => class("Normal")?.call1((wide(mean), wide(std), seed)),
     }?;
-    let Bounds { read_bound, write_bound, adaptive, safety, window_rows } = table.bounds;
-    let (name, dim, safety) = (&table.name, table.spec.dim, safety.map(wide));
+    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows } = table.staleness;
+    let (name, dim, staleness_scale) = (&table.name, table.spec.dim, staleness_scale.map(wide));
     class("TableInfo")?.call1((
         name,
         dim,
@@ -77,7 +77,7 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::Table) -> PyResult
         read_bound,
         write_bound,
         adaptive,
-        safety,
+        staleness_scale,
         window_rows,
     ))
 }

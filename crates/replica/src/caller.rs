@@ -1,6 +1,6 @@
 //! Who waits for an answer, and how it reaches them.
 
-use embank_wire::{Answer, History, Refusal, Reply, Subject, Target};
+use embank_wire::{History, Refusal, Reply, ReplyBody, Subject, Target};
 
 use crate::interface::{ConnectionId, Outbox, Output};
 
@@ -15,9 +15,9 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
-    pub fn answer(self, answer: Answer, out: &mut Outbox) {
+    pub fn answer(self, answer: ReplyBody, out: &mut Outbox) {
         if let Self::Worker { connection, target, .. } = self {
-            out.push(Output::Reply(connection, Reply { target, answer }));
+            out.push(Output::Reply(connection, Reply { target, body: answer }));
         }
     }
 
@@ -29,7 +29,7 @@ impl Caller {
             _ => {}
         }
         match self {
-            Self::Worker { subject, .. } => self.answer(Answer::Refused { subject, refusal }, out),
+            Self::Worker { subject, .. } => self.answer(ReplyBody::Refused { subject, refusal }, out),
             Self::Operator { ticket } => out.push(Output::Submitted(ticket, Err(refusal))),
         }
     }

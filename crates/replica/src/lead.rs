@@ -6,7 +6,7 @@
 
 use embank_placement::{Follower, Learner, Member, Pair, RowsHeld};
 use embank_planted::is_on;
-use embank_shard::Entry;
+use embank_shard::LogEntry;
 use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Refusal, ServerId};
 
@@ -77,7 +77,7 @@ impl Lead {
             match core.grant.filter(|&(_, until)| core.now < until && !is_on("no-lease-wait")) {
                 Some((_, until)) => core.wake_by(until),
                 // So whoever finds this entry in a log knows that all earlier leases are over.
-                None => self.start = Some(self.log(&Entry::Epoch, core)),
+                None => self.start = Some(self.log(&LogEntry::Epoch, core)),
             }
         }
         if self.is_active && self.is_level(core) {
@@ -89,7 +89,7 @@ impl Lead {
         }
     }
 
-    pub fn log(&mut self, entry: &Entry, core: &mut Core) -> LogIndex {
+    pub fn log(&mut self, entry: &LogEntry, core: &mut Core) -> LogIndex {
         let index = core.log.tip().next();
         core.log.append(Record { epoch: self.epoch, index, payload: entry.encode() });
         index

@@ -27,7 +27,7 @@ mod writes;
 
 use embank_placement::{ClusterMap, Member, Position, ReplicaReport, RowsHeld, Settings};
 use embank_planted::is_on;
-use embank_shard::{Entry, Shard};
+use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
 use embank_wire::{Epoch, Refusal, Request, ServerId, Time};
 
@@ -85,7 +85,7 @@ struct Core {
 impl Replica {
     /// A replica whose disk was just opened. It loads its rows by itself, through disk commands.
     pub fn new(
-        shard: embank_shard::Settings,
+        shard: embank_shard::ShardConfig,
         me: Member,
         config: Config,
         found: Recovered,
@@ -169,9 +169,9 @@ impl Replica {
         }
     }
 
-    /// Logs an operator's entry, and answers with [`Output::Submitted`]. An [`Entry::Epoch`] changes
+    /// Logs an operator's entry, and answers with [`Output::Submitted`]. An [`LogEntry::Epoch`] changes
     /// nothing, but its commit proves that the rows hold all that was acknowledged before this call.
-    pub fn submit(&mut self, now: Time, ticket: u64, entry: Entry) {
+    pub fn submit(&mut self, now: Time, ticket: u64, entry: LogEntry) {
         self.core.now = now;
         match &mut self.role {
             Role::Lead(_, service) => service.take_write(Caller::Operator { ticket }, entry, &mut self.core),

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use embank_shard::Entry;
+use embank_shard::LogEntry;
 use embank_wire::{Refusal, WriterId};
 
 use crate::caller::Caller;
@@ -21,7 +21,7 @@ const CLOSE: u64 = u64::MAX;
 
 pub(crate) struct Write {
     pub caller: Caller,
-    pub entry: Entry,
+    pub entry: LogEntry,
     pub bytes: usize,
 }
 
@@ -39,13 +39,14 @@ impl Queue {
     pub fn push(&mut self, write: Write, max_bytes: usize) -> Result<(), Refusal> {
         self.arrivals += 1;
         let (writer, place) = match &write.entry {
-            Entry::Push { push, .. } => (push.writer, push.sequence.0),
-            Entry::Close { writer } => (*writer, CLOSE),
-            Entry::Open { .. } => (OPENING, self.arrivals),
+            LogEntry::Push { push, .. } => (push.writer, push.sequence.0),
+            LogEntry::Close { writer } => (*writer, CLOSE),
+            LogEntry::Open { .. } => (OPENING, self.arrivals),
             _ => (OPERATORS, self.arrivals),
         };
         let earlier = self.writes.range((writer, 0)..(writer, place)).next_back().map(|(key, _)| key.1);
-        if matches!(write.entry, Entry::Push { .. }) && earlier.is_some_and(|earlier| earlier + 1 < place) {
+        if matches!(write.entry, LogEntry::Push { .. }) && earlier.is_some_and(|earlier| earlier + 1 < place)
+        {
             return Err(Refusal::Gap);
         }
         let limit = if earlier.is_some() && writer != OPENING { max_bytes } else { 2 * max_bytes };
@@ -103,13 +104,13 @@ mod tests {
             rate: 1.0,
             rows: Default::default(),
         };
-        let entry = Entry::Push { table: TableId(1), push };
+        let entry = LogEntry::Push { table: TableId(1), push };
         queue.push(Write { caller: Caller::Operator { ticket: 0 }, entry, bytes: 100 }, 250)
     }
 
     fn drain(queue: &mut Queue) -> Vec<(u64, u64)> {
         let name = |write: Write| match write.entry {
-            Entry::Push { push, .. } => (push.writer.0, push.sequence.0),
+            LogEntry::Push { push, .. } => (push.writer.0, push.sequence.0),
             other => panic!("{other:?}"),
         };
         std::iter::from_fn(|| queue.pop()).map(name).collect()

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use embank_planted::is_on;
 use embank_shard::{Shard, WriterState};
-use embank_wire::{Answer, Read, Refusal, Sequence, Time};
+use embank_wire::{Read, Refusal, ReplyBody, Sequence, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_PATIENCE};
@@ -59,7 +59,7 @@ impl Reads {
                 Ok(rows) => {
                     core.out.stats.reads += 1;
                     core.out.stats.rows_read += read.rows.ids().len() as u64;
-                    caller.answer(Answer::Rows(rows), &mut core.out);
+                    caller.answer(ReplyBody::Rows(rows), &mut core.out);
                 }
             }
             self.held_bytes -= bytes;

@@ -4,8 +4,8 @@
 //! milliseconds costs workers milliseconds and no retry. What is held is bounded in bytes and in time.
 
 use embank_placement::ClusterMap;
-use embank_shard::Entry;
-use embank_wire::{Ask, Catalog, ClusterId, Refusal, Request};
+use embank_shard::LogEntry;
+use embank_wire::{Catalog, ClusterId, Refusal, Request, RequestBody};
 
 use crate::Core;
 use crate::caller::Caller;
@@ -48,17 +48,17 @@ impl Service {
     }
 
     pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
-        let Request { target, cluster, history, ask } = request;
+        let Request { target, cluster, history, body: ask } = request;
         let caller = Caller::Worker { connection, target, history, subject: ask.subject() };
         if cluster != self.cluster || history < self.catalog.history {
             return caller.refuse(Refusal::HistoryChanged, &mut core.out);
         }
         let table = target.table;
         match ask {
-            Ask::Open(_) => self.take_write(caller, Entry::Open { table }, core),
-            Ask::Push(push) => self.take_write(caller, Entry::Push { table, push }, core),
-            Ask::Close(writer) => self.take_write(caller, Entry::Close { writer }, core),
-            Ask::Read(read) => {
+            RequestBody::Open(_) => self.take_write(caller, LogEntry::Open { table }, core),
+            RequestBody::Push(push) => self.take_write(caller, LogEntry::Push { table, push }, core),
+            RequestBody::Close(writer) => self.take_write(caller, LogEntry::Close { writer }, core),
+            RequestBody::Read(read) => {
                 if let Some(writer) = read.writer {
                     self.writes.hear(writer, core.now);
                 }
@@ -67,10 +67,10 @@ impl Service {
         }
     }
 
-    pub fn take_write(&mut self, caller: Caller, entry: Entry, core: &mut Core) {
+    pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {
         let bytes = match &entry {
-            Entry::Push { push, .. } => push.rows.bytes(),
-            Entry::Load { rows, .. } => rows.bytes(),
+            LogEntry::Push { push, .. } => push.rows.bytes(),
+            LogEntry::Load { rows, .. } => rows.bytes(),
             _ => 0,
         };
         self.writes.hold(Write { caller, entry, bytes: bytes + REQUEST_OVERHEAD }, core);
@@ -90,7 +90,7 @@ impl Service {
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;
-                lead.log(&Entry::Catalog(self.catalog.clone()), core);
+                lead.log(&LogEntry::Catalog(self.catalog.clone()), core);
             }
         }
         self.writes.give_up_if_stuck(core);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embank_placement::RowsHeld;
 use embank_rows::mix;
-use embank_shard::{Entry, Loader, Scan, Settings, Shard};
+use embank_shard::{Loader, LogEntry, Scan, Shard, ShardConfig};
 use embank_store::{Command, Completion, Recovered, SegmentSpan};
 use embank_wire::{LogIndex, Time};
 
@@ -25,7 +25,7 @@ const SHORT_TURN_BYTES: usize = 256 << 10;
 const MAX_EXPECTED_DIGESTS: usize = 64;
 
 pub(crate) struct State {
-    settings: Settings,
+    settings: ShardConfig,
     rows: Rows,
     /// The position of the segment on disk. The log after it is needed for a restart.
     segment: LogIndex,
@@ -75,7 +75,7 @@ struct Saving {
 }
 
 impl State {
-    pub fn new(settings: Settings, found: &Recovered, out: &mut Outbox) -> Self {
+    pub fn new(settings: ShardConfig, found: &Recovered, out: &mut Outbox) -> Self {
         let mut state = Self {
             settings,
             rows: Rows::Missing,
@@ -169,7 +169,8 @@ impl State {
             let index = shard.applied().next();
             let Some(record) = self.cursor.read(log, index, config, out) else { return false };
             bytes += weight(&record);
-            let entry = Entry::decode(&record.payload).expect("a committed entry was encoded by a primary");
+            let entry =
+                LogEntry::decode(&record.payload).expect("a committed entry was encoded by a primary");
             let Some(digest) = shard.apply(index, &entry).digest else { continue };
             self.digest = Some((index, digest));
             while let Some(expected) = self.expected.pop_front_if(|expected| expected.0 <= index) {

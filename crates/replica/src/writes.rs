@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_planted::is_on;
-use embank_shard::{Entry, Shard, WriterState};
-use embank_wire::{Answer, LogIndex, Refusal, Sequence, Subject, Time, WriterId};
+use embank_shard::{LogEntry, Shard, WriterState};
+use embank_wire::{LogIndex, Refusal, ReplyBody, Sequence, Subject, Time, WriterId};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_PATIENCE};
@@ -50,7 +50,7 @@ enum Verdict {
     /// It repeats an entry that is logged and not yet applied.
     Wait,
     /// The applied state has the answer.
-    Answer,
+    ReplyBody,
 }
 
 impl Writes {
@@ -97,7 +97,7 @@ impl Writes {
                     self.wait(&write, core.log.tip());
                 }
                 Ok(Verdict::Wait) => self.wait(&write, core.log.tip()),
-                Ok(Verdict::Answer) => answer(write.caller, LogIndex(0), core),
+                Ok(Verdict::ReplyBody) => answer(write.caller, LogIndex(0), core),
                 Err(refusal) => write.caller.refuse(refusal, &mut core.out),
             }
         }
@@ -113,9 +113,9 @@ impl Writes {
             shard.check_history(history)?;
         }
         match &write.entry {
-            Entry::Push { push, .. } => {
+            LogEntry::Push { push, .. } => {
                 let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
-                    return Ok(Verdict::Answer);
+                    return Ok(Verdict::ReplyBody);
                 };
                 if writer.is_closing {
                     return Ok(Verdict::Wait);
@@ -123,17 +123,17 @@ impl Writes {
                     return Err(Refusal::Gap);
                 } else if push.sequence <= writer.logged && !is_on("no-dedup") {
                     core.out.stats.duplicates += 1;
-                    return Ok(if push.sequence <= applied { Verdict::Answer } else { Verdict::Wait });
+                    return Ok(if push.sequence <= applied { Verdict::ReplyBody } else { Verdict::Wait });
                 }
                 shard.check(&write.entry)?;
                 lead.check_room(core)?;
             }
-            Entry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
-                None => return Ok(Verdict::Answer),
+            LogEntry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
+                None => return Ok(Verdict::ReplyBody),
                 Some((_, writer)) if writer.is_closing => return Ok(Verdict::Wait),
                 Some(_) => {}
             },
-            Entry::Load { .. } => shard.check(&write.entry).and_then(|()| lead.check_room(core))?,
+            LogEntry::Load { .. } => shard.check(&write.entry).and_then(|()| lead.check_room(core))?,
             other => shard.check(other)?,
         }
         Ok(Verdict::Log)
@@ -148,17 +148,17 @@ impl Writes {
         Some((applied, writer))
     }
 
-    fn log(&mut self, entry: &Entry, lead: &mut Lead, core: &mut Core) {
+    fn log(&mut self, entry: &LogEntry, lead: &mut Lead, core: &mut Core) {
         lead.log(entry, core);
         match entry {
-            Entry::Push { push, .. } => {
+            LogEntry::Push { push, .. } => {
                 core.out.stats.pushes += 1;
                 core.out.stats.rows_pushed += push.rows.ids().len() as u64;
                 self.writers
                     .entry(push.writer)
                     .and_modify(|writer| writer.logged = writer.logged.max(push.sequence));
             }
-            Entry::Close { writer } => {
+            LogEntry::Close { writer } => {
                 self.writers.entry(*writer).and_modify(|writer| writer.is_closing = true);
             }
             _ => {}
@@ -186,7 +186,7 @@ impl Writes {
             self.writers.iter().filter(|(_, w)| is_silent(w)).map(|(&id, _)| id).collect();
         for writer in silent {
             core.out.stats.writers_expired += 1;
-            self.log(&Entry::Close { writer }, lead, core);
+            self.log(&LogEntry::Close { writer }, lead, core);
         }
     }
 
@@ -219,7 +219,7 @@ impl Writes {
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, Entry::Push { .. }) && core.state.shard().is_some_and(Shard::is_held_back)
+    matches!(write.entry, LogEntry::Push { .. }) && core.state.shard().is_some_and(Shard::is_held_back)
 }
 
 /// Tells a caller what has become of its write, whose entry, if it has one, is at `index`.
@@ -235,9 +235,9 @@ fn answer(caller: Caller, index: LogIndex, core: &mut Core) {
     };
     let answer = shard.check_history(history).and_then(|()| match (subject, shard.writer(writer)) {
         (Subject::Open(_), WriterState::Unknown) => Err(Refusal::Busy),
-        (Subject::Open(id), _) => Ok(Answer::Opened { id, writer }),
-        (_, WriterState::Open { applied }) => Ok(Answer::Acknowledged { writer, applied }),
-        (_, WriterState::Closed { applied }) => Ok(Answer::Closed { writer, applied }),
+        (Subject::Open(id), _) => Ok(ReplyBody::Opened { id, writer }),
+        (_, WriterState::Open { applied }) => Ok(ReplyBody::Acknowledged { writer, applied }),
+        (_, WriterState::Closed { applied }) => Ok(ReplyBody::Closed { writer, applied }),
         // It was opened by a later primary: we have been deposed and do not know it yet.
         (_, WriterState::Unknown) if writer.0 > shard.applied().0 => Err(Refusal::NotPrimary),
         (_, WriterState::Unknown) => Err(Refusal::UnknownWriter),

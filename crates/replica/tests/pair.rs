@@ -6,11 +6,11 @@ use embank_placement::{
     ClusterMap, Contact, Follower, Incarnation, Member, RowsHeld, ServerEntry, ServerState, Settings,
 };
 use embank_replica::{Config, ConnectionId, Output, Replica};
-use embank_rows::{Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
 use embank_store::{Disk, DiskSettings, SimFs};
 use embank_wire::{
-    Answer, Ask, ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, Request, RequestId,
-    Sequence, ServerId, Table, Target, Time, WantedRowsBuilder, WriterId,
+    ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, ReplyBody, Request, RequestBody,
+    RequestId, Sequence, ServerId, TableInfo, Target, Time, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -19,7 +19,7 @@ const EXPIRY: Duration = Duration::from_secs(8);
 struct Pair {
     replicas: [(Replica, Disk<SimFs>); 2],
     now: Time,
-    answers: Vec<Answer>,
+    answers: Vec<ReplyBody>,
     is_cut: bool,
     backup_bug: &'static str,
 }
@@ -38,8 +38,10 @@ impl Pair {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskSettings { log_file_bytes: 1024, reserve_bytes: 0 })
                     .unwrap();
-            let settings =
-                embank_shard::Settings { tombstones: 1, ..embank_shard::Settings::new(ShardId(0), 1, 0) };
+            let settings = embank_shard::ShardConfig {
+                tombstones: 1,
+                ..embank_shard::ShardConfig::new(ShardId(0), 1, 0)
+            };
             let config =
                 Config { min_log_bytes: 4096, batch_bytes: 256, writer_expiry: EXPIRY, ..Config::default() };
             (Replica::new(settings, member(server), config, found, Time(0)), disk)
@@ -54,11 +56,11 @@ impl Pair {
 
         let mut map = ClusterMap::new(ClusterId(1), Settings::new(1, 2));
         let spec = TableSpec { dim: 1, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
-        let table = Table {
+        let table = TableInfo {
             id: TABLE,
             name: "t".into(),
             spec,
-            bounds: Bounds::default(),
+            staleness: Staleness::default(),
             revision: 1,
             loading: false,
         };
@@ -93,7 +95,7 @@ impl Pair {
         let was_busy = !outputs.is_empty();
         for output in outputs {
             match output {
-                Output::Reply(_, reply) => self.answers.push(reply.answer),
+                Output::Reply(_, reply) => self.answers.push(reply.body),
                 Output::Peer(..) if self.is_cut => {}
                 Output::Peer(_, message) => {
                     self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
@@ -118,22 +120,22 @@ impl Pair {
         }
     }
 
-    fn ask(&mut self, ask: Ask) -> Option<Answer> {
+    fn ask(&mut self, ask: RequestBody) -> Option<ReplyBody> {
         let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
-        let request = Request { target, cluster: ClusterId(1), history: History(0), ask };
+        let request = Request { target, cluster: ClusterId(1), history: History(0), body: ask };
         self.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         self.settle();
         self.answers.pop()
     }
 
     fn open(&mut self) -> WriterId {
-        let Some(Answer::Opened { writer, .. }) = self.ask(Ask::Open(RequestId(0))) else {
+        let Some(ReplyBody::Opened { writer, .. }) = self.ask(RequestBody::Open(RequestId(0))) else {
             panic!("not opened")
         };
         writer
     }
 
-    fn push(&mut self, writer: WriterId, sequence: u64, gradient: f32) -> Option<Answer> {
+    fn push(&mut self, writer: WriterId, sequence: u64, gradient: f32) -> Option<ReplyBody> {
         let mut rows = PushedRowsBuilder::new(Format::F32, 1, 2);
         for id in [0, 1 + sequence % 50] {
             rows.add(
@@ -142,12 +144,17 @@ impl Pair {
                 0,
             );
         }
-        self.ask(Ask::Push(Push { writer, sequence: Sequence(sequence), rate: 1.0, rows: rows.finish() }))
+        self.ask(RequestBody::Push(Push {
+            writer,
+            sequence: Sequence(sequence),
+            rate: 1.0,
+            rows: rows.finish(),
+        }))
     }
 
-    fn read(&mut self, confirm: bool) -> Option<Answer> {
+    fn read(&mut self, confirm: bool) -> Option<ReplyBody> {
         let rows = WantedRowsBuilder::new(0).finish(Format::F32);
-        self.ask(Ask::Read(Read {
+        self.ask(RequestBody::Read(Read {
             id: RequestId(0),
             revision: 1,
             writer: None,
@@ -159,25 +166,25 @@ impl Pair {
     }
 
     fn updates(&self) -> u64 {
-        self.replicas[0].0.shard().unwrap().census(TABLE).unwrap().versions
+        self.replicas[0].0.shard().unwrap().table_stats(TABLE).unwrap().versions
     }
 }
 
-fn refusal(answer: Option<Answer>) -> Option<Refusal> {
-    if let Answer::Refused { refusal, .. } = answer? { Some(refusal) } else { None }
+fn refusal(answer: Option<ReplyBody>) -> Option<Refusal> {
+    if let ReplyBody::Refused { refusal, .. } = answer? { Some(refusal) } else { None }
 }
 
 #[test]
 fn a_retry_is_never_taken_for_new_however_late_it_comes() {
     let mut pair = Pair::new();
     let (writer, applied) = (pair.open(), Sequence(1));
-    assert_eq!(pair.push(writer, 1, 1.0), Some(Answer::Acknowledged { writer, applied }));
-    assert_eq!(pair.push(writer, 1, 1.0), Some(Answer::Acknowledged { writer, applied }));
+    assert_eq!(pair.push(writer, 1, 1.0), Some(ReplyBody::Acknowledged { writer, applied }));
+    assert_eq!(pair.push(writer, 1, 1.0), Some(ReplyBody::Acknowledged { writer, applied }));
     assert_eq!(refusal(pair.push(writer, 3, 1.0)), Some(Refusal::Gap));
     pair.wait(EXPIRY * 2);
-    assert_eq!(pair.push(writer, 2, 1.0), Some(Answer::Closed { writer, applied }));
+    assert_eq!(pair.push(writer, 2, 1.0), Some(ReplyBody::Closed { writer, applied }));
     let other = pair.open();
-    pair.ask(Ask::Close(other));
+    pair.ask(RequestBody::Close(other));
     assert_eq!(refusal(pair.push(writer, 1, 1.0)), Some(Refusal::UnknownWriter));
     assert_eq!(pair.updates(), 2);
 }
@@ -185,7 +192,7 @@ fn a_retry_is_never_taken_for_new_however_late_it_comes() {
 #[test]
 fn two_copies_on_one_machine_serve_nobody() {
     let mut pair = Pair::on(["one", "one"]);
-    assert_eq!((pair.ask(Ask::Open(RequestId(0))), pair.read(false)), (None, None));
+    assert_eq!((pair.ask(RequestBody::Open(RequestId(0))), pair.read(false)), (None, None));
 }
 
 #[test]
@@ -201,11 +208,11 @@ fn a_gradient_that_is_not_finite_never_reaches_the_log() {
 fn without_its_backup_a_primary_commits_nothing_and_reads_only_on_its_lease() {
     let mut pair = Pair::new();
     let writer = pair.open();
-    assert!(matches!(pair.read(true), Some(Answer::Rows(_))));
+    assert!(matches!(pair.read(true), Some(ReplyBody::Rows(_))));
     pair.wait(Duration::from_millis(100));
     pair.is_cut = true;
     assert_eq!((pair.push(writer, 1, 1.0), pair.read(true), pair.updates()), (None, None, 0));
-    assert!(matches!(pair.read(false), Some(Answer::Rows(_))));
+    assert!(matches!(pair.read(false), Some(ReplyBody::Rows(_))));
     pair.wait(Duration::from_millis(750));
     assert_eq!(pair.read(false), None);
 

@@ -26,7 +26,7 @@ pub enum Format {
 impl Format {
     /// Bytes in a line of `dim` floats.
     #[inline]
-    pub fn line_bytes(self, dim: usize) -> usize {
+    pub fn row_bytes(self, dim: usize) -> usize {
         match self {
             Self::F32 => 4 * dim,
             Self::Int8 => 2 + dim,
@@ -56,13 +56,13 @@ impl Format {
         }
     }
 
-    /// Reads one line of [`Self::line_bytes`] into `floats`.
+    /// Reads one line of [`Self::row_bytes`] into `floats`.
     #[inline]
     pub fn decode(self, line: &[u8], floats: &mut [f32]) {
         match self {
             Self::F32 => floats.as_mut_bytes().copy_from_slice(line),
             Self::Int8 => {
-                assert_eq!(line.len(), self.line_bytes(floats.len()));
+                assert_eq!(line.len(), self.row_bytes(floats.len()));
                 let scale = scale_of(line);
                 vectorised!({
                     floats

@@ -6,7 +6,6 @@
 //! A *row* is `dim` values followed by its optimizer's state: [`TableSpec::row_floats`] in all.
 
 mod batch;
-mod crowd;
 mod format;
 mod ids;
 mod init;
@@ -16,15 +15,16 @@ mod optimizer;
 mod staleness;
 mod table;
 mod window;
+mod worker_stats;
 
 pub use batch::Batch;
-pub use crowd::Crowd;
 pub use format::Format;
 pub use ids::{RowId, ShardId, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;
 pub use lanes::{accumulate, largest_magnitude, prefetch};
 pub use optimizer::{MAX_GRADIENT, MAX_PUSHED_GRADIENT, MAX_RATE, Optimizer, check_gradients, check_rate};
-pub use staleness::{Allowance, Bounds, Staleness};
+pub use staleness::{Allowance, Budgets, Staleness};
 pub use table::{MAX_DIM, TableSpec};
 pub use window::{Overlap, Window};
+pub use worker_stats::WorkerStats;

@@ -7,17 +7,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::crowd::Crowd;
 use crate::ids::{RowId, Version};
 use crate::invalid::{Invalid, require};
 use crate::optimizer::Optimizer;
 use crate::table::TableSpec;
+use crate::worker_stats::WorkerStats;
 
 /// An announcement goes to every worker, so it pays only if marks are this many rounds apart.
 const ROUNDS_WORTH_ANNOUNCING: u64 = 2;
 /// A row that cannot bear the delay of a prefetch is read late, if it occurs this often in a batch that has it.
 const LATE_OCCURRENCES: f32 = 1.5;
-/// The least share of `safety` that a row gets, however hot.
+/// The least share of `staleness_scale` that a row gets, however hot.
 const HOT_SHARE: f32 = 0.5;
 /// The more workers, the more delay there is anyway, and the less a cold row's budget adds to it.
 const COLD_GROWTH: f32 = 0.15;
@@ -25,7 +25,7 @@ const MARK_SALT: u64 = 0x6d61_726b;
 
 /// A table's limits on staleness. They can be changed between training runs.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Bounds {
+pub struct Staleness {
     /// R: how many updates a served row may lack.
     pub read_bound: u32,
     /// S: how many of one worker's updates to a row may be unacknowledged.
@@ -33,24 +33,33 @@ pub struct Bounds {
     /// Whether rows must earn their staleness, or get R and S from the start.
     pub adaptive: bool,
     /// Scales every earned budget. `None` picks a value from the optimizer and its rate.
-    pub safety: Option<f32>,
+    pub staleness_scale: Option<f32>,
     /// A window closes once its shard has been pushed this many more rows, which bounds the number
     /// of open windows. 0 turns windows off.
     pub window_rows: u32,
 }
 
-impl Default for Bounds {
+impl Default for Staleness {
     fn default() -> Self {
-        Self { read_bound: 32_000, write_bound: 64, adaptive: true, safety: None, window_rows: 1 << 20 }
+        Self {
+            read_bound: 32_000,
+            write_bound: 64,
+            adaptive: true,
+            staleness_scale: None,
+            window_rows: 1 << 20,
+        }
     }
 }
 
-impl Bounds {
+impl Staleness {
     /// Refuses bounds that no worker could keep.
     pub fn check(&self) -> Result<(), Invalid> {
         require!(self.write_bound >= 1, "write_bound must be at least 1, since an update in flight counts");
-        let safety = self.safety.unwrap_or_default();
-        require!(safety.is_finite() && safety >= 0.0, "safety must be finite and not negative; got {safety}");
+        let staleness_scale = self.staleness_scale.unwrap_or_default();
+        require!(
+            staleness_scale.is_finite() && staleness_scale >= 0.0,
+            "staleness_scale must be finite and not negative; got {staleness_scale}"
+        );
         Ok(())
     }
 }
@@ -68,7 +77,7 @@ pub struct Allowance {
 
 /// The rules for one table while a given crowd trains it.
 #[derive(Clone, Copy, Debug)]
-pub struct Staleness {
+pub struct Budgets {
     read_bound: u32,
     earning: Earning,
     workers: u32,
@@ -85,24 +94,29 @@ enum Earning {
     Nothing,
     /// The rate falls as 1 / sqrt(samples), so budgets grow. Hot rows share their samples and so their
     /// errors, which add up; a row that occurs once in a batch gets `cold` times as much.
-    WithAge { safety: f32, cold: f32 },
+    WithAge { staleness_scale: f32, cold: f32 },
     /// The rate is constant. If the hottest row bears a round of delay, a rarer one bears more.
     WithRarity { of_rarest: f32 },
 }
 
-impl Staleness {
-    /// The rules for a table that `crowd` pushes to.
-    pub fn new(spec: &TableSpec, bounds: &Bounds, crowd: &Crowd) -> Self {
-        let workers = crowd.workers.max(1);
-        let safety = bounds.safety.unwrap_or_else(|| default_safety(spec));
+impl Budgets {
+    /// The rules for a table that `worker_stats` pushes to.
+    pub fn new(spec: &TableSpec, staleness: &Staleness, worker_stats: &WorkerStats) -> Self {
+        let workers = worker_stats.workers.max(1);
+        let staleness_scale = staleness.staleness_scale.unwrap_or_else(|| default_safety(spec));
         let earning = match spec.optimizer {
-            _ if !bounds.adaptive => Earning::Nothing,
+            _ if !staleness.adaptive => Earning::Nothing,
             Optimizer::Sgd { .. } => {
-                Earning::WithRarity { of_rarest: safety * crowd.hottest * workers as f32 }
+                Earning::WithRarity { of_rarest: staleness_scale * worker_stats.hottest * workers as f32 }
             }
-            _ => Earning::WithAge { safety, cold: libm::powf(workers as f32, COLD_GROWTH) },
+            _ => Earning::WithAge { staleness_scale, cold: libm::powf(workers as f32, COLD_GROWTH) },
         };
-        Self { read_bound: bounds.read_bound, earning, workers, prefetch_delay: crowd.prefetch_delay() }
+        Self {
+            read_bound: staleness.read_bound,
+            earning,
+            workers,
+            prefetch_delay: worker_stats.prefetch_delay(),
+        }
     }
 
     /// Whether the table has a feed at all. Under a tight read bound it would cost more than asking.
@@ -118,8 +132,8 @@ impl Staleness {
         // What the row could bear if its errors were its own alone, and the share of that which it gets.
         let (bearable, share) = match self.earning {
             Earning::Nothing => (f32::INFINITY, 1.0),
-            Earning::WithAge { safety, cold } => {
-                (safety * (updates * rarity).sqrt(), (cold * rarity.sqrt()).max(HOT_SHARE))
+            Earning::WithAge { staleness_scale, cold } => {
+                (staleness_scale * (updates * rarity).sqrt(), (cold * rarity.sqrt()).max(HOT_SHARE))
             }
             Earning::WithRarity { of_rarest } => ((of_rarest * rarity).min(updates), 1.0),
         };
@@ -190,8 +204,8 @@ mod tests {
         init: crate::Init::Zeros,
     };
 
-    fn crowd(workers: u32) -> Crowd {
-        Crowd { workers, ..Crowd::default() }
+    fn worker_stats(workers: u32) -> WorkerStats {
+        WorkerStats { workers, ..WorkerStats::default() }
     }
 
     proptest! {
@@ -202,10 +216,10 @@ mod tests {
             adaptive: bool,
             pushes in prop::collection::vec((1..40u64, 1..20u32), 1..200),
         ) {
-            let bounds = Bounds { read_bound, adaptive, ..Bounds::default() };
+            let staleness = Staleness { read_bound, adaptive, ..Staleness::default() };
             let (id, mut copy, mut version) = (RowId(id), Version(0), Version(0));
             for (updates, workers) in pushes {
-                let rules = Staleness::new(&ADAGRAD, &bounds, &crowd(workers));
+                let rules = Budgets::new(&ADAGRAD, &staleness, &worker_stats(workers));
                 let before = version.0;
                 version = Version(before + updates);
                 if rules.passed_mark(id, Version(before), version, rules.allowance(version, 1.0)) {
@@ -218,10 +232,10 @@ mod tests {
 
     #[test]
     fn rows_with_equal_traffic_pass_their_marks_at_different_times() {
-        let rules = Staleness::new(
+        let rules = Budgets::new(
             &ADAGRAD,
-            &Bounds { read_bound: 99, adaptive: false, ..Bounds::default() },
-            &crowd(4),
+            &Staleness { read_bound: 99, adaptive: false, ..Staleness::default() },
+            &worker_stats(4),
         );
         for version in (0..100).map(Version) {
             let allowance = rules.allowance(version, 1.0);
@@ -232,7 +246,7 @@ mod tests {
 
     #[test]
     fn a_copy_of_a_row_whose_budget_grows_never_lags_by_more_than_that_budget() {
-        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), &crowd(2));
+        let rules = Budgets::new(&ADAGRAD, &Staleness::default(), &worker_stats(2));
         for id in (0..1000).map(RowId) {
             let mut copy = 0;
             for version in 1..3000 {
@@ -247,7 +261,7 @@ mod tests {
 
     #[test]
     fn young_rows_and_very_hot_rows_earn_little() {
-        let rules = Staleness::new(&ADAGRAD, &Bounds::default(), &crowd(100));
+        let rules = Budgets::new(&ADAGRAD, &Staleness::default(), &worker_stats(100));
         assert_eq!(rules.allowance(Version(0), 0.0), Allowance::default());
         assert!(rules.allowance(Version(10_000), 10_000.0).watched);
         assert!(!rules.allowance(Version(10_000), 1_000_000.0).watched);
@@ -258,7 +272,8 @@ mod tests {
     #[test]
     fn under_sgd_a_budget_follows_from_rarity_and_stops_growing() {
         let spec = TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..ADAGRAD };
-        let rules = Staleness::new(&spec, &Bounds::default(), &Crowd { hottest: 80.0, ..crowd(10) });
+        let rules =
+            Budgets::new(&spec, &Staleness::default(), &WorkerStats { hottest: 80.0, ..worker_stats(10) });
         let budget = |version, samples| rules.allowance(Version(version), samples).budget;
         assert_eq!([budget(8, 8.0), budget(1000, 1e3), budget(1 << 20, 1048576.0)], [8, 100, 100]);
         assert_eq!(budget(1000, 8e4), 1);

@@ -6,10 +6,10 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use embank_rows::{Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
-use embank_shard::{Entry, Loader, Settings, Shard};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version, mix};
+use embank_shard::{Loader, LogEntry, Shard, ShardConfig};
 use embank_wire::{
-    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, RequestId, Sequence, Table,
+    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, RequestId, Sequence, TableInfo,
     WantedRowsBuilder, WriterId,
 };
 
@@ -20,17 +20,23 @@ const BATCHES: u64 = 2000;
 
 fn main() {
     let rows = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000) / BATCH * BATCH;
-    let settings = Settings::new(ShardId(0), 1, 1);
+    let settings = ShardConfig::new(ShardId(0), 1, 1);
     let mut shard = Shard::new(settings);
     let optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0 };
     let spec = TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.01, seed: 0 } };
-    let table =
-        Table { id: TABLE, name: "t".into(), spec, bounds: Bounds::default(), revision: 1, loading: false };
+    let table = TableInfo {
+        id: TABLE,
+        name: "t".into(),
+        spec,
+        staleness: Staleness::default(),
+        revision: 1,
+        loading: false,
+    };
     shard.apply(
         LogIndex(1),
-        &Entry::Catalog(Catalog { revision: 1, tables: vec![table], ..Catalog::default() }),
+        &LogEntry::Catalog(Catalog { revision: 1, tables: vec![table], ..Catalog::default() }),
     );
-    shard.apply(LogIndex(2), &Entry::Open { table: TABLE });
+    shard.apply(LogIndex(2), &LogEntry::Open { table: TABLE });
 
     let (fresh, stale) = (Version(u64::MAX), Version(0));
     println!("{:36} {:>6} {:>6} {:>6} {:>6}   ns a row", "push", "check", "encode", "decode", "apply");
@@ -73,10 +79,10 @@ fn pushes(
             rows.add(PushedRow { id: RowId(mix(row(n))), updates: 1, samples: 1, read_at }, &gradient, n);
         }
         let push = Push { writer: WriterId(2), sequence, rate: 0.05, rows: rows.finish() };
-        let entry = Entry::Push { table: TABLE, push };
+        let entry = LogEntry::Push { table: TABLE, push };
         timed(&mut spent[0], || shard.check(&entry)).expect("the push is sound");
         let payload = timed(&mut spent[1], || entry.encode());
-        let entry = timed(&mut spent[2], || Entry::decode(&payload)).expect("the payload is sound");
+        let entry = timed(&mut spent[2], || LogEntry::decode(&payload)).expect("the payload is sound");
         timed(&mut spent[3], || shard.apply(shard.applied().next(), &entry));
     }
     println!("{name:36}{}", spent.map(|ns| format!(" {:6.1}", ns / (batches * BATCH) as f64)).concat());

@@ -13,7 +13,7 @@ const ENVELOPE_BYTES: usize = 64;
 /// One change to a shard. Logs on disk hold these, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Entry {
+pub enum LogEntry {
     /// The first entry of an epoch. It changes nothing.
     Epoch,
     /// Makes, changes and drops tables to match. An older revision changes nothing.
@@ -29,7 +29,7 @@ pub enum Entry {
     Load { table: TableId, rows: RowBlock },
 }
 
-impl Entry {
+impl LogEntry {
     /// The payload of its log record.
     pub fn encode(&self) -> Bytes {
         let rows_bytes = match self {

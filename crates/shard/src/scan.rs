@@ -14,7 +14,7 @@ use embank_wire::{Catalog, LogIndex, Malformed, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
-use crate::settings::Settings;
+use crate::config::ShardConfig;
 use crate::shard::Shard;
 use crate::table::Traffic;
 use crate::writers::Writers;
@@ -101,8 +101,8 @@ pub struct Loader {
 
 impl Loader {
     /// Ready for the first block.
-    pub fn new(settings: Settings) -> Self {
-        Self { shard: Shard::new(settings), has_head: false }
+    pub fn new(config: ShardConfig) -> Self {
+        Self { shard: Shard::new(config), has_head: false }
     }
 
     /// Takes the scan's next block. After an error the loader is of no further use.

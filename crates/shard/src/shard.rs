@@ -10,9 +10,9 @@ use embank_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
-use crate::entry::{Applied, Entry, Outcome};
+use crate::config::ShardConfig;
+use crate::entry::{Applied, LogEntry, Outcome};
 use crate::guard::Snapshots;
-use crate::settings::Settings;
 use crate::table::{At, Table};
 use crate::writers::{WriterState, Writers};
 
@@ -24,7 +24,7 @@ const RECOUNT_EVERY: u64 = 64;
 
 /// The size of one table on one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct TableStats {
     /// How many rows have been written.
     pub rows: u64,
     /// The sum of their versions, which is the number of updates applied.
@@ -37,7 +37,7 @@ pub struct Census {
 
 /// One replica's state after some prefix of the committed log.
 pub struct Shard {
-    pub(crate) settings: Settings,
+    pub(crate) config: ShardConfig,
     pub(crate) applied: LogIndex,
     /// Until `applied` reaches this, some rows are ahead of the rest.
     pub(crate) settled: LogIndex,
@@ -50,9 +50,9 @@ pub struct Shard {
 
 impl Shard {
     /// The state before the first entry.
-    pub fn new(settings: Settings) -> Self {
+    pub fn new(config: ShardConfig) -> Self {
         Self {
-            settings,
+            config,
             applied: LogIndex(0),
             settled: LogIndex(0),
             catalog: Catalog::default(),
@@ -89,10 +89,10 @@ impl Shard {
     }
 
     /// The size of a table, if the shard has it.
-    pub fn census(&self, table: TableId) -> Option<Census> {
+    pub fn table_stats(&self, table: TableId) -> Option<TableStats> {
         let table = self.tables.get(&table)?;
-        let (rows, workers) = (table.rows.count().into(), table.traffic.crowd.workers);
-        Some(Census { rows, versions: table.versions, bytes: table.bytes(), workers })
+        let (rows, workers) = (table.rows.count().into(), table.traffic.worker_stats.workers);
+        Some(TableStats { rows, versions: table.versions, bytes: table.bytes(), workers })
     }
 
     /// About how large a segment would be.
@@ -121,40 +121,40 @@ impl Shard {
 
     /// Says whether `entry` may be logged. A bad entry would reach every replica, so this is the last
     /// place to stop it. Sequence numbers are the caller's to check, since it knows what is not yet applied.
-    pub fn check(&self, entry: &Entry) -> Result<(), Refusal> {
+    pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
         match entry {
-            Entry::Epoch | Entry::Catalog(_) | Entry::Close { .. } => Ok(()),
-            Entry::Open { table } => self.table(*table).and_then(|_| self.writers.check_room()),
-            Entry::Push { table, push } => self.check_push(*table, push),
-            Entry::Load { table, rows } => self.check_load(*table, rows),
+            LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } => Ok(()),
+            LogEntry::Open { table } => self.table(*table).and_then(|_| self.writers.check_room()),
+            LogEntry::Push { table, push } => self.check_push(*table, push),
+            LogEntry::Load { table, rows } => self.check_load(*table, rows),
         }
     }
 
     /// Applies the next committed entry, which passed [`Self::check`] on the primary that logged it.
-    pub fn apply(&mut self, index: LogIndex, entry: &Entry) -> Applied {
+    pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) -> Applied {
         assert_eq!(index, self.applied.next(), "entries are applied in order");
         self.applied = index;
         let at = At { index, is_replay: index <= self.settled };
         let mut digest = None;
         let outcome = match entry {
-            Entry::Epoch => Ok(Outcome::Done),
-            Entry::Catalog(catalog) => {
+            LogEntry::Epoch => Ok(Outcome::Done),
+            LogEntry::Catalog(catalog) => {
                 self.adopt(catalog);
                 Ok(Outcome::Done)
             }
-            Entry::Open { table } => {
+            LogEntry::Open { table } => {
                 let known = self.table(*table).map(drop);
                 known.and_then(|()| self.writers.open(index, *table)).map(|writer| Outcome::Opened { writer })
             }
-            Entry::Push { table, push } => {
+            LogEntry::Push { table, push } => {
                 let outcome = self.push(at, *table, push);
                 if !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN) {
                     digest = self.tables.get(table).map(|table| table.digest(push.rows.ids()));
                 }
                 outcome
             }
-            Entry::Close { writer } => self.close(*writer),
-            Entry::Load { table, rows } => self.load(at, *table, rows),
+            LogEntry::Close { writer } => self.close(*writer),
+            LogEntry::Load { table, rows } => self.load(at, *table, rows),
         };
         Applied { outcome: outcome.unwrap_or_else(Outcome::Refused), digest }
     }
@@ -172,12 +172,12 @@ impl Shard {
             Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
             Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
         };
-        let cursor = read.cursor.filter(|&cursor| cursor <= self.applied && table.staleness().has_feed());
+        let cursor = read.cursor.filter(|&cursor| cursor <= self.applied && table.budgets().has_feed());
         Ok(Rows {
             id: read.id,
             position: self.applied,
             applied,
-            workers: table.traffic.crowd.workers,
+            workers: table.traffic.worker_stats.workers,
             feed: cursor.map_or(Feed::Lapsed, |cursor| table.feed.since(cursor)),
             rows: table.read(&read.rows, mix(self.applied.0 ^ mix(read.id.0))),
         })
@@ -204,21 +204,21 @@ impl Shard {
         self.tables.retain(|&id, _| catalog.table(id).is_some());
         for listed in &catalog.tables {
             let table = self.tables.entry(listed.id);
-            let table = table.or_insert_with(|| Table::new(listed.spec, listed.bounds, &self.settings));
+            let table = table.or_insert_with(|| Table::new(listed.spec, listed.staleness, &self.config));
             if self.catalog.table(listed.id) != Some(listed) {
-                table.bounds = listed.bounds;
+                table.staleness = listed.staleness;
                 table.feed.lapse(self.applied);
             }
         }
         self.catalog = catalog.clone();
     }
 
-    fn table(&self, id: TableId) -> Result<(&embank_wire::Table, &Table), Refusal> {
+    fn table(&self, id: TableId) -> Result<(&embank_wire::TableInfo, &Table), Refusal> {
         self.listed(id, false).map(|listed| (listed, &self.tables[&id]))
     }
 
     /// The catalog's word on a table that must be `loading`, or must not.
-    fn listed(&self, id: TableId, loading: bool) -> Result<&embank_wire::Table, Refusal> {
+    fn listed(&self, id: TableId, loading: bool) -> Result<&embank_wire::TableInfo, Refusal> {
         match self.catalog.table(id) {
             Some(listed) if listed.loading == loading => Ok(listed),
             Some(_) if loading => Err(invalid("the table is no longer being loaded")),
@@ -262,7 +262,7 @@ impl Shard {
                 "the table has as many rows as one shard can index: use more shards".into(),
             ));
         }
-        match ids.find(|id| id.shard(self.settings.shards) != self.settings.shard) {
+        match ids.find(|id| id.shard(self.config.shards) != self.config.shard) {
             Some(id) => Err(invalid(format_args!("row {id} belongs to another shard"))),
             None => Ok(()),
         }
@@ -278,21 +278,22 @@ impl Shard {
         if push.sequence > writer.applied.next() {
             return Err(Refusal::Gap);
         }
-        table.traffic.crowd.pushes += 1;
-        (writer.applied, writer.last_push) = (writer.applied.max(push.sequence), table.traffic.crowd.pushes);
+        table.traffic.worker_stats.pushes += 1;
+        (writer.applied, writer.last_push) =
+            (writer.applied.max(push.sequence), table.traffic.worker_stats.pushes);
         let applied = writer.applied;
-        if applied == Sequence(1) || table.traffic.crowd.pushes.is_multiple_of(RECOUNT_EVERY) {
-            self.writers.count(id, &mut table.traffic.crowd);
+        if applied == Sequence(1) || table.traffic.worker_stats.pushes.is_multiple_of(RECOUNT_EVERY) {
+            self.writers.count(id, &mut table.traffic.worker_stats);
         }
         self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
         Ok(Outcome::Acknowledged { writer: push.writer, applied })
     }
 
     fn close(&mut self, id: WriterId) -> Result<Outcome, Refusal> {
-        if let Some(writer) = self.writers.close(id, self.settings.tombstones)
+        if let Some(writer) = self.writers.close(id, self.config.tombstones)
             && let Some(table) = self.tables.get_mut(&writer.table)
         {
-            self.writers.count(writer.table, &mut table.traffic.crowd);
+            self.writers.count(writer.table, &mut table.traffic.worker_stats);
         }
         match self.writer(id) {
             WriterState::Closed { applied } => Ok(Outcome::Closed { writer: id, applied }),

@@ -65,7 +65,7 @@ impl Shard {
             let slots = 0..self.tables[&id].rows.count();
             sweeps.insert(id, Sweep { since, until: self.applied, slots, saved: VecDeque::new() });
         }
-        let max_bytes = self.settings.snapshot_bytes.max(self.memory_bytes() / 10);
+        let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
         let state = Arc::new(Mutex::new(State { sweeps, saved_bytes: 0, max_bytes, overran: false }));
         self.snapshots.0.push(Arc::downgrade(&state));
         Ok(Snapshot { state })

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-use embank_rows::{Bounds, Crowd, Overlap, RowId, Staleness, TableSpec, Version, mix};
+use embank_rows::{Budgets, Overlap, RowId, Staleness, TableSpec, Version, WorkerStats, mix};
 use embank_store::{Probe, Row, RowHeader, RowStore, Slot, WindowHeader, WindowSlot, Windows};
 use embank_wire::{FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRows, frame};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::block::{RowBlock, RowBlockBuilder};
+use crate::config::ShardConfig;
 use crate::feed::FeedRing;
-use crate::settings::Settings;
 
 /// Fewer than the rows that are prefetched ahead, so that the header that names the window has arrived.
 const WINDOWS_AHEAD: usize = 4;
@@ -18,7 +18,7 @@ const WINDOWS_AHEAD: usize = 4;
 /// What the log has brought a table, apart from its rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Traffic {
-    pub crowd: Crowd,
+    pub worker_stats: WorkerStats,
     /// The rows in all pushes: the clock by which windows lapse.
     pub carried: u64,
 }
@@ -33,7 +33,7 @@ pub(crate) struct At {
 
 pub(crate) struct Table {
     pub spec: TableSpec,
-    pub bounds: Bounds,
+    pub staleness: Staleness,
     pub traffic: Traffic,
     pub rows: RowStore,
     pub feed: FeedRing,
@@ -43,13 +43,13 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub fn new(spec: TableSpec, bounds: Bounds, settings: &Settings) -> Self {
+    pub fn new(spec: TableSpec, staleness: Staleness, config: &ShardConfig) -> Self {
         Self {
             spec,
-            bounds,
+            staleness,
             traffic: Traffic::default(),
-            rows: RowStore::new(spec.row_floats(), settings.hash_seed),
-            feed: FeedRing::new(settings.feed_ids),
+            rows: RowStore::new(spec.row_floats(), config.hash_seed),
+            feed: FeedRing::new(config.feed_ids),
             versions: 0,
             windows: Windows::new(spec.window_floats()),
         }
@@ -59,15 +59,15 @@ impl Table {
         self.rows.bytes() + self.windows.bytes() + self.feed.bytes()
     }
 
-    pub fn staleness(&self) -> Staleness {
-        Staleness::new(&self.spec, &self.bounds, &self.traffic.crowd)
+    pub fn budgets(&self) -> Budgets {
+        Budgets::new(&self.spec, &self.staleness, &self.traffic.worker_stats)
     }
 
     /// Applies a push, showing each row to `before_change` first.
     pub fn push(&mut self, at: At, push: &Push, mut before_change: impl FnMut(Slot, Row<'_>)) {
-        let staleness = self.staleness();
+        let budgets = self.budgets();
         // A replay skips rows, so it cannot tell which marks they passed.
-        let has_feed = staleness.has_feed() && !at.is_replay;
+        let has_feed = budgets.has_feed() && !at.is_replay;
         if embank_planted::is_on("acknowledged-but-dropped") && at.index.0.is_multiple_of(64) {
             return Default::default();
         }
@@ -75,8 +75,8 @@ impl Table {
         let done = self.done_already(at, &probe, push.rows.ids());
         let mut gradient = vec![0.0; self.spec.dim];
         let mut marked = Vec::new();
-        let warms_up = self.bounds.adaptive && !self.spec.optimizer.is_linear();
-        let warmth = if warms_up { self.traffic.crowd.warm_up() } else { 1.0 };
+        let warms_up = self.staleness.adaptive && !self.spec.optimizer.is_linear();
+        let warmth = if warms_up { self.traffic.worker_stats.warm_up() } else { 1.0 };
 
         for (place, (pushed, line)) in push.rows.iter(self.spec.dim).enumerate() {
             self.traffic.carried += 1;
@@ -93,10 +93,10 @@ impl Table {
                 gradient.fill(0.0);
             }
             let (from, header) = self.step(at.index, slot, pushed, &gradient, push.rate, warmth);
-            self.traffic.crowd.see(header.version, header.samples as f32);
+            self.traffic.worker_stats.see(header.version, header.samples as f32);
             if has_feed {
-                let allowance = staleness.allowance(header.version, header.samples as f32);
-                if staleness.passed_mark(pushed.id, from, header.version, allowance) {
+                let allowance = budgets.allowance(header.version, header.samples as f32);
+                if budgets.passed_mark(pushed.id, from, header.version, allowance) {
                     marked.push(pushed.id);
                 }
             }
@@ -111,7 +111,7 @@ impl Table {
 
     /// Answers a read. `noise` decides the rounding of a lossy format.
     pub fn read(&self, wanted: &WantedRows, noise: u64) -> FoundRows {
-        let staleness = self.staleness();
+        let budgets = self.budgets();
         let probe = self.rows.probe(wanted.ids());
         let mut found = FoundRowsBuilder::new(wanted.format(), self.spec.dim, wanted.ids().len());
         for (place, (id, held)) in wanted.iter().enumerate() {
@@ -121,8 +121,8 @@ impl Table {
             };
             let Row { header, floats } = self.rows.row(slot);
             let version = header.version;
-            let allowance = staleness.allowance(version, header.samples as f32);
-            if held.is_some_and(|held| staleness.is_still_good(id, held, version, allowance)) {
+            let allowance = budgets.allowance(version, header.samples as f32);
+            if held.is_some_and(|held| budgets.is_still_good(id, held, version, allowance)) {
                 found.still_good(version, allowance);
             } else {
                 let (values, state) = floats.split_at(self.spec.dim);
@@ -207,7 +207,7 @@ impl Table {
         rate: f32,
         warmth: f32,
     ) -> (Version, RowHeader) {
-        let has_windows = !self.spec.optimizer.is_linear() && self.bounds.window_rows > 0;
+        let has_windows = !self.spec.optimizer.is_linear() && self.staleness.window_rows > 0;
         let Self { spec, windows, .. } = self;
         let row = self.rows.row_mut(slot);
         let (from, carried) = (row.header.version, self.traffic.carried);
@@ -215,11 +215,12 @@ impl Table {
             spec.create(pushed.id, row.floats);
         }
         let open = windows.get(row.header.window, slot, carried);
-        let overlap = if pushed.read_at == from && self.traffic.crowd.expects_overlap(from, pushed.samples) {
-            Overlap::Opens
-        } else {
-            Overlap::of(pushed.read_at, rate, from, open.map(Into::into))
-        };
+        let overlap =
+            if pushed.read_at == from && self.traffic.worker_stats.expects_overlap(from, pushed.samples) {
+                Overlap::Opens
+            } else {
+                Overlap::of(pushed.read_at, rate, from, open.map(Into::into))
+            };
         match (overlap, open) {
             (Overlap::Joins, Some(open)) if has_windows => {
                 spec.join_window(
@@ -232,7 +233,7 @@ impl Table {
             (Overlap::Opens, _) if has_windows => {
                 let header = WindowHeader {
                     opened: from,
-                    lapses_at: carried + u64::from(self.bounds.window_rows),
+                    lapses_at: carried + u64::from(self.staleness.window_rows),
                     rate,
                 };
                 row.header.window = windows.open(row.header.window, slot, header, carried);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embank_rows::{Crowd, TableId};
+use embank_rows::{TableId, WorkerStats};
 use embank_wire::{LogIndex, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
@@ -102,10 +102,10 @@ impl Writers {
     }
 
     /// Counts the writers of `table` anew, and those of them that have pushed lately.
-    pub fn count(&self, table: TableId, crowd: &mut Crowd) {
+    pub fn count(&self, table: TableId, worker_stats: &mut WorkerStats) {
         let writers = || self.open.values().filter(|writer| writer.table == table);
-        crowd.writers = writers().count() as u32;
-        let lately = crowd.pushes.saturating_sub(IDLE_ROUNDS * u64::from(crowd.writers)).max(1);
-        crowd.workers = writers().filter(|writer| writer.last_push >= lately).count() as u32;
+        worker_stats.writers = writers().count() as u32;
+        let lately = worker_stats.pushes.saturating_sub(IDLE_ROUNDS * u64::from(worker_stats.writers)).max(1);
+        worker_stats.workers = writers().filter(|writer| writer.last_push >= lately).count() as u32;
     }
 }

@@ -32,7 +32,7 @@ pub struct Activity {
     /// Requests sent again.
     pub retries: u64,
     /// Steps in which staleness was shaking the hot rows enough to hurt the model.
-    pub swaying_steps: u64,
+    pub oscillating_steps: u64,
     /// Bytes to servers.
     pub bytes_sent: u64,
     /// Bytes from servers.
@@ -82,7 +82,7 @@ impl Activity {
             rows_pushed: join(self.rows_pushed, other.rows_pushed),
             updates_lost: join(self.updates_lost, other.updates_lost),
             retries: join(self.retries, other.retries),
-            swaying_steps: join(self.swaying_steps, other.swaying_steps),
+            oscillating_steps: join(self.oscillating_steps, other.oscillating_steps),
             bytes_sent: join(self.bytes_sent, other.bytes_sent),
             bytes_received: join(self.bytes_received, other.bytes_received),
             rows_moved: shards.map(|shard| join(moved(self, shard), moved(other, shard))).collect(),

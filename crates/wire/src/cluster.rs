@@ -1,6 +1,6 @@
 //! The names of a cluster's parts, and the two pieces of its map that travel furthest.
 
-use embank_rows::{Bounds, Invalid, ShardId, TableId, TableSpec, number};
+use embank_rows::{Invalid, ShardId, Staleness, TableId, TableSpec, number};
 use serde::{Deserialize, Serialize};
 
 number! {
@@ -31,7 +31,7 @@ number! {
 
 /// A table as the whole cluster knows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Table {
+pub struct TableInfo {
     /// What messages call it.
     pub id: TableId,
     /// What people call it.
@@ -39,15 +39,15 @@ pub struct Table {
     /// Fixed at creation.
     pub spec: TableSpec,
     /// Its limits on staleness.
-    pub bounds: Bounds,
-    /// The [`Catalog::revision`] at which `bounds` were set. Readers name it, so that none relies
+    pub staleness: Staleness,
+    /// The [`Catalog::revision`] at which `staleness` were set. Readers name it, so that none relies
     /// on marks that the shard no longer makes.
     pub revision: u64,
     /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.
     pub loading: bool,
 }
 
-impl Table {
+impl TableInfo {
     /// Names end up in commands and scripts, so this refuses any that could pass for a path or a flag.
     pub fn check_name(name: &str) -> Result<(), Invalid> {
         const MAX_BYTES: usize = 128;
@@ -72,17 +72,17 @@ pub struct Catalog {
     /// The newest id ever given out. A missing table up to this one was dropped.
     pub last_table: TableId,
     /// In order of id.
-    pub tables: Vec<Table>,
+    pub tables: Vec<TableInfo>,
 }
 
 impl Catalog {
     /// The table with this id, loading or not.
-    pub fn table(&self, id: TableId) -> Option<&Table> {
+    pub fn table(&self, id: TableId) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.id == id)
     }
 
     /// The table that workers get under this name.
-    pub fn named(&self, name: &str) -> Option<&Table> {
+    pub fn named(&self, name: &str) -> Option<&TableInfo> {
         self.tables.iter().find(|table| table.name == name && !table.loading)
     }
 }

@@ -2,13 +2,13 @@
 //!
 //! Each call gets one answer, in order, and is safe to repeat.
 
-use embank_rows::{Bounds, ShardId, TableId, TableSpec};
+use embank_rows::{ShardId, Staleness, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::WorkerReport;
-use crate::cluster::{Catalog, ClusterId, Routes, ServerId, Table};
+use crate::cluster::{Catalog, ClusterId, Routes, ServerId, TableInfo};
 use crate::status::Status;
-pub use crate::transfer::Census;
+pub use crate::transfer::TableStats;
 use crate::transfer::{Transfer, Transferred};
 
 /// To a coordinator, from a worker or an operator.
@@ -20,7 +20,7 @@ pub enum Call {
     /// The caller may then send [`WorkerReport`]s.
     Watch,
     /// Creates the table unless it exists with this `spec`, and sets its bounds: [`Answer::Table`].
-    OpenTable { name: String, spec: TableSpec, bounds: Bounds },
+    OpenTable { name: String, spec: TableSpec, staleness: Staleness },
     /// For [`Answer::Status`].
     Status,
     /// For [`Answer::Workers`].
@@ -54,7 +54,7 @@ pub enum Answer {
     /// The last routes still hold.
     Alive,
     /// The table, and routes from the same map, whose history it belongs to.
-    Table(Table, Routes),
+    Table(TableInfo, Routes),
     /// The cluster as this coordinator sees it.
     Status(Box<Status>),
     /// The sum of the workers' reports to this coordinator, since it started.
@@ -75,8 +75,8 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ServerCall {
-    /// Counts a table's rows on one shard: [`ServerAnswer::Census`].
-    Census { cluster: ClusterId, shard: ShardId, table: TableId },
+    /// Counts a table's rows on one shard: [`ServerAnswer::TableStats`].
+    TableStats { cluster: ClusterId, shard: ShardId, table: TableId },
     /// Moves rows out of one shard or into it: [`ServerAnswer::Transferred`].
     Transfer { cluster: ClusterId, shard: ShardId, transfer: Transfer },
 }
@@ -85,7 +85,7 @@ pub enum ServerCall {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServerAnswer {
     /// What was counted.
-    Census(Census),
+    TableStats(TableStats),
     /// How the transfer stands.
     Transferred(Transferred),
     /// The call cannot succeed as it stands.

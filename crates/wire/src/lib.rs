@@ -19,7 +19,7 @@ mod time;
 pub mod transfer;
 mod worker;
 
-pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, Table};
+pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::MAX_ROWS_BYTES;
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
@@ -28,6 +28,6 @@ pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRows, WantedRowsBuild
 pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder};
 pub use time::Time;
 pub use worker::{
-    Answer, Ask, Feed, Push, Read, Refusal, Reply, Request, RequestId, Rows, Sequence, Subject, Target,
-    WriterId,
+    Feed, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Subject,
+    Target, WriterId,
 };

@@ -19,7 +19,7 @@ pub struct WantedRows {
 impl WantedRows {
     /// The most rows whose answer is sure to fit in one message.
     pub fn max_rows(format: Format, dim: usize) -> usize {
-        MAX_ROWS_BYTES / (10 + 5 + 2 + format.line_bytes(dim))
+        MAX_ROWS_BYTES / (10 + 5 + 2 + format.row_bytes(dim))
     }
 
     /// How the values are to be encoded.
@@ -117,7 +117,7 @@ impl FoundRows {
     #[inline]
     pub fn iter(&self, format: Format, dim: usize) -> impl Iterator<Item = Found<'_>> {
         let mut counts = &self.counts[..];
-        let mut lines = self.lines.chunks_exact(format.line_bytes(dim));
+        let mut lines = self.lines.chunks_exact(format.row_bytes(dim));
         std::iter::from_fn(move || {
             let version = Version(columns::take(&mut counts)?);
             if version == Version(0) {
@@ -150,7 +150,7 @@ pub struct FoundRowsBuilder {
 impl FoundRowsBuilder {
     /// Sets aside room for `rows` rows.
     pub fn new(format: Format, dim: usize, rows: usize) -> Self {
-        let lines = Vec::with_capacity(rows * format.line_bytes(dim));
+        let lines = Vec::with_capacity(rows * format.row_bytes(dim));
         Self { format, counts: Vec::with_capacity(rows * 7), lines }
     }
 

@@ -50,7 +50,7 @@ impl PushedRows {
     #[inline]
     pub fn iter(&self, dim: usize) -> impl Iterator<Item = (PushedRow, &[u8])> {
         let mut counts = &self.counts[..];
-        self.ids().zip(self.gradients.chunks_exact(self.format.line_bytes(dim))).map_while(
+        self.ids().zip(self.gradients.chunks_exact(self.format.row_bytes(dim))).map_while(
             move |(id, line)| {
                 let updates = columns::take(&mut counts)?.try_into().ok().filter(|&updates| updates > 0)?;
                 let samples = columns::take(&mut counts)?.try_into().ok()?;
@@ -65,15 +65,15 @@ impl PushedRows {
     /// The gradient's line of the row at `place`.
     #[inline]
     pub fn line(&self, place: usize, dim: usize) -> &[u8] {
-        let line_bytes = self.format.line_bytes(dim);
-        &self.gradients[place * line_bytes..][..line_bytes]
+        let row_bytes = self.format.row_bytes(dim);
+        &self.gradients[place * row_bytes..][..row_bytes]
     }
 
     /// Makes sure that the rows are whole, `dim` wide, and cannot overflow what they are applied to.
     pub fn check(&self, dim: usize) -> Result<(), Malformed> {
         let rows = self.ids().len();
         ensure(self.bytes() <= MAX_ROWS_BYTES, "the push is too large")?;
-        ensure(self.gradients.len() == rows * self.format.line_bytes(dim), "gradients of the wrong width")?;
+        ensure(self.gradients.len() == rows * self.format.row_bytes(dim), "gradients of the wrong width")?;
         ensure(self.ids.len() == rows * 8 && self.iter(dim).count() == rows, "the push is cut short")?;
         ensure(
             self.format.is_within(&self.gradients, dim, MAX_PUSHED_GRADIENT),
@@ -98,13 +98,13 @@ impl PushedRowsBuilder {
             format,
             ids: Vec::with_capacity(rows * 8),
             counts: Vec::with_capacity(rows * 5),
-            gradients: Vec::with_capacity(rows * format.line_bytes(dim)),
+            gradients: Vec::with_capacity(rows * format.row_bytes(dim)),
         }
     }
 
     /// The most rows that are sure to fit in one push.
     pub fn max_rows(format: Format, dim: usize) -> usize {
-        MAX_ROWS_BYTES / (8 + 5 + 5 + 10 + format.line_bytes(dim))
+        MAX_ROWS_BYTES / (8 + 5 + 5 + 10 + format.row_bytes(dim))
     }
 
     /// Adds a row. `noise` is as for [`Format::encode`].

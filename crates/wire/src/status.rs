@@ -3,7 +3,7 @@
 use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, Table};
+use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo};
 
 /// What one coordinator knows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct Status {
     /// In order of id.
     pub shards: Vec<ShardStatus>,
     /// In order of id.
-    pub tables: Vec<Table>,
+    pub tables: Vec<TableInfo>,
 }
 
 /// One server.

@@ -60,7 +60,7 @@ pub struct Cut {
     /// The last entry that it contains.
     pub position: LogIndex,
     /// What each whole table held there, in the order asked for.
-    pub tables: Vec<Census>,
+    pub tables: Vec<TableStats>,
 }
 
 /// Some of a snapshot's rows.
@@ -118,7 +118,7 @@ pub struct RestoredTable {
 
 /// What a table holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct TableStats {
     /// Rows that have been written.
     pub rows: u64,
     /// The sum of their versions, which is the number of updates applied.

@@ -47,19 +47,19 @@ pub struct Request {
     /// The history that the worker's copies and retries belong to.
     pub history: History,
     /// What it wants.
-    pub ask: Ask,
+    pub body: RequestBody,
 }
 
 /// What a worker can ask of a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Ask {
-    /// For a new writer: [`Answer::Opened`]. A repeat opens one more, which expires unused.
+pub enum RequestBody {
+    /// For a new writer: [`ReplyBody::Opened`]. A repeat opens one more, which expires unused.
     Open(RequestId),
-    /// To apply gradients: [`Answer::Acknowledged`], or [`Answer::Closed`] if the writer is.
+    /// To apply gradients: [`ReplyBody::Acknowledged`], or [`ReplyBody::Closed`] if the writer is.
     Push(Push),
-    /// To settle for good which of a writer's pushes count: [`Answer::Closed`].
+    /// To settle for good which of a writer's pushes count: [`ReplyBody::Closed`].
     Close(WriterId),
-    /// For rows and the feed: [`Answer::Rows`].
+    /// For rows and the feed: [`ReplyBody::Rows`].
     Read(Read),
 }
 
@@ -81,7 +81,7 @@ pub struct Push {
 pub struct Read {
     /// Echoed in the answer.
     pub id: RequestId,
-    /// The [`crate::Table::revision`] whose bounds the worker keeps.
+    /// The [`crate::TableInfo::revision`] whose bounds the worker keeps.
     pub revision: u64,
     /// The writer to report on in [`Rows::applied`].
     pub writer: Option<WriterId>,
@@ -101,13 +101,13 @@ pub struct Reply {
     /// As in the request.
     pub target: Target,
     /// What the shard says.
-    pub answer: Answer,
+    pub body: ReplyBody,
 }
 
 /// What a shard can tell a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Answer {
+pub enum ReplyBody {
     /// The writer is committed, and may push.
     Opened { id: RequestId, writer: WriterId },
     /// All the writer's pushes up to `applied` are saved and applied.
@@ -172,7 +172,7 @@ pub enum Subject {
     Read(RequestId),
 }
 
-impl Ask {
+impl RequestBody {
     /// How a refusal names this request.
     pub fn subject(&self) -> Subject {
         match self {
@@ -187,7 +187,7 @@ impl Ask {
 impl Request {
     /// The reply that refuses this request.
     pub fn refuse(&self, refusal: Refusal) -> Reply {
-        Reply { target: self.target, answer: Answer::Refused { subject: self.ask.subject(), refusal } }
+        Reply { target: self.target, body: ReplyBody::Refused { subject: self.body.subject(), refusal } }
     }
 }
 

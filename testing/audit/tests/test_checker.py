@@ -25,8 +25,8 @@ class Story:
         shared: dict[str, Any] = {
             "read_bound": 4,
             "write_bound": 2,
-            "freshness": 1,
-            "max_age": 9,
+            "max_read_delay": 1,
+            "flush_interval": 9,
             "timeout": 5,
         }
         for who, writer, job in [("ann", 0, "train"), ("bob", None, "patrol"), ("cat", None, "")]:
@@ -110,7 +110,7 @@ def optimizer_state_parts_from_its_values(story: Story, wrong: bool) -> str:
     return "3"
 
 
-def a_copy_outlives_its_freshness(story: Story, wrong: bool) -> str:
+def a_copy_outlives_its_max_read_delay(story: Story, wrong: bool) -> str:
     story.update(6, flush=True)
     story.now += 1.1 if wrong else 0.9
     story.serve("bob", "lookup", 1)

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use embank_rows::{Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{Entry, Settings, Shard, WriterState};
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Table, WriterId};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_shard::{LogEntry, Shard, ShardConfig, WriterState};
+use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -27,11 +27,11 @@ pub fn catalog() -> Catalog {
         Optimizer::Sgd { lr: 0.1 },
         Optimizer::Sgd { lr: 0.1 },
     ];
-    let tables = (0..).zip(optimizers).map(|(id, optimizer)| Table {
+    let tables = (0..).zip(optimizers).map(|(id, optimizer)| TableInfo {
         id: TableId(id),
         name: format!("table-{id}"),
         spec: TableSpec { dim: 1, optimizer, init: Init::Zeros },
-        bounds: Bounds { window_rows: 4, ..Bounds::default() },
+        staleness: Staleness { window_rows: 4, ..Staleness::default() },
         revision: 0,
         loading: id == 4,
     });
@@ -41,20 +41,20 @@ pub fn catalog() -> Catalog {
 /// A shard with the tables of [`catalog`], and a writer on each that is open.
 pub fn shard() -> Shard {
     let mut shard = Shard::new(settings());
-    let opens = (0..4).map(|table| Entry::Open { table: TableId(table) });
-    for entry in [Entry::Catalog(catalog())].into_iter().chain(opens) {
+    let opens = (0..4).map(|table| LogEntry::Open { table: TableId(table) });
+    for entry in [LogEntry::Catalog(catalog())].into_iter().chain(opens) {
         shard.apply(shard.applied().next(), &entry);
     }
     shard
 }
 
 /// With bounds small enough to be reached.
-pub fn settings() -> Settings {
-    Settings { feed_ids: 4, tombstones: 2, ..Settings::new(ShardId(0), 1, 0) }
+pub fn settings() -> ShardConfig {
+    ShardConfig { feed_ids: 4, tombstones: 2, ..ShardConfig::new(ShardId(0), 1, 0) }
 }
 
 /// The next push of the writer that [`shard`] opened on `table`, of one row: `(id, updates, samples, read_at)`.
-pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, rate: f32) -> Entry {
+pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, rate: f32) -> LogEntry {
     let table = TableId(u32::from(table % 4));
     let writer = WriterId(u64::from(table.0) + 2);
     let sequence =
@@ -62,7 +62,7 @@ pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, r
     let (id, updates, samples, read_at) = (RowId(u64::from(row.0 % 8)), row.1, row.2, Version(row.3));
     let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1);
     rows.add(PushedRow { id, updates, samples, read_at }, &[gradient], 0);
-    Entry::Push { table, push: Push { writer, sequence, rate, rows: rows.finish() } }
+    LogEntry::Push { table, push: Push { writer, sequence, rate, rows: rows.finish() } }
 }
 
 /// A folder that now holds these files.

@@ -3,7 +3,7 @@
 
 use embank_fuzz::{catalog, push, settings, values};
 use embank_rows::{Format, TableId};
-use embank_shard::{Entry, Loader, RowBlock, Shard};
+use embank_shard::{Loader, LogEntry, RowBlock, Shard};
 use embank_wire::{LogIndex, Read};
 
 /// Raw bytes almost never make whole rows, so two of the steps help them along.
@@ -11,14 +11,14 @@ use embank_wire::{LogIndex, Read};
 enum Step {
     Push(u8, (u8, u32, u32, u64), f32, f32),
     Load([[u8; 20]; 2]),
-    Write(Entry),
+    Write(LogEntry),
     Read(TableId, Read),
 }
 
-fn write(shard: &mut Shard, entry: &Entry) {
+fn write(shard: &mut Shard, entry: &LogEntry) {
     // Only the coordinator, which checks it, can change the catalog.
-    if !matches!(entry, Entry::Catalog(_)) && shard.check(entry).is_ok() {
-        shard.apply(shard.applied().next(), &Entry::decode(&entry.encode()).unwrap());
+    if !matches!(entry, LogEntry::Catalog(_)) && shard.check(entry).is_ok() {
+        shard.apply(shard.applied().next(), &LogEntry::decode(&entry.encode()).unwrap());
     }
 }
 
@@ -33,7 +33,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             Step::Load(row) => {
                 write(
                     &mut shard,
-                    &Entry::Load { table: TableId(4), rows: RowBlock::from_bytes(row.concat().into()) },
+                    &LogEntry::Load { table: TableId(4), rows: RowBlock::from_bytes(row.concat().into()) },
                 );
             }
             Step::Write(entry) => write(&mut shard, &entry),

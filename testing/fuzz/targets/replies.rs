@@ -4,18 +4,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Cache, Settings};
+use embank_cache::{Cache, CacheConfig};
 use embank_fuzz::{catalog, values};
 use embank_rows::{Batch, RowId, ShardId};
-use embank_wire::{Answer, Time};
+use embank_wire::{ReplyBody, Time};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let settings = Settings { cache_bytes: 1 << 20, ..Settings::default() };
+    let settings = CacheConfig { cache_bytes: 1 << 20, ..CacheConfig::default() };
     let mut cache = Cache::new(&catalog().tables[0], 1, settings, 0).unwrap();
     let batch = Arc::new(Batch::new(&[RowId(0), RowId(1)]));
     let mut now = Time(0);
     let mut lookup = cache.begin_lookup(now, &batch);
-    for (milliseconds, answer) in values::<(u8, Answer)>(data) {
+    for (milliseconds, answer) in values::<(u8, ReplyBody)>(data) {
         while cache.poll_request(now).is_some() {}
         now = now + Duration::from_millis(milliseconds.into());
         cache.handle_reply(now, ShardId(0), answer);

@@ -56,7 +56,7 @@ impl World {
             }
             Fault::Cut(links) => env.cuts.extend(links),
             Fault::Mend(links) => env.cuts.retain(|link| !links.contains(link)),
-            Fault::Ask(change) => {
+            Fault::RequestBody(change) => {
                 self.coordinators
                     .iter_mut()
                     .flatten()

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embank_placement::{Change, Durability};
 use embank_replica::Room;
-use embank_wire::Table;
+use embank_wire::TableInfo;
 use rand::Rng;
 
 use crate::env::Event;
@@ -185,14 +185,14 @@ fn resize(world: &mut World, victim: usize) {
         world.inject(Fault::Start(Host::Server(stopped)));
     }
     let server = world.id(victim);
-    let drain = |drained| Fault::Ask(Change::Drain { server, drained });
+    let drain = |drained| Fault::RequestBody(Change::Drain { server, drained });
     for_a_while(world, drain(true), drain(false));
 }
 
 /// Makes and drops a table that nobody uses. Every primary must log that, and holds its workers meanwhile.
 fn change_tables(world: &mut World, _: usize) {
-    let Table { spec, bounds, .. } = world.map.catalog.tables[0];
+    let TableInfo { spec, staleness, .. } = world.map.catalog.tables[0];
     let name = "scratch".to_owned();
-    let open = Change::OpenTable { name: name.clone(), spec, bounds };
-    for_a_while(world, Fault::Ask(open), Fault::Ask(Change::DropTable { name }));
+    let open = Change::OpenTable { name: name.clone(), spec, staleness };
+    for_a_while(world, Fault::RequestBody(open), Fault::RequestBody(Change::DropTable { name }));
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use embank_placement::Position;
 use embank_rows::{RowId, ShardId, TableId, Version};
-use embank_wire::{Answer, Epoch, History, LogIndex, Push, Reply, Sequence, Target, Time, WriterId};
+use embank_wire::{Epoch, History, LogIndex, Push, Reply, ReplyBody, Sequence, Target, Time, WriterId};
 
 #[derive(Default)]
 pub(crate) struct Oracle {
@@ -67,7 +67,8 @@ impl Oracle {
 
     /// Notes a reply as it leaves its server, whether or not it will arrive.
     pub fn reply(&mut self, now: Time, reply: &Reply) {
-        let (Answer::Acknowledged { writer, applied } | Answer::Closed { writer, applied }) = reply.answer
+        let (ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }) =
+            reply.body
         else {
             return;
         };
@@ -75,7 +76,7 @@ impl Oracle {
         else {
             return;
         };
-        let is_closed = matches!(reply.answer, Answer::Closed { .. });
+        let is_closed = matches!(reply.body, ReplyBody::Closed { .. });
         assert!(!stream.is_closed || applied <= stream.acknowledged, "a closed writer's push was applied");
         assert!(!is_closed || applied >= stream.acknowledged, "an acknowledged push was taken back");
         stream.is_closed |= is_closed;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embank_placement::{Durability, Settings};
 use embank_replica::Config;
-use embank_rows::{Bounds, Format};
+use embank_rows::{Format, Staleness};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -32,9 +32,9 @@ pub struct Plan {
     /// The mean time that a worker spends between steps.
     pub think: Duration,
     /// The tables' bounds.
-    pub bounds: Bounds,
+    pub staleness: Staleness,
     /// The workers' caches.
-    pub cache: embank_cache::Settings,
+    pub cache: embank_cache::CacheConfig,
     /// The replicas' bounds and paces.
     pub replica: Config,
     /// How many closed writers a shard remembers.
@@ -62,11 +62,17 @@ impl Plan {
             workers: 3,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
-            bounds: Bounds { read_bound: 16, write_bound: 4, adaptive: false, safety: None, window_rows: 32 },
-            cache: embank_cache::Settings {
-                freshness: Duration::from_millis(200),
-                max_age: Duration::from_millis(500),
-                cache_bytes: 0,
+            staleness: Staleness {
+                read_bound: 16,
+                write_bound: 4,
+                adaptive: false,
+                staleness_scale: None,
+                window_rows: 32,
+            },
+            cache: embank_cache::CacheConfig {
+                max_read_delay: Duration::from_millis(200),
+                flush_interval: Duration::from_millis(500),
+                bytes: 0,
                 wire: Format::F32,
                 feed: true,
             },
@@ -102,12 +108,12 @@ impl Plan {
         plan.coordinators = rng.random_range(1..=3);
         plan.workers = rng.random_range(2..=6);
         plan.think = millis(pick(rng, &[15, 40, 100, 200]));
-        plan.bounds.read_bound = pick(rng, &[0, 3, 16, 64]);
-        plan.bounds.write_bound = pick(rng, &[1, 2, 8]);
-        plan.bounds.adaptive = rng.random_bool(0.3);
-        plan.bounds.window_rows = pick(rng, &[8, 64, 1024]);
-        plan.cache.freshness = millis(pick(rng, &[0, 50, 300, 1000]));
-        plan.cache.cache_bytes = pick(rng, &[0, 4 << 10, 64 << 10]);
+        plan.staleness.read_bound = pick(rng, &[0, 3, 16, 64]);
+        plan.staleness.write_bound = pick(rng, &[1, 2, 8]);
+        plan.staleness.adaptive = rng.random_bool(0.3);
+        plan.staleness.window_rows = pick(rng, &[8, 64, 1024]);
+        plan.cache.max_read_delay = millis(pick(rng, &[0, 50, 300, 1000]));
+        plan.cache.bytes = pick(rng, &[0, 4 << 10, 64 << 10]);
         plan.replica.uncommitted_bytes = pick(rng, &[1, 1024, 1 << 16]);
         plan.replica.held_bytes = pick(rng, &[1024, 1 << 16]);
         plan.replica.window_bytes = pick(rng, &[1024, 4096, 1 << 16]);

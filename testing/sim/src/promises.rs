@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{RowId, ShardId, Version};
-use embank_wire::{Push, Sequence, Table, Time, WriterId};
+use embank_wire::{Push, Sequence, TableInfo, Time, WriterId};
 
 use crate::env::Env;
 
 pub(crate) struct Promises {
     worker: usize,
-    table: Table,
+    table: TableInfo,
     /// The version of each row that a lookup or a read last showed.
     shown: BTreeMap<RowId, Version>,
     /// Each row's updates that were accepted, less those that the worker has heard are applied.
@@ -32,7 +32,7 @@ pub(crate) struct Served<'a> {
 }
 
 impl Promises {
-    pub fn new(worker: usize, table: &Table) -> Self {
+    pub fn new(worker: usize, table: &TableInfo) -> Self {
         let (shown, unacknowledged, sent) = Default::default();
         Self { worker, table: table.clone(), shown, unacknowledged, sent }
     }
@@ -60,7 +60,7 @@ impl Promises {
         for &id in ids {
             let count = self.unacknowledged.entry(id).or_default();
             *count += 1;
-            let is_within = *count <= u64::from(self.table.bounds.write_bound) + lost;
+            let is_within = *count <= u64::from(self.table.staleness.write_bound) + lost;
             assert!(is_within, "write bound: worker {} has {count} updates of row {id} pending", self.worker);
         }
     }
@@ -72,13 +72,13 @@ impl Promises {
         if env.oracle.expects_loss {
             return;
         }
-        let (worker, Table { id: table, spec, bounds, .. }) = (self.worker, &self.table);
-        let horizon = Time(began.0.saturating_sub(env.plan.cache.freshness.as_nanos() as u64));
+        let (worker, TableInfo { id: table, spec, staleness, .. }) = (self.worker, &self.table);
+        let horizon = Time(began.0.saturating_sub(env.plan.cache.max_read_delay.as_nanos() as u64));
         for ((&id, version), cells) in
             served.ids.iter().zip(served.versions).zip(served.values.chunks(spec.dim))
         {
             let saved = env.oracle.acknowledged(*table, id, None, horizon);
-            let is_within = version.0 + u64::from(bounds.read_bound) >= saved;
+            let is_within = version.0 + u64::from(staleness.read_bound) >= saved;
             assert!(is_within, "read bound: worker {worker} got row {id} at {version}, long after {saved}");
             if spec.optimizer.is_linear() {
                 let (own, accepted) = (cells[worker] as u64, env.oracle.accepted(*table, id, Some(worker)));

@@ -182,7 +182,7 @@ impl Process {
         let (disk, found) = Disk::open(fs, DISK).expect("a disk that works can be opened");
         env.count("damaged logs found", found.damage.is_some().into());
         env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
-        let mut settings = embank_shard::Settings::new(shard, env.plan.settings.shards, env.rng.random());
+        let mut settings = embank_shard::ShardConfig::new(shard, env.plan.settings.shards, env.rng.random());
         (settings.feed_ids, settings.tombstones) = (16, env.plan.tombstones);
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_placement::{Change, Pair, ReplicaReport, ServerState};
 use embank_replica::Room;
 use embank_rows::{Format, ShardId, Version};
-use embank_wire::{Found, Read, RequestId, Sequence, ServerId, Table, WantedRowsBuilder};
+use embank_wire::{Found, Read, RequestId, Sequence, ServerId, TableInfo, WantedRowsBuilder};
 
 use crate::coordinator::summary;
 use crate::env::Tally;
@@ -89,7 +89,7 @@ impl World {
                 "shard {shard} is given up though no disk was harmed\n{}",
                 self.describe()
             );
-            self.inject(Fault::Ask(Change::AcceptLoss { shard: ShardId(shard) }));
+            self.inject(Fault::RequestBody(Change::AcceptLoss { shard: ShardId(shard) }));
         }
     }
 
@@ -176,7 +176,7 @@ impl World {
         }
     }
 
-    fn read_row(&self, table: &Table, id: embank_rows::RowId) -> (Version, Vec<f32>) {
+    fn read_row(&self, table: &TableInfo, id: embank_rows::RowId) -> (Version, Vec<f32>) {
         let shard = id.shard(self.map.settings.shards);
         let primary = self.map.placement(shard).active.and_then(|pair| self.replica_of(pair.primary, shard));
         let mut wanted = WantedRowsBuilder::new(1);

@@ -8,7 +8,9 @@ use std::time::Duration;
 use embank_cache::{Cache, Error, ExactRead, Flush, Lookup, Lost};
 use embank_placement::ClusterMap;
 use embank_rows::{Batch, Format, RowId, ShardId, Version, mix};
-use embank_wire::{Answer, Ask, Found, Read, Refusal, Reply, Request, RequestId, Table, Target, Time};
+use embank_wire::{
+    Found, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, TableInfo, Target, Time,
+};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Input, Message};
@@ -20,7 +22,7 @@ pub(crate) struct Worker {
     number: usize,
     clock: Clock,
     map: Arc<ClusterMap>,
-    pub table: Table,
+    pub table: TableInfo,
     cache: Cache,
     promises: Promises,
     /// Counts the caches that it has had, so that answers to an earlier one are dropped.
@@ -102,7 +104,7 @@ impl Worker {
         match input {
             Input::Message(_, Message::Reply(reply)) if reply.target.handle == self.handle => {
                 self.check_reply(&reply, env);
-                self.cache.handle_reply(now, reply.target.shard, reply.answer);
+                self.cache.handle_reply(now, reply.target.shard, reply.body);
             }
             Input::Message(_, Message::Map(map)) if map.revision > self.map.revision => {
                 let old = std::mem::replace(&mut self.map, map);
@@ -141,18 +143,22 @@ impl Worker {
         while let Some((shard, ask)) = self.cache.poll_request(now) {
             let target = Target { shard, table: self.table.id, handle: self.handle };
             match &ask {
-                Ask::Push(push) => {
+                RequestBody::Push(push) => {
                     env.oracle.send(self.number, target, push, self.table.spec.dim);
                     self.promises.note_push(shard, push);
                 }
-                Ask::Read(read) => {
+                RequestBody::Read(read) => {
                     self.reads.entry((shard, read.id)).or_insert((env.now, read.clone()));
                 }
-                Ask::Open(_) | Ask::Close(_) => {}
+                RequestBody::Open(_) | RequestBody::Close(_) => {}
             }
             if let Some(primary) = self.map.primary(shard) {
-                let request =
-                    Request { target, cluster: self.map.cluster, history: self.map.catalog.history, ask };
+                let request = Request {
+                    target,
+                    cluster: self.map.cluster,
+                    history: self.map.catalog.history,
+                    body: ask,
+                };
                 env.send(Host::Worker(self.number), host_of(primary), Message::Request(request));
             }
         }
@@ -160,10 +166,12 @@ impl Worker {
 
     /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
     fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
-        if let Answer::Acknowledged { writer, applied } | Answer::Closed { writer, applied } = reply.answer {
+        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
+            reply.body
+        {
             self.promises.note_applied(reply.target.shard, writer, applied);
         }
-        let Answer::Rows(rows) = &reply.answer else { return };
+        let ReplyBody::Rows(rows) = &reply.body else { return };
         let Some((asked, read)) = self.reads.remove(&(reply.target.shard, rows.id)) else { return };
         if let Some(writer) = read.writer {
             self.promises.note_applied(reply.target.shard, writer, rows.applied);
@@ -280,7 +288,7 @@ impl Worker {
     }
 }
 
-fn new_cache(table: &Table, env: &mut Env) -> Cache {
+fn new_cache(table: &TableInfo, env: &mut Env) -> Cache {
     let mut settings = env.plan.cache;
     if !table.spec.optimizer.is_linear() && env.chance(0.5) {
         settings.wire = Format::Int8;

@@ -193,7 +193,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
     [("counts", counts), ("weights", weights)].into_iter().fold(
         ClusterMap::new(ClusterId(plan.seed), plan.settings),
         |map, (name, spec)| {
-            let change = Change::OpenTable { name: name.to_owned(), spec, bounds: plan.bounds };
+            let change = Change::OpenTable { name: name.to_owned(), spec, staleness: plan.staleness };
             let changed = Coordinator::new(CoordinatorId(0), Arc::new(map), Time(0)).change(Time(0), &change);
             changed.expect("the plan is valid").expect("the table is new")
         },

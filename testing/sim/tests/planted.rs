@@ -55,7 +55,7 @@ fn a_skipped_announcement_is_caught() {
 
 #[test]
 fn a_copy_that_is_served_on_old_news_is_caught() {
-    assert_caught("stale-after-freshness", &["read bound:"]);
+    assert_caught("stale-after-read-delay", &["read bound:"]);
 }
 
 #[test]

@@ -2,24 +2,24 @@
 
 use std::time::Duration;
 
-use embank_cache::{Cache, Error, Settings};
-use embank_rows::{Bounds, Optimizer, RowId, ShardId, Version};
-use embank_wire::{Ask, Refusal};
+use embank_cache::{Cache, CacheConfig, Error};
+use embank_rows::{Optimizer, RowId, ShardId, Staleness, Version};
+use embank_wire::{Refusal, RequestBody};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
 
 const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0 };
 
-fn uncached() -> Settings {
-    Settings { cache_bytes: 0, ..Settings::default() }
+fn uncached() -> CacheConfig {
+    CacheConfig { bytes: 0, ..CacheConfig::default() }
 }
 
 /// How many ids the workers have sent since this was last called.
 fn ids_sent(rig: &mut Rig) -> usize {
     let ids = |ask| match ask {
-        Ask::Read(read) => read.rows.ids().len(),
-        Ask::Push(push) => push.rows.ids().len(),
-        Ask::Open(_) | Ask::Close(_) => 0,
+        RequestBody::Read(read) => read.rows.ids().len(),
+        RequestBody::Push(push) => push.rows.ids().len(),
+        RequestBody::Open(_) | RequestBody::Close(_) => 0,
     };
     rig.sent.drain(..).map(ids).sum()
 }
@@ -28,8 +28,8 @@ fn ids_sent(rig: &mut Rig) -> usize {
 fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
     let mut rig = Rig::new(
         ADAGRAD,
-        Bounds::default(),
-        &[Settings { max_age: Duration::MAX, ..Settings::default() }; 2],
+        Staleness::default(),
+        &[CacheConfig { flush_interval: Duration::MAX, ..CacheConfig::default() }; 2],
     );
     let hot = batch(0..100);
     (0..400).for_each(|step| drop(rig.step(step % 2, &hot)));
@@ -39,7 +39,7 @@ fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
     ids_sent(&mut rig);
 
     for _ in 0..10 {
-        // Longer than freshness, so the feed is all that vouches for the copies.
+        // Longer than max_read_delay, so the feed is all that vouches for the copies.
         rig.wait(Duration::from_secs(2));
         rig.step(0, &hot);
     }
@@ -51,7 +51,7 @@ fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
 #[test]
 fn without_the_feed_every_use_sends_the_id() {
     let mut rig =
-        Rig::new(SGD, fixed(1000, 64), &[Settings { feed: false, ..Settings::default() }, uncached()]);
+        Rig::new(SGD, fixed(1000, 64), &[CacheConfig { feed: false, ..CacheConfig::default() }, uncached()]);
     let rows = batch(0..100);
     rig.update(1, &rows);
     ids_sent(&mut rig);
@@ -78,7 +78,7 @@ fn a_cache_of_no_bytes_moves_every_distinct_row_once_each_way() {
 
 #[test]
 fn a_prefetched_lookup_needs_no_round_trip_though_its_rows_were_announced_meanwhile() {
-    let mut rig = Rig::new(SGD, fixed(4, 64), &[Settings::default(), uncached()]);
+    let mut rig = Rig::new(SGD, fixed(4, 64), &[CacheConfig::default(), uncached()]);
     let rows = batch(0..20);
     rig.lookup(0, &rows);
     (0..5).for_each(|_| rig.update(1, &rows));
@@ -94,21 +94,24 @@ fn a_prefetched_lookup_needs_no_round_trip_though_its_rows_were_announced_meanwh
 
 #[test]
 fn a_prefetched_row_is_judged_when_it_is_used() {
-    for settings in [Settings::default(), uncached()] {
-        let mut rig = Rig::new(SGD, fixed(4, 64), &[settings, uncached()]);
+    for config in [CacheConfig::default(), uncached()] {
+        let mut rig = Rig::new(SGD, fixed(4, 64), &[config, uncached()]);
         let rows = batch(0..20);
         rig.workers[0].prefetch(rig.now, &rows).unwrap();
         rig.settle();
         (0..5).for_each(|_| rig.update(1, &rows));
-        rig.wait(settings.freshness);
+        rig.wait(config.max_read_delay);
         assert_eq!(rig.lookup(0, &rows).versions, [Version(5); 20]);
     }
 }
 
 #[test]
 fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
-    let mut rig =
-        Rig::new(ADAGRAD, Bounds { safety: Some(0.1), ..Bounds::default() }, &[Settings::default(); 2]);
+    let mut rig = Rig::new(
+        ADAGRAD,
+        Staleness { staleness_scale: Some(0.1), ..Staleness::default() },
+        &[CacheConfig::default(); 2],
+    );
     let rows = batch([1; 8].into_iter().chain([2]));
     rig.step(1, &rows);
     rig.workers[0].prefetch(rig.now, &rows).unwrap();
@@ -120,27 +123,27 @@ fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
 #[test]
 fn a_late_read_goes_with_the_next_prefetch_and_is_repeated_only_if_answered_before_the_lookup() {
     for (is_lookup_delayed, late_reads) in [(false, 1), (true, 2)] {
-        let bounds = Bounds { safety: Some(0.01), ..Bounds::default() };
-        let mut rig = Rig::new(ADAGRAD, bounds, &[Settings::default(); 2]);
+        let staleness = Staleness { staleness_scale: Some(0.01), ..Staleness::default() };
+        let mut rig = Rig::new(ADAGRAD, staleness, &[CacheConfig::default(); 2]);
         let rows = batch([1; 8]);
         (0..6).for_each(|step| drop(rig.step(step % 2, &rows)));
         rig.workers[0].prefetch(rig.now, &rows).unwrap();
         rig.settle();
         rig.step(1, &rows);
         rig.workers[0].prefetch(rig.now, &batch([2])).unwrap();
-        assert_eq!(rig.workers[0].stats().asked_late, 1);
+        assert_eq!(rig.workers[0].stats().misses_late, 1);
         if is_lookup_delayed {
             rig.settle();
             rig.step(1, &rows);
         }
         assert_eq!(rig.lookup(0, &rows).versions, [rig.truth(RowId(1)).1]);
-        assert_eq!(rig.workers[0].stats().asked_late, late_reads);
+        assert_eq!(rig.workers[0].stats().misses_late, late_reads);
     }
 }
 
 #[test]
 fn a_new_row_that_merely_occurs_twice_costs_no_round_trip() {
-    let mut rig = Rig::new(ADAGRAD, Bounds::default(), &[Settings::default()]);
+    let mut rig = Rig::new(ADAGRAD, Staleness::default(), &[CacheConfig::default()]);
     let rows = batch([1, 1, 2]);
     rig.workers[0].prefetch(rig.now, &rows).unwrap();
     rig.settle();
@@ -150,7 +153,7 @@ fn a_new_row_that_merely_occurs_twice_costs_no_round_trip() {
 
 #[test]
 fn two_reads_from_one_cursor_hear_each_announcement_once() {
-    let mut rig = Rig::new(SGD, fixed(4, 64), &[Settings::default(), uncached()]);
+    let mut rig = Rig::new(SGD, fixed(4, 64), &[CacheConfig::default(), uncached()]);
     let rows = batch(0..20);
     rig.lookup(0, &rows);
     (0..5).for_each(|_| rig.update(1, &rows));
@@ -160,7 +163,7 @@ fn two_reads_from_one_cursor_hear_each_announcement_once() {
     rig.collect();
     // Between the two answers the log moves on.
     while let Some(packet) = rig.network.pop_front() {
-        rig.commit(packet.shard, embank_shard::Entry::Epoch);
+        rig.commit(packet.shard, embank_shard::LogEntry::Epoch);
         rig.deliver(packet);
     }
     assert_eq!(rig.workers[0].stats().ids_announced, 20);
@@ -168,12 +171,12 @@ fn two_reads_from_one_cursor_hear_each_announcement_once() {
 
 #[test]
 fn a_new_connection_throws_no_copy_away() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let rows = batch(0..100);
     rig.lookup(0, &rows);
     for shard in (0..SHARDS).map(ShardId) {
         rig.workers[0].handle_reset(shard);
-        rig.commit(shard, embank_shard::Entry::Epoch);
+        rig.commit(shard, embank_shard::LogEntry::Epoch);
         rig.workers[0].handle_connected(shard);
     }
     rig.wait(Duration::from_secs(5));
@@ -184,7 +187,7 @@ fn a_new_connection_throws_no_copy_away() {
 
 #[test]
 fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let on = |shard| batch((0..100).filter(|&id| RowId(id).shard(SHARDS) == ShardId(shard)));
     rig.lookup(0, &batch(0..100));
     rig.stalled.insert(ShardId(0));
@@ -197,7 +200,7 @@ fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others
 
 #[test]
 fn a_lookup_never_shows_an_older_version_than_an_exact_read_did() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default(), uncached()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default(), uncached()]);
     let rows = batch(0..20);
     rig.lookup(0, &rows);
     rig.update(1, &rows);
@@ -207,7 +210,7 @@ fn a_lookup_never_shows_an_older_version_than_an_exact_read_did() {
 #[test]
 fn a_lone_uncached_worker_sees_the_shards_own_steps_and_no_preview() {
     let adam = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: 1e-8 };
-    let mut rig = Rig::new(adam, Bounds::default(), &[uncached()]);
+    let mut rig = Rig::new(adam, Staleness::default(), &[uncached()]);
     let row = batch([7]);
     (0..3).for_each(|_| drop(rig.step(0, &row)));
     rig.holds_pushes = true;
@@ -219,7 +222,7 @@ fn a_lone_uncached_worker_sees_the_shards_own_steps_and_no_preview() {
 
 #[test]
 fn a_preview_on_a_new_row_moves_no_further_than_the_shards_step() {
-    let mut rig = Rig::new(ADAGRAD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(ADAGRAD, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([7]);
     rig.step(0, &row);
     let previewed = rig.lookup(0, &row);
@@ -230,7 +233,7 @@ fn a_preview_on_a_new_row_moves_no_further_than_the_shards_step() {
 
 #[test]
 fn a_new_history_fails_every_call_and_reports_what_was_held() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let rows = batch(0..20);
     rig.step(0, &rows);
     rig.workers[0].fail(Refusal::HistoryChanged);
@@ -244,10 +247,11 @@ fn a_new_history_fails_every_call_and_reports_what_was_held() {
 
 #[test]
 fn impossible_settings_are_refused_with_the_reason() {
-    let table = Rig::new(SGD, Bounds::default(), &[]).table;
-    let reason = |settings| Cache::new(&table, 1, settings, 0).err().expect("it was accepted").0;
-    assert!(reason(Settings { cache_bytes: 4 * DIM as u64, ..Settings::default() }).contains("one row"));
+    let table = Rig::new(SGD, Staleness::default(), &[]).table;
+    let reason = |config| Cache::new(&table, 1, config, 0).err().expect("it was accepted").0;
+    assert!(reason(CacheConfig { bytes: 4 * DIM as u64, ..CacheConfig::default() }).contains("one row"));
     assert!(
-        reason(Settings { max_age: Duration::from_micros(1), ..Settings::default() }).contains("max_age")
+        reason(CacheConfig { flush_interval: Duration::from_micros(1), ..CacheConfig::default() })
+            .contains("flush_interval")
     );
 }

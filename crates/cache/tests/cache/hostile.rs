@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Error, ExactRead, Lookup, Settings};
-use embank_rows::{Batch, Bounds, RowId, ShardId, Version};
-use embank_wire::{Ask, Refusal, Time};
+use embank_cache::{CacheConfig, Error, ExactRead, Lookup};
+use embank_rows::{Batch, RowId, ShardId, Staleness, Version};
+use embank_wire::{Refusal, RequestBody, Time};
 use rand::prelude::*;
 
 use crate::rig::{DIM, Message, Rig, SGD, SHARDS, Served, batch, tally};
@@ -32,7 +32,7 @@ fn every_call_keeps_the_promises() {
 fn each_planted_bug_breaks_its_promise() {
     for (bug, promise) in [
         ("skipped-announcement", "read bound"),
-        ("stale-after-freshness", "read bound"),
+        ("stale-after-read-delay", "read bound"),
         ("in-flight-uncounted", "write bound"),
         ("own-gradient-twice", "own updates"),
         ("version-falls", "version"),
@@ -55,7 +55,7 @@ struct World {
 }
 
 struct Trainer {
-    freshness: Duration,
+    max_read_delay: Duration,
     call: Option<Call>,
     prefetched: VecDeque<Arc<Batch>>,
     last_served: Option<Arc<Batch>>,
@@ -73,22 +73,22 @@ enum Call {
 impl World {
     fn new(seed: u64) -> Self {
         let mut dice = StdRng::seed_from_u64(seed);
-        let bounds = Bounds {
+        let staleness = Staleness {
             read_bound: *[0, 3, 9, 30, 1000].choose(&mut dice).unwrap(),
             write_bound: *[1, 2, 5, 64].choose(&mut dice).unwrap(),
             adaptive: dice.random(),
-            safety: Some(4.0),
-            ..Bounds::default()
+            staleness_scale: Some(4.0),
+            ..Staleness::default()
         };
-        let settings = [(); DIM].map(|()| Settings {
-            freshness: Duration::from_millis(*[0, 5, 100, 1000].choose(&mut dice).unwrap()),
-            max_age: Duration::from_millis(*[0, 50, 30_000].choose(&mut dice).unwrap()),
-            cache_bytes: *[0, 2_000, 1 << 20, 1 << 20].choose(&mut dice).unwrap(),
+        let config = [(); DIM].map(|()| CacheConfig {
+            max_read_delay: Duration::from_millis(*[0, 5, 100, 1000].choose(&mut dice).unwrap()),
+            flush_interval: Duration::from_millis(*[0, 50, 30_000].choose(&mut dice).unwrap()),
+            bytes: *[0, 2_000, 1 << 20, 1 << 20].choose(&mut dice).unwrap(),
             feed: dice.random_bool(0.9),
-            ..Settings::default()
+            ..CacheConfig::default()
         });
-        let trainer = |settings: &Settings| Trainer {
-            freshness: settings.freshness,
+        let trainer = |config: &CacheConfig| Trainer {
+            max_read_delay: config.max_read_delay,
             call: None,
             prefetched: VecDeque::new(),
             last_served: None,
@@ -97,8 +97,8 @@ impl World {
             reported: 0,
         };
         Self {
-            rig: Rig::new(SGD, bounds, &settings),
-            trainers: settings.iter().map(trainer).collect(),
+            rig: Rig::new(SGD, staleness, &config),
+            trainers: config.iter().map(trainer).collect(),
             versions: vec![vec![(Time(0), Version(0))]; ROWS],
             loses_updates: dice.random_bool(0.25),
             lookups: 0,
@@ -157,7 +157,7 @@ impl World {
             _ => {}
         }
         let pushed = match &packet.message {
-            Message::Ask(Ask::Push(push)) => push.rows.ids().collect(),
+            Message::RequestBody(RequestBody::Push(push)) => push.rows.ids().collect(),
             _ => Vec::new(),
         };
         self.rig.deliver(packet);
@@ -249,8 +249,8 @@ impl World {
         began: Time,
         served: &Served,
     ) -> Result<(), String> {
-        let horizon = Time(began.0 - self.trainers[worker].freshness.as_nanos() as u64);
-        self.check_versions(worker, &batch, served, horizon, self.rig.table.bounds.read_bound)?;
+        let horizon = Time(began.0 - self.trainers[worker].max_read_delay.as_nanos() as u64);
+        self.check_versions(worker, &batch, served, horizon, self.rig.table.staleness.read_bound)?;
         let stats = self.rig.workers[worker].stats();
         for ((id, values), version) in
             batch.distinct().iter().zip(served.values.chunks(DIM)).zip(&served.versions)
@@ -300,7 +300,9 @@ impl World {
             *accepted += 1;
             let unsaved = *accepted - self.rig.truth(id).0[worker] as u64;
             if unsaved
-                > u64::from(self.rig.table.bounds.write_bound) + stats.updates_refused + stats.updates_unknown
+                > u64::from(self.rig.table.staleness.write_bound)
+                    + stats.updates_refused
+                    + stats.updates_unknown
             {
                 return Err(format!(
                     "write bound: worker {worker} has {unsaved} updates of row {id} unsaved"

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embank_cache::Settings;
+use embank_cache::CacheConfig;
 use embank_rows::ShardId;
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
@@ -10,8 +10,8 @@ use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
 const BATCH: u64 = 200;
 
 fn rig() -> (Rig, u64) {
-    let settings = Settings { cache_bytes: 1 << 20, ..Settings::default() };
-    (Rig::new(SGD, fixed(1_000_000, 64), &[settings]), settings.rows(DIM) as u64)
+    let config = CacheConfig { bytes: 1 << 20, ..CacheConfig::default() };
+    (Rig::new(SGD, fixed(1_000_000, 64), &[config]), config.rows(DIM) as u64)
 }
 
 /// Trains on each of these rows once, and returns the share of them that had to be pulled.
@@ -35,7 +35,8 @@ fn an_endless_stream_of_new_ids_stays_within_the_bytes_and_loses_no_update() {
     rig.flush(0);
     let stats = rig.workers[0].stats();
     assert!(stats.pushed_evicted > 20 * rows, "{stats:?}");
-    let versions: u64 = rig.shards.iter().map(|shard| shard.census(rig.table.id).unwrap().versions).sum();
+    let versions: u64 =
+        rig.shards.iter().map(|shard| shard.table_stats(rig.table.id).unwrap().versions).sum();
     assert_eq!([versions, stats.updates_acknowledged], [stats.updates_accepted; 2]);
 }
 
@@ -60,7 +61,7 @@ fn a_hot_set_that_moves_is_followed() {
 
 #[test]
 fn calls_that_are_never_followed_up_hold_a_bounded_amount() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings { cache_bytes: 0, ..Settings::default() }]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig { bytes: 0, ..CacheConfig::default() }]);
     let mut ids = (0..).step_by(BATCH as usize).map(|start| batch(start..start + BATCH));
     let mut bytes_after = |rig: &mut Rig, rounds| {
         for _ in 0..rounds {

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Cache, Error, Settings};
-use embank_rows::{Batch, Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{Entry, Outcome, Shard, WriterState};
+use embank_cache::{Cache, CacheConfig, Error};
+use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_shard::{LogEntry, Outcome, Shard, WriterState};
 use embank_wire::WantedRowsBuilder;
-use embank_wire::{Answer, Ask, Catalog, Found, Read, Refusal, RequestId, Sequence, Table, Time};
+use embank_wire::{
+    Catalog, Found, Read, Refusal, ReplyBody, RequestBody, RequestId, Sequence, TableInfo, Time,
+};
 
 pub const SHARDS: u32 = 2;
 pub const DIM: usize = 4;
@@ -19,7 +21,7 @@ pub const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
 
 pub struct Rig {
     pub now: Time,
-    pub table: Table,
+    pub table: TableInfo,
     pub shards: Vec<Shard>,
     pub workers: Vec<Cache>,
     pub network: VecDeque<Packet>,
@@ -30,7 +32,7 @@ pub struct Rig {
     /// What every shard says to pushes instead of applying them.
     pub refusal: Option<Refusal>,
     /// Every request that a worker has sent.
-    pub sent: Vec<Ask>,
+    pub sent: Vec<RequestBody>,
 }
 
 #[derive(Clone)]
@@ -42,8 +44,8 @@ pub struct Packet {
 
 #[derive(Clone)]
 pub enum Message {
-    Ask(Ask),
-    Answer(Answer),
+    RequestBody(RequestBody),
+    ReplyBody(ReplyBody),
 }
 
 /// What a lookup or a read returned.
@@ -65,8 +67,8 @@ pub fn batch(ids: impl IntoIterator<Item = u64>) -> Arc<Batch> {
 }
 
 /// Bounds that every row has from the start.
-pub fn fixed(read_bound: u32, write_bound: u32) -> Bounds {
-    Bounds { read_bound, write_bound, adaptive: false, ..Bounds::default() }
+pub fn fixed(read_bound: u32, write_bound: u32) -> Staleness {
+    Staleness { read_bound, write_bound, adaptive: false, ..Staleness::default() }
 }
 
 /// Gradients that add one to the worker's column.
@@ -75,17 +77,18 @@ pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
 }
 
 impl Rig {
-    pub fn new(optimizer: Optimizer, bounds: Bounds, workers: &[Settings]) -> Self {
+    pub fn new(optimizer: Optimizer, staleness: Staleness, workers: &[CacheConfig]) -> Self {
         let spec = TableSpec { dim: DIM, optimizer, init: Init::Zeros };
-        let table = Table { id: TableId(1), name: "tally".into(), spec, bounds, revision: 1, loading: false };
+        let table =
+            TableInfo { id: TableId(1), name: "tally".into(), spec, staleness, revision: 1, loading: false };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };
         let shard = |id| {
             // Small enough that feeds lapse and writers are forgotten.
-            let settings = embank_shard::Settings::new(ShardId(id), SHARDS, 0);
-            Shard::new(embank_shard::Settings { feed_ids: 64, tombstones: 2, ..settings })
+            let config = embank_shard::ShardConfig::new(ShardId(id), SHARDS, 0);
+            Shard::new(embank_shard::ShardConfig { feed_ids: 64, tombstones: 2, ..config })
         };
-        let worker = |(seed, &settings)| Cache::new(&table, SHARDS, settings, seed).unwrap();
+        let worker = |(seed, &config)| Cache::new(&table, SHARDS, config, seed).unwrap();
         let mut rig = Self {
             now: Time(0) + Duration::from_secs(100),
             shards: (0..SHARDS).map(shard).collect(),
@@ -97,7 +100,7 @@ impl Rig {
             refusal: None,
             sent: Vec::new(),
         };
-        (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), Entry::Catalog(catalog.clone()))));
+        (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone()))));
         rig
     }
 
@@ -199,15 +202,15 @@ impl Rig {
         for (worker, cache) in self.workers.iter_mut().enumerate() {
             while let Some((shard, ask)) = cache.poll_request(self.now) {
                 self.sent.push(ask.clone());
-                self.network.push_back(Packet { worker, shard, message: Message::Ask(ask) });
+                self.network.push_back(Packet { worker, shard, message: Message::RequestBody(ask) });
             }
         }
     }
 
     pub fn can_deliver(&self, packet: &Packet) -> bool {
         let is_held = match &packet.message {
-            Message::Ask(Ask::Push(_)) => self.holds_pushes,
-            Message::Ask(Ask::Read(Read { writer: Some(writer), after, .. })) => {
+            Message::RequestBody(RequestBody::Push(_)) => self.holds_pushes,
+            Message::RequestBody(RequestBody::Read(Read { writer: Some(writer), after, .. })) => {
                 let writer = self.shards[packet.shard.0 as usize].writer(*writer);
                 matches!(writer, WriterState::Open { applied } if applied < *after)
             }
@@ -218,12 +221,12 @@ impl Rig {
 
     pub fn deliver(&mut self, Packet { worker, shard, message }: Packet) {
         match message {
-            Message::Answer(answer) => self.workers[worker].handle_reply(self.now, shard, answer),
-            Message::Ask(ask) => {
+            Message::ReplyBody(answer) => self.workers[worker].handle_reply(self.now, shard, answer),
+            Message::RequestBody(ask) => {
                 let subject = ask.subject();
                 let answer =
-                    self.answer(shard, ask).unwrap_or_else(|refusal| Answer::Refused { subject, refusal });
-                self.network.push_back(Packet { worker, shard, message: Message::Answer(answer) });
+                    self.answer(shard, ask).unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
+                self.network.push_back(Packet { worker, shard, message: Message::ReplyBody(answer) });
             }
         }
     }
@@ -231,7 +234,7 @@ impl Rig {
     /// Closes every writer of a shard, as its primary does with those that stay silent.
     pub fn expire_writers(&mut self, shard: ShardId) {
         let writers: Vec<_> = self.shards[shard.0 as usize].writers().collect();
-        writers.into_iter().for_each(|writer| drop(self.commit(shard, Entry::Close { writer })));
+        writers.into_iter().for_each(|writer| drop(self.commit(shard, LogEntry::Close { writer })));
     }
 
     /// A row as its shard has it.
@@ -256,7 +259,7 @@ impl Rig {
         (values, version)
     }
 
-    pub fn commit(&mut self, shard: ShardId, entry: Entry) -> Outcome {
+    pub fn commit(&mut self, shard: ShardId, entry: LogEntry) -> Outcome {
         let shard = &mut self.shards[shard.0 as usize];
         match shard.check(&entry) {
             Ok(()) => shard.apply(shard.applied().next(), &entry).outcome,
@@ -264,19 +267,21 @@ impl Rig {
         }
     }
 
-    fn answer(&mut self, shard: ShardId, ask: Ask) -> Result<Answer, Refusal> {
+    fn answer(&mut self, shard: ShardId, ask: RequestBody) -> Result<ReplyBody, Refusal> {
         let table = self.table.id;
         let (entry, id) = match ask {
-            Ask::Read(read) => return self.shards[shard.0 as usize].read(table, &read).map(Answer::Rows),
-            Ask::Push(_) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
-            Ask::Push(push) => (Entry::Push { table, push }, RequestId(0)),
-            Ask::Close(writer) => (Entry::Close { writer }, RequestId(0)),
-            Ask::Open(id) => (Entry::Open { table }, id),
+            RequestBody::Read(read) => {
+                return self.shards[shard.0 as usize].read(table, &read).map(ReplyBody::Rows);
+            }
+            RequestBody::Push(_) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
+            RequestBody::Push(push) => (LogEntry::Push { table, push }, RequestId(0)),
+            RequestBody::Close(writer) => (LogEntry::Close { writer }, RequestId(0)),
+            RequestBody::Open(id) => (LogEntry::Open { table }, id),
         };
         match self.commit(shard, entry) {
-            Outcome::Opened { writer } => Ok(Answer::Opened { id, writer }),
-            Outcome::Acknowledged { writer, applied } => Ok(Answer::Acknowledged { writer, applied }),
-            Outcome::Closed { writer, applied } => Ok(Answer::Closed { writer, applied }),
+            Outcome::Opened { writer } => Ok(ReplyBody::Opened { id, writer }),
+            Outcome::Acknowledged { writer, applied } => Ok(ReplyBody::Acknowledged { writer, applied }),
+            Outcome::Closed { writer, applied } => Ok(ReplyBody::Closed { writer, applied }),
             Outcome::Refused(refusal) => Err(refusal),
             Outcome::Done => unreachable!("every entry of a worker has an outcome"),
         }

@@ -3,14 +3,14 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Error, Lost, Settings};
+use embank_cache::{CacheConfig, Error, Lost};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_wire::Refusal;
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed, tally};
 
-fn uncached() -> Settings {
-    Settings { cache_bytes: 0, ..Settings::default() }
+fn uncached() -> CacheConfig {
+    CacheConfig { bytes: 0, ..CacheConfig::default() }
 }
 
 fn applied(rig: &Rig, ids: std::ops::Range<u64>) -> u64 {
@@ -19,8 +19,8 @@ fn applied(rig: &Rig, ids: std::ops::Range<u64>) -> u64 {
 
 #[test]
 fn the_write_bound_counts_updates_in_flight_cached_or_not() {
-    for settings in [Settings::default(), uncached()] {
-        let mut rig = Rig::new(SGD, fixed(1000, 5), &[settings]);
+    for config in [CacheConfig::default(), uncached()] {
+        let mut rig = Rig::new(SGD, fixed(1000, 5), &[config]);
         rig.holds_pushes = true;
         (0..5).for_each(|_| rig.update(0, &batch([1])));
         assert_eq!(rig.try_update(0, &batch([2, 1])), None);
@@ -32,14 +32,14 @@ fn the_write_bound_counts_updates_in_flight_cached_or_not() {
 }
 
 #[test]
-fn a_gradient_is_sent_within_max_age_though_its_row_is_never_touched_again() {
-    let settings = Settings::default();
+fn a_gradient_is_sent_within_flush_interval_though_its_row_is_never_touched_again() {
+    let config = CacheConfig::default();
     for head_start_ms in [0, 1, 9_000, 26_249, 26_251] {
-        let mut rig = Rig::new(SGD, fixed(1000, 64), &[settings]);
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[config]);
         rig.wait(Duration::from_millis(head_start_ms));
         rig.step(0, &batch(0..5000));
         assert_eq!(applied(&rig, 0..5000), 0);
-        rig.wait(settings.max_age.mul_f32(0.95));
+        rig.wait(config.flush_interval.mul_f32(0.95));
         assert_eq!(applied(&rig, 0..5000), 5000);
         assert_eq!(rig.workers[0].next_timer(), None);
     }
@@ -47,7 +47,7 @@ fn a_gradient_is_sent_within_max_age_though_its_row_is_never_touched_again() {
 
 #[test]
 fn gradients_that_were_buffered_together_do_not_all_age_out_together() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     rig.step(0, &batch(0..5000));
     let mut most_in_a_second = 0;
     for _ in 0..30 {
@@ -89,7 +89,7 @@ fn pushes_of_a_forgotten_writer_are_reported_as_unknown_and_never_sent_again() {
 
 #[test]
 fn a_full_server_has_its_refusals_reported_once_and_taken_out_of_the_copies() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let rows = batch(0..50);
     rig.refusal = Some(Refusal::Full("no room on the disk".into()));
     rig.step(0, &rows);
@@ -121,7 +121,7 @@ fn a_busy_shard_is_sent_one_push_at_a_time() {
 
 #[test]
 fn closing_sends_everything_and_frees_the_writers() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     (0..50).for_each(|step| drop(rig.step(0, &batch(step * 1000..(step + 1) * 1000))));
     rig.workers[0].close(rig.now);
     rig.settle();
@@ -147,7 +147,7 @@ fn giving_up_tells_what_was_never_sent_from_what_may_have_arrived() {
 
 #[test]
 fn a_bad_gradient_changes_nothing() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let rows = batch(0..2);
     let mut poisoned = tally(0, &rows);
     poisoned[DIM] = f32::NAN;
@@ -162,7 +162,7 @@ fn a_bad_gradient_changes_nothing() {
 
 #[test]
 fn under_sgd_each_buffered_gradient_keeps_its_own_rate() {
-    let mut rig = Rig::new(SGD, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([1]);
     for rate in [4.0, 0.0, 0.5] {
         rig.lookup(0, &row);
@@ -193,7 +193,7 @@ fn updates_with_no_lookup_between_them_are_steps_of_their_own_however_late_they_
 #[test]
 fn a_large_change_of_rate_sends_the_buffers_at_the_old_one() {
     let adagrad = Optimizer::Adagrad { lr: 0.5, eps: 1e-10, initial_accumulator: 0.0 };
-    let mut rig = Rig::new(adagrad, fixed(1000, 64), &[Settings::default()]);
+    let mut rig = Rig::new(adagrad, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([1]);
     rig.step(0, &row);
     rig.drive(0, |cache, now| cache.poll_update(now, &row, &tally(0, &row), Some(0.0))).unwrap().unwrap();

@@ -10,8 +10,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use embank_rows::{ShardId, TableId};
-use embank_shard::{Entry, RowBlock, Shard, Snapshot, SnapshotError};
-use embank_wire::control::{Census, ServerAnswer};
+use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
+use embank_wire::control::{ServerAnswer, TableStats};
 use embank_wire::transfer::{Cut, JobId, Transfer, Transferred};
 use embank_wire::{History, LogIndex, Refusal};
 use parking_lot::Mutex;
@@ -33,7 +33,7 @@ pub trait Primary: Send + Sync + 'static {
     fn visit(&self, visit: &mut dyn FnMut(&mut Shard));
 
     /// Logs `entry`, and blocks until it is committed and applied.
-    fn submit(&self, entry: Entry) -> Result<(), Refusal>;
+    fn submit(&self, entry: LogEntry) -> Result<(), Refusal>;
 }
 
 /// Answers [`Transfer`] calls for all of a server's shards.
@@ -148,7 +148,7 @@ fn begin(
     tables: Vec<(TableId, LogIndex)>,
 ) -> Result<(Snapshot, Cut)> {
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
-    primary.submit(Entry::Epoch).map_err(refused)?;
+    primary.submit(LogEntry::Epoch).map_err(refused)?;
     visit(primary, |shard| {
         shard.check_history(history).map_err(refused)?;
         if tables.iter().any(|&(id, _)| {
@@ -162,8 +162,10 @@ fn begin(
             ));
         }
         let snapshot = shard.snapshot(&tables).map_err(explain)?;
-        let counts = tables.iter().filter_map(|&(table, _)| shard.census(table));
-        let tables = counts.map(|census| Census { rows: census.rows, versions: census.versions }).collect();
+        let counts = tables.iter().filter_map(|&(table, _)| shard.table_stats(table));
+        let tables = counts
+            .map(|table_stats| TableStats { rows: table_stats.rows, versions: table_stats.versions })
+            .collect();
         Ok((snapshot, Cut { position: shard.applied(), tables }))
     })
 }
@@ -171,7 +173,7 @@ fn begin(
 fn load(primary: &dyn Primary, table: TableId, rows: RowBlock) -> Result<()> {
     let began = Instant::now();
     loop {
-        match primary.submit(Entry::Load { table, rows: rows.clone() }) {
+        match primary.submit(LogEntry::Load { table, rows: rows.clone() }) {
             Err(Refusal::Busy) if began.elapsed() < BUSY_FOR => std::thread::sleep(Duration::from_millis(5)),
             outcome => return outcome.map_err(refused),
         }

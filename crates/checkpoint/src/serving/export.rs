@@ -3,7 +3,7 @@
 use embank_rows::ShardId;
 use embank_shard::{BlockRow, RowBlock};
 use embank_wire::transfer::Progress;
-use embank_wire::{LogIndex, Table};
+use embank_wire::{LogIndex, TableInfo};
 
 use super::{Exported, IDS, INDEX, Part, WEIGHTS, row_checksum, safetensors};
 use crate::cluster::{Cluster, Job, RELAYED_AT_ONCE, unexpected};
@@ -50,7 +50,8 @@ impl Cluster {
         });
         let parts = shards.inspect_err(|_| discard(&prefix(run, None)))?.concat();
         let rows = parts.iter().map(|part| part.rows).sum();
-        let exported = Exported { table: name.into(), spec: table.spec, bounds: table.bounds, rows, parts };
+        let exported =
+            Exported { table: name.into(), spec: table.spec, staleness: table.staleness, rows, parts };
         if !place
             .publish(INDEX, serde_json::to_vec_pretty(&exported).expect("an index is plain data").into())?
         {
@@ -67,7 +68,7 @@ fn prefix(run: u32, shard: Option<ShardId>) -> String {
 
 struct ShardExport<'a> {
     place: &'a Place,
-    table: &'a Table,
+    table: &'a TableInfo,
     prefix: String,
     rows: u64,
 }

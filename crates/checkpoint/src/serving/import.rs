@@ -4,7 +4,9 @@
 
 use std::ops::Range;
 
-use embank_rows::{Bounds, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, largest_magnitude};
+use embank_rows::{
+    Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version, largest_magnitude,
+};
 use embank_shard::{RowBlockBuilder, RowHeader};
 use embank_wire::transfer::Progress;
 use zerocopy::IntoBytes;
@@ -121,7 +123,7 @@ impl Cluster {
             })?;
             let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
             check(&checksums)?;
-            match (counts.iter().sum(), self.census(staged)?[0].rows) {
+            match (counts.iter().sum(), self.table_stats(staged)?[0].rows) {
                 (rows, distinct) if rows == distinct => Ok(Imported { rows, dim: spec.dim }),
                 (rows, distinct) => {
                     Err(Error::Invalid(format!("ids must be distinct, but {rows} name only {distinct} rows")))
@@ -200,8 +202,8 @@ impl File {
     fn read(&self, place: &Place, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
         let lines = |tensor: &Tensor| {
             let whole = self.tensors.range(tensor);
-            let line_bytes = (whole.end - whole.start) / self.rows();
-            place.read(&self.name, whole.start + rows.start * line_bytes..whole.start + rows.end * line_bytes)
+            let row_bytes = (whole.end - whole.start) / self.rows();
+            place.read(&self.name, whole.start + rows.start * row_bytes..whole.start + rows.end * row_bytes)
         };
         let ids = match &self.ids {
             Some(ids) => lines(ids)?.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id))).collect(),
@@ -249,8 +251,12 @@ fn new_table<'a>(
         init: options.init.or(saved.map(|spec| spec.init)).unwrap_or(Init::Zeros),
     };
     spec.check()?;
-    embank_wire::Table::check_name(name)?;
-    Ok(NewTable { name, spec, bounds: exported.map_or_else(Bounds::default, |exported| exported.bounds) })
+    embank_wire::TableInfo::check_name(name)?;
+    Ok(NewTable {
+        name,
+        spec,
+        staleness: exported.map_or_else(Staleness::default, |exported| exported.staleness),
+    })
 }
 
 fn chunks(rows: u64, dim: usize) -> impl Iterator<Item = Range<u64>> {

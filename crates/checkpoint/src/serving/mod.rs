@@ -7,7 +7,7 @@ mod export;
 mod import;
 mod safetensors;
 
-use embank_rows::{Bounds, TableSpec};
+use embank_rows::{Staleness, TableSpec};
 use serde::{Deserialize, Serialize};
 
 pub use self::import::{ImportOptions, Imported};
@@ -25,7 +25,7 @@ pub struct Exported {
     /// Its width, its optimizer, and the initialiser of the rows that were never written.
     pub spec: TableSpec,
     /// Its limits on staleness.
-    pub bounds: Bounds,
+    pub staleness: Staleness,
     /// The rows in all parts.
     pub rows: u64,
     /// Its files.

@@ -43,7 +43,7 @@ impl Workers {
         page.counter("embank_worker_rows_pushed", "Gradients sent, after merging.", done.rows_pushed)?;
         page.counter("embank_worker_updates_lost", "Refused, or of unknown outcome.", done.updates_lost)?;
         page.counter("embank_worker_retries", "Requests sent again.", done.retries)?;
-        page.counter("embank_worker_swaying_steps", "Steps hurt by staleness.", done.swaying_steps)?;
+        page.counter("embank_worker_oscillating_steps", "Steps hurt by staleness.", done.oscillating_steps)?;
         page.histogram("embank_worker_wait_seconds", "A lookup's wait for its rows.", &done.wait_us, 1e6)?;
         page.histogram("embank_worker_staleness_updates", "What a copy came to lack.", &done.staleness, 1.0)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use embank_placement::{ClusterMap, ReplicaReport};
 use embank_replica::{Output, Replica, Stats};
 use embank_rows::ShardId;
-use embank_shard::Entry;
+use embank_shard::LogEntry;
 use embank_store::Recovered;
 use embank_wire::{Refusal, Time};
 use parking_lot::Mutex;
@@ -50,7 +50,7 @@ struct Running {
 impl Hosted {
     /// Starts the replica that `found` describes.
     pub fn start(server: Arc<Server>, shard: ShardId, found: Recovered, disk: DiskQueue) -> Arc<Hosted> {
-        let settings = embank_shard::Settings::new(shard, server.shards, rand::random());
+        let settings = embank_shard::ShardConfig::new(shard, server.shards, rand::random());
         let replica = Replica::new(settings, server.member, server.config.clone(), found, host::now());
         let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();
@@ -77,7 +77,7 @@ impl Hosted {
     }
 
     /// Logs an operator's entry, and returns once it is committed and applied.
-    pub async fn submit(&self, entry: Entry) -> Result<(), Refusal> {
+    pub async fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
         let (done, outcome) = oneshot::channel();
         self.run(|running, now| {
             running.last_ticket += 1;

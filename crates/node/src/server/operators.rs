@@ -5,8 +5,8 @@ use std::sync::Arc;
 use embank_checkpoint::Primary;
 use embank_link::{Error, Link};
 use embank_rows::{ShardId, TableId};
-use embank_shard::{Entry, Shard};
-use embank_wire::control::{Census, ServerAnswer, ServerCall};
+use embank_shard::{LogEntry, Shard};
+use embank_wire::control::{ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::Transfer;
 use embank_wire::{ClusterId, Refusal};
 use tokio::runtime::Handle;
@@ -17,7 +17,9 @@ use super::hosted::Hosted;
 pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error> {
     loop {
         let outcome = match link.receiver.receive().await? {
-            ServerCall::Census { cluster, shard, table } => census(server, cluster, shard, table).await,
+            ServerCall::TableStats { cluster, shard, table } => {
+                table_stats(server, cluster, shard, table).await
+            }
             ServerCall::Transfer { cluster, shard, transfer: call } => {
                 transfer(server, cluster, shard, call).await
             }
@@ -26,7 +28,7 @@ pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error>
     }
 }
 
-async fn census(
+async fn table_stats(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
@@ -35,14 +37,14 @@ async fn census(
     let hosted = proven_primary(server, cluster, shard).await?;
     let counted = hosted.drive(|replica, _| {
         let shard = replica.shard().ok_or(Refusal::NotPrimary)?;
-        shard.census(table).ok_or(if table > shard.catalog().last_table {
+        shard.table_stats(table).ok_or(if table > shard.catalog().last_table {
             Refusal::Busy
         } else {
             Refusal::Dropped
         })
     });
     let counted = counted.ok_or(Refusal::NotPrimary)??;
-    Ok(ServerAnswer::Census(Census { rows: counted.rows, versions: counted.versions }))
+    Ok(ServerAnswer::TableStats(TableStats { rows: counted.rows, versions: counted.versions }))
 }
 
 async fn transfer(
@@ -67,7 +69,7 @@ impl Primary for Blocking {
         self.0.drive(|replica, _| replica.shard_mut().filter(|shard| shard.is_settled()).map(visit));
     }
 
-    fn submit(&self, entry: Entry) -> Result<(), Refusal> {
+    fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
         self.1.block_on(self.0.submit(entry))
     }
 }
@@ -79,7 +81,7 @@ fn replica(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<Ho
 /// The replica of `shard`, once a commit has shown that it holds all that was acknowledged before now.
 async fn proven_primary(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<Hosted>, Refusal> {
     let hosted = replica(server, cluster, shard)?;
-    hosted.submit(Entry::Epoch).await?;
+    hosted.submit(LogEntry::Epoch).await?;
     Ok(hosted)
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use embank_link::{Error, Link, Receiver, Sender};
 use embank_replica::ConnectionId;
-use embank_wire::{Answer, Ask, Feed, Refusal, Reply, Request};
+use embank_wire::{Feed, Refusal, Reply, ReplyBody, Request, RequestBody};
 use parking_lot::RwLock;
 use tokio::time::timeout;
 
@@ -35,8 +35,8 @@ pub(super) struct Mailboxes {
 
 impl Mailboxes {
     pub fn post(&self, to: ConnectionId, reply: Reply) {
-        let bytes = match &reply.answer {
-            Answer::Rows(rows) => {
+        let bytes = match &reply.body {
+            ReplyBody::Rows(rows) => {
                 rows.rows.bytes() + if let Feed::Marked(ids) = &rows.feed { ids.len() } else { 0 }
             }
             _ => 0,
@@ -84,7 +84,7 @@ impl Connection<'_> {
                 requests = next_frame(&mut receiver, last_push.is_some()) => {
                     let (requests, bytes) = (requests?, receiver.bytes_received());
                     self.server.meters.workers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
-                    let has_push = requests.iter().any(|request| matches!(request.ask, Ask::Push(_)));
+                    let has_push = requests.iter().any(|request| matches!(request.body, RequestBody::Push(_)));
                     let step = has_push.then(|| last_push.replace(Instant::now())).flatten().map(|at| at.elapsed());
                     let count = requests.len();
                     self.handle_frame(requests).await?;

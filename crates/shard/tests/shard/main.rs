@@ -3,38 +3,38 @@
 mod pushes;
 mod scans;
 
-use embank_rows::{Bounds, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{Entry, Outcome, Settings, Shard};
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Table, WriterId};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_shard::{LogEntry, Outcome, Shard, ShardConfig};
+use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
 
 const TABLE: TableId = TableId(1);
 const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
 const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0 };
 
-fn settings() -> Settings {
-    Settings::new(ShardId(0), 1, 0)
+fn settings() -> ShardConfig {
+    ShardConfig::new(ShardId(0), 1, 0)
 }
 
-fn table(id: TableId, optimizer: Optimizer, bounds: Bounds) -> Table {
+fn table(id: TableId, optimizer: Optimizer, staleness: Staleness) -> TableInfo {
     let spec = TableSpec { dim: 2, optimizer, init: Init::Zeros };
-    Table { id, name: format!("table-{id}"), spec, bounds, revision: 1, loading: false }
+    TableInfo { id, name: format!("table-{id}"), spec, staleness, revision: 1, loading: false }
 }
 
 /// A shard and the log that made it.
 struct Logged {
     shard: Shard,
-    log: Vec<Entry>,
+    log: Vec<LogEntry>,
 }
 
 impl Logged {
-    fn new(settings: Settings, optimizer: Optimizer, bounds: Bounds) -> Self {
+    fn new(settings: ShardConfig, optimizer: Optimizer, staleness: Staleness) -> Self {
         let mut logged = Self { shard: Shard::new(settings), log: Vec::new() };
-        logged.change_catalog(|catalog| catalog.tables.push(table(TABLE, optimizer, bounds)));
+        logged.change_catalog(|catalog| catalog.tables.push(table(TABLE, optimizer, staleness)));
         logged
     }
 
-    fn apply(&mut self, entry: Entry) -> Outcome {
-        self.log.push(Entry::decode(&entry.encode()).unwrap());
+    fn apply(&mut self, entry: LogEntry) -> Outcome {
+        self.log.push(LogEntry::decode(&entry.encode()).unwrap());
         self.shard.apply(self.shard.applied().next(), &entry).outcome
     }
 
@@ -44,11 +44,11 @@ impl Logged {
         catalog.revision += 1;
         catalog.last_table =
             catalog.tables.iter().map(|table| table.id).fold(catalog.last_table, TableId::max);
-        self.apply(Entry::Catalog(catalog));
+        self.apply(LogEntry::Catalog(catalog));
     }
 
     fn open(&mut self, table: TableId) -> WriterId {
-        match self.apply(Entry::Open { table }) {
+        match self.apply(LogEntry::Open { table }) {
             Outcome::Opened { writer } => writer,
             other => panic!("{other:?}"),
         }
@@ -56,13 +56,13 @@ impl Logged {
 }
 
 /// A push at rate 1 of one update to each `(id, version read, gradient)`.
-fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, u64, f32)]) -> Entry {
+fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, u64, f32)]) -> LogEntry {
     let mut builder = PushedRowsBuilder::new(Format::F32, 2, rows.len());
     for &(id, read_at, gradient) in rows {
         let row = PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(read_at) };
         builder.add(row, &[gradient, 1.0], 0);
     }
-    Entry::Push {
+    LogEntry::Push {
         table,
         push: Push { writer, sequence: Sequence(sequence), rate: 1.0, rows: builder.finish() },
     }

@@ -1,7 +1,7 @@
 //! Exactly once, windows, the feed, and what is refused.
 
-use embank_rows::{Bounds, Format, RowId, ShardId, TableId};
-use embank_shard::{Entry, Outcome, Settings, WriterState};
+use embank_rows::{Format, RowId, ShardId, Staleness, TableId};
+use embank_shard::{LogEntry, Outcome, ShardConfig, WriterState};
 use embank_wire::{Feed, Found, History, LogIndex, Read, Refusal, RequestId, Sequence, WantedRowsBuilder};
 
 use crate::{ADAGRAD, Logged, SGD, TABLE, push, settings};
@@ -24,7 +24,7 @@ fn row(logged: &Logged, id: u64) -> (u64, f32) {
 
 #[test]
 fn a_push_counts_once_and_only_in_its_turn() {
-    let mut logged = Logged::new(settings(), SGD, Bounds::default());
+    let mut logged = Logged::new(settings(), SGD, Staleness::default());
     let writer = logged.open(TABLE);
     let acknowledged = |applied| Outcome::Acknowledged { writer, applied: Sequence(applied) };
     let mut send = |sequence| logged.apply(push(TABLE, writer, sequence, &[(u64::MAX, 0, 1.0)]));
@@ -32,19 +32,22 @@ fn a_push_counts_once_and_only_in_its_turn() {
     assert_eq!([1, 1, 2, 1].map(&mut send), [1, 1, 2, 2].map(acknowledged));
     assert_eq!(row(&logged, u64::MAX), (2, -2.0));
     assert_eq!(row(&logged, 0), (0, 0.0));
-    assert_eq!(logged.shard.census(TABLE).map(|census| (census.rows, census.versions)), Some((1, 2)));
+    assert_eq!(
+        logged.shard.table_stats(TABLE).map(|table_stats| (table_stats.rows, table_stats.versions)),
+        Some((1, 2))
+    );
 }
 
 #[test]
 fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
-    let mut logged = Logged::new(Settings { tombstones: 1, ..settings() }, SGD, Bounds::default());
+    let mut logged = Logged::new(ShardConfig { tombstones: 1, ..settings() }, SGD, Staleness::default());
     let (writer, other) = (logged.open(TABLE), logged.open(TABLE));
     logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
     let closed = Outcome::Closed { writer, applied: Sequence(1) };
-    assert_eq!(logged.apply(Entry::Close { writer }), closed);
+    assert_eq!(logged.apply(LogEntry::Close { writer }), closed);
     assert_eq!(logged.apply(push(TABLE, writer, 2, &[(7, 0, 1.0)])), closed);
 
-    logged.apply(Entry::Close { writer: other });
+    logged.apply(LogEntry::Close { writer: other });
     assert_eq!(logged.shard.writer(writer), WriterState::Unknown);
     assert_eq!(
         logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)])),
@@ -55,7 +58,7 @@ fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
 
 #[test]
 fn no_retry_crosses_into_a_new_history() {
-    let mut logged = Logged::new(settings(), SGD, Bounds::default());
+    let mut logged = Logged::new(settings(), SGD, Staleness::default());
     let writer = logged.open(TABLE);
     logged.change_catalog(|catalog| catalog.history = History(1));
     assert_eq!(logged.shard.check_history(History(0)), Err(Refusal::HistoryChanged));
@@ -69,7 +72,7 @@ fn no_retry_crosses_into_a_new_history() {
 #[test]
 fn overlapping_pushes_make_one_step_until_their_window_lapses() {
     let after = |window_rows, pushes: &[(u64, u64, f32)]| {
-        let mut logged = Logged::new(settings(), ADAGRAD, Bounds { window_rows, ..Bounds::default() });
+        let mut logged = Logged::new(settings(), ADAGRAD, Staleness { window_rows, ..Staleness::default() });
         let writer = logged.open(TABLE);
         for (sequence, &pushed) in (1..).zip(pushes) {
             logged.apply(push(TABLE, writer, sequence, &[pushed]));
@@ -90,7 +93,7 @@ fn overlapping_pushes_make_one_step_until_their_window_lapses() {
 #[test]
 fn the_feed_announces_a_row_before_a_copy_can_pass_the_read_bound() {
     let mut logged =
-        Logged::new(settings(), SGD, Bounds { read_bound: 9, adaptive: false, ..Bounds::default() });
+        Logged::new(settings(), SGD, Staleness { read_bound: 9, adaptive: false, ..Staleness::default() });
     let writer = logged.open(TABLE);
     let (mut copy, mut announcements) = (0, 0);
     for version in 1..=100 {
@@ -107,21 +110,21 @@ fn the_feed_announces_a_row_before_a_copy_can_pass_the_read_bound() {
 
 #[test]
 fn the_feed_lapses_over_a_time_when_too_many_workers_made_it_not_worth_keeping() {
-    let mut logged = Logged::new(settings(), SGD, Bounds { read_bound: 3, ..Bounds::default() });
+    let mut logged = Logged::new(settings(), SGD, Staleness { read_bound: 3, ..Staleness::default() });
     let (first, second) = (logged.open(TABLE), logged.open(TABLE));
     let feed = |logged: &Logged, cursor| logged.shard.read(TABLE, &read(&[], Some(cursor))).unwrap().feed;
     logged.apply(push(TABLE, first, 1, &[(7, 0, 1.0)]));
     let cursor = logged.shard.applied();
     assert_ne!(feed(&logged, cursor), Feed::Lapsed);
     logged.apply(push(TABLE, second, 1, &[(7, 0, 1.0)]));
-    logged.apply(Entry::Close { writer: second });
+    logged.apply(LogEntry::Close { writer: second });
     assert_eq!(feed(&logged, cursor), Feed::Lapsed);
     assert_ne!(feed(&logged, logged.shard.applied()), Feed::Lapsed);
 }
 
 #[test]
 fn entries_that_would_harm_the_shard_are_refused_before_the_log() {
-    let mut logged = Logged::new(Settings::new(ShardId(0), 2, 0), SGD, Bounds::default());
+    let mut logged = Logged::new(ShardConfig::new(ShardId(0), 2, 0), SGD, Staleness::default());
     let writer = logged.open(TABLE);
     let [ours, theirs] = [0, 1].map(|shard| (0..).find(|&id| RowId(id).shard(2) == ShardId(shard)).unwrap());
     let check = |logged: &Logged, table, id, gradient| {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Bounds, TableId};
-use embank_shard::{Entry, Loader, Settings, Shard, Snapshot, SnapshotError, WriterState};
+use embank_rows::{Staleness, TableId};
+use embank_shard::{Loader, LogEntry, Shard, ShardConfig, Snapshot, SnapshotError, WriterState};
 use embank_wire::{LogIndex, Refusal};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -12,23 +12,24 @@ use rand::{Rng, SeedableRng};
 use crate::{ADAGRAD, Logged, TABLE, push, settings, table};
 
 /// Windows that lapse all the time.
-fn bounds() -> Bounds {
-    Bounds { window_rows: 60, ..Bounds::default() }
+fn staleness() -> Staleness {
+    Staleness { window_rows: 60, ..Staleness::default() }
 }
 
 /// Applies one entry of any kind, mostly contended pushes to ids below `ids`, some of them repeated.
 fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
     let tables: Vec<_> = logged.shard.catalog().tables.iter().map(|table| table.id).collect();
     let chosen = *tables.choose(rng).unwrap();
-    let opened_here =
-        |writer: &embank_wire::WriterId| logged.log[writer.0 as usize - 1] == Entry::Open { table: chosen };
+    let opened_here = |writer: &embank_wire::WriterId| {
+        logged.log[writer.0 as usize - 1] == LogEntry::Open { table: chosen }
+    };
     match (rng.random_range(0..40), logged.shard.writers().filter(opened_here).choose(rng)) {
         (0, _) => logged.change_catalog(|catalog| {
             catalog.tables.truncate(1);
-            catalog.tables[0].bounds.window_rows = rng.random_range(0..200);
-            catalog.tables.push(table(catalog.last_table.next(), ADAGRAD, bounds()));
+            catalog.tables[0].staleness.window_rows = rng.random_range(0..200);
+            catalog.tables.push(table(catalog.last_table.next(), ADAGRAD, staleness()));
         }),
-        (1, Some(writer)) => drop(logged.apply(Entry::Close { writer })),
+        (1, Some(writer)) => drop(logged.apply(LogEntry::Close { writer })),
         (2, _) | (_, None) => drop(logged.open(chosen)),
         (_, Some(writer)) => {
             let WriterState::Open { applied } = logged.shard.writer(writer) else { unreachable!() };
@@ -45,11 +46,11 @@ fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
 fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+        let mut logged = Logged::new(settings(), ADAGRAD, staleness());
         (0..rng.random_range(0..40)).for_each(|_| churn(&mut logged, &mut rng, 80));
 
         let mut scan = logged.shard.scan();
-        let mut loader = Loader::new(Settings { hash_seed: seed, ..settings() });
+        let mut loader = Loader::new(ShardConfig { hash_seed: seed, ..settings() });
         while let Some(block) = logged.shard.next_block(&mut scan, 300) {
             loader.add(&block).unwrap();
             (0..rng.random_range(0..4)).for_each(|_| churn(&mut logged, &mut rng, 80));
@@ -62,7 +63,10 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
             }
             assert!(copy.is_settled());
             assert_eq!(copy.digest(), logged.shard.digest(), "seed {seed}");
-            assert_eq!(copy.census(TABLE).unwrap().versions, logged.shard.census(TABLE).unwrap().versions);
+            assert_eq!(
+                copy.table_stats(TABLE).unwrap().versions,
+                logged.shard.table_stats(TABLE).unwrap().versions
+            );
         }
     }
 }
@@ -70,7 +74,7 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
 #[test]
 fn replicas_that_differ_in_one_gradient_soon_differ_in_a_digest() {
     let digests = |first_gradient| {
-        let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+        let mut logged = Logged::new(settings(), ADAGRAD, staleness());
         let writer = logged.open(TABLE);
         logged.apply(push(TABLE, writer, 1, &[(7, 0, first_gradient)]));
         let apply = |sequence| {
@@ -97,14 +101,14 @@ fn take(shard: &Shard, snapshot: &Snapshot, rows: &mut Rows) -> bool {
 fn all_rows(shard: &mut Shard) -> Rows {
     let (snapshot, mut rows) = (shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
     while take(shard, &snapshot, &mut rows) {}
-    assert_eq!(rows.len() as u64, shard.census(TABLE).unwrap().rows);
+    assert_eq!(rows.len() as u64, shard.table_stats(TABLE).unwrap().rows);
     rows
 }
 
 #[test]
 fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+    let mut logged = Logged::new(settings(), ADAGRAD, staleness());
     let (mut restored, mut since) = (Rows::new(), LogIndex(0));
     for entries_before in [25, 0, 3] {
         (0..entries_before).for_each(|_| churn(&mut logged, &mut rng, 100_000));
@@ -122,7 +126,7 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
 
 #[test]
 fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
-    let mut logged = Logged::new(Settings { snapshot_bytes: 0, ..settings() }, ADAGRAD, bounds());
+    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..settings() }, ADAGRAD, staleness());
     let writer = logged.open(TABLE);
     let touch = |sequence, ids: std::ops::Range<u64>| {
         push(TABLE, writer, sequence, &ids.map(|id| (id, u64::MAX, 1.0)).collect::<Vec<_>>())
@@ -141,7 +145,7 @@ fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
 
 #[test]
 fn a_snapshot_fails_rather_than_mix_states() {
-    let mut logged = Logged::new(settings(), ADAGRAD, bounds());
+    let mut logged = Logged::new(settings(), ADAGRAD, staleness());
     let writer = logged.open(TABLE);
     logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
     assert!(logged.shard.snapshot(&[(TableId(9), LogIndex(0))]).is_err());

@@ -1,9 +1,9 @@
-//! Sway: the sign that staleness is hurting the model.
+//! Oscillation: the sign that staleness is hurting the model.
 //!
 //! In healthy training a hot row sits near its best value and its gradients are mostly noise, so
 //! over k updates it moves as a random walk does: the square of the distance is k squared steps.
 //! When workers act on stale values they all push the same way, overshoot, and all push back, and
-//! that square is up to k times larger. Sway is the ratio, on a few of the hottest rows. It has no
+//! that square is up to k times larger. Oscillation is the ratio, on a few of the hottest rows. It has no
 //! unit, and depends neither on the optimizer nor on the scale of the loss.
 
 use embank_rows::{Format, RowId, Version, largest_magnitude, mix};
@@ -19,7 +19,7 @@ const ALARMING: f32 = 8.0;
 /// A new table's rows all head the same way at first, and that is no harm. It is over sooner than this.
 const ALARMING_STEPS: u32 = 96;
 
-pub(crate) struct Sway {
+pub(crate) struct Oscillation {
     probes: [Probe; PROBES],
     is_linear: bool,
     wire: Format,
@@ -27,7 +27,7 @@ pub(crate) struct Sway {
     floor: u32,
     /// The sum of the ratios found in this step, and their number.
     found: (f32, u32),
-    /// Rises with each step of alarming sway, and falls with each of calm.
+    /// Rises with each step of alarming oscillation, and falls with each of calm.
     alarm: u32,
 }
 
@@ -43,7 +43,7 @@ struct Probe {
     step_squared: f32,
 }
 
-impl Sway {
+impl Oscillation {
     pub fn new(is_linear: bool, wire: Format) -> Self {
         Self { probes: Default::default(), is_linear, wire, floor: 2, found: (0.0, 0), alarm: 0 }
     }
@@ -104,15 +104,15 @@ impl Sway {
         self.floor = (counts.iter().copied().max().unwrap_or(0) / 4).max(2);
         self.probes.iter_mut().for_each(|probe| probe.occurrences -= probe.occurrences.div_ceil(16));
         let (sum, count @ 1..) = std::mem::take(&mut self.found) else { return };
-        let sway = (sum / count as f32).min(1e6);
-        self.alarm = if sway > ALARMING {
+        let oscillation = (sum / count as f32).min(1e6);
+        self.alarm = if oscillation > ALARMING {
             (self.alarm + 1).min(2 * ALARMING_STEPS)
         } else {
             self.alarm.saturating_sub(1)
         };
-        stats.sway_steps += 1;
-        stats.sway_hundredths += (100.0 * sway) as u64;
-        stats.swaying_steps += u64::from(self.alarm >= ALARMING_STEPS);
+        stats.oscillation_steps += 1;
+        stats.oscillation_hundredths += (100.0 * oscillation) as u64;
+        stats.oscillating_steps += u64::from(self.alarm >= ALARMING_STEPS);
     }
 }
 

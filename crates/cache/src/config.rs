@@ -1,4 +1,4 @@
-//! The settings that each worker chooses for itself. The table's own are [`embank_rows::Bounds`].
+//! The settings that each worker chooses for itself. The table's own are [`embank_rows::Staleness`].
 
 use std::time::Duration;
 
@@ -9,20 +9,20 @@ use crate::entry::Entries;
 use crate::policy;
 
 /// Buffered gradients are sent by a timer, which cannot be trusted with less.
-const LEAST_MAX_AGE: Duration = Duration::from_millis(10);
+const LEAST_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How one worker caches one table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
+pub struct CacheConfig {
     /// D: how old the news may be on which a copy is served. With zero, every lookup asks.
-    pub freshness: Duration,
+    pub max_read_delay: Duration,
     /// The longest that a gradient waits before it is sent.
-    pub max_age: Duration,
+    pub flush_interval: Duration,
     /// The most memory for copies, gradients and their bookkeeping. With 0, nothing is kept.
     ///
     /// The rows of batches in use and of pushes in flight are held in any case. They count against
     /// this up to half of it, and come on top beyond that.
-    pub cache_bytes: u64,
+    pub bytes: u64,
     /// How rows and gradients travel.
     pub wire: Format,
     /// Whether to follow the shards' feeds. Without them every copy is checked at every use, which
@@ -30,34 +30,34 @@ pub struct Settings {
     pub feed: bool,
 }
 
-impl Default for Settings {
+impl Default for CacheConfig {
     fn default() -> Self {
         Self {
-            freshness: Duration::from_secs(1),
-            max_age: Duration::from_secs(30),
-            cache_bytes: 1 << 30,
+            max_read_delay: Duration::from_secs(1),
+            flush_interval: Duration::from_secs(30),
+            bytes: 1 << 30,
             wire: Format::F32,
             feed: true,
         }
     }
 }
 
-impl Settings {
+impl CacheConfig {
     /// Refuses settings that could not be kept on a table with rows of `dim`.
     pub fn check(&self, dim: usize) -> Result<(), Invalid> {
         let row_bytes = bytes_per_row(dim);
-        if (1..row_bytes).contains(&self.cache_bytes) {
+        if (1..row_bytes).contains(&self.bytes) {
             return Err(Invalid(format!(
                 "cache_bytes={} cannot hold one row, which takes {row_bytes} bytes with its gradient \
                  and bookkeeping; 0 turns the cache off",
-                self.cache_bytes
+                self.bytes
             )));
         }
-        if self.cache_bytes > 0 && !self.max_age.is_zero() && self.max_age < LEAST_MAX_AGE {
+        if self.bytes > 0 && !self.flush_interval.is_zero() && self.flush_interval < LEAST_FLUSH_INTERVAL {
             return Err(Invalid(format!(
-                "max_age={:?} is too short to keep: give at least {LEAST_MAX_AGE:?}, or 0 to send \
+                "flush_interval={:?} is too short to keep: give at least {LEAST_FLUSH_INTERVAL:?}, or 0 to send \
                  every update at once",
-                self.max_age
+                self.flush_interval
             )));
         }
         Ok(())
@@ -65,7 +65,7 @@ impl Settings {
 
     /// How many rows of `dim` fit.
     pub fn rows(&self, dim: usize) -> usize {
-        (self.cache_bytes / bytes_per_row(dim)).min(1 << 30) as usize
+        (self.bytes / bytes_per_row(dim)).min(1 << 30) as usize
     }
 }
 

@@ -4,7 +4,7 @@ use embank_rows::ShardId;
 
 /// Which shard this is, and the bounds on what it remembers.
 #[derive(Clone, Copy, Debug)]
-pub struct Settings {
+pub struct ShardConfig {
     /// Which shard.
     pub shard: ShardId,
     /// Out of how many.
@@ -19,7 +19,7 @@ pub struct Settings {
     pub snapshot_bytes: u64,
 }
 
-impl Settings {
+impl ShardConfig {
     /// The usual settings for `shard` out of `shards`.
     pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
         Self { shard, shards, hash_seed, feed_ids: 1 << 18, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }

@@ -19,7 +19,7 @@ const FIRST_ROUNDS: u64 = 8;
 
 /// What one shard's log has shown of a table's workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Crowd {
+pub struct WorkerStats {
     /// How many have pushed lately.
     pub workers: u32,
     /// How many are about to push, or have: at the start of a job, `workers` lags behind this.
@@ -31,7 +31,7 @@ pub struct Crowd {
     pub hottest: f32,
 }
 
-impl Crowd {
+impl WorkerStats {
     /// The share of its learning rate at which a push is applied now.
     pub fn warm_up(&self) -> f32 {
         let rounds = (self.writers.saturating_sub(SMALL_CROWD) / 2).min(MOST_WARM_UP_ROUNDS);
@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn only_a_large_crowd_warms_up_and_only_in_its_first_rounds() {
-        let share = |writers, pushes| Crowd { writers, pushes, ..Crowd::default() }.warm_up();
+        let share = |writers, pushes| WorkerStats { writers, pushes, ..WorkerStats::default() }.warm_up();
         assert_eq!([share(0, 0), share(1, 0), share(16, 0)], [1.0; 3]);
         assert_eq!([share(500, 0), share(500, 5_500), share(500, 11_500)], [1.0 / 24.0, 0.5, 1.0]);
         assert_eq!(share(500, u64::MAX), 1.0);
@@ -79,11 +79,11 @@ mod tests {
 
     #[test]
     fn cold_rows_of_an_old_table_and_rows_of_a_lone_worker_need_no_window() {
-        let crowd = Crowd { writers: 8, pushes: 1000, ..Crowd::default() };
-        assert!(crowd.expects_overlap(Version(0), 2));
-        assert!(Crowd { pushes: 8, ..crowd }.expects_overlap(Version(0), 1));
-        assert!(!crowd.expects_overlap(Version(0), 1));
-        assert!(!crowd.expects_overlap(Version(100), 2));
-        assert!(!Crowd { writers: 1, ..crowd }.expects_overlap(Version(0), 2));
+        let worker_stats = WorkerStats { writers: 8, pushes: 1000, ..WorkerStats::default() };
+        assert!(worker_stats.expects_overlap(Version(0), 2));
+        assert!(WorkerStats { pushes: 8, ..worker_stats }.expects_overlap(Version(0), 1));
+        assert!(!worker_stats.expects_overlap(Version(0), 1));
+        assert!(!worker_stats.expects_overlap(Version(100), 2));
+        assert!(!WorkerStats { writers: 1, ..worker_stats }.expects_overlap(Version(0), 2));
     }
 }
