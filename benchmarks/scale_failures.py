@@ -56,7 +56,8 @@ def storm(workers):
 def flushes(workers):
     """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
     common = f"--workload criteo {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += f" --barrier --per-step --cache-bytes 2MiB --flush-interval {FLUSH_INTERVAL} --steps 220 --warmup 70 --step-ms 110"
+    common += f" --barrier --per-step --cache-bytes 2MiB --flush-interval {FLUSH_INTERVAL}"
+    common += " --steps 220 --warmup 70 --step-ms 110"
 
     def peak(figure, flags="", planted=None):
         # The caches are full by step 70, and flush_interval first runs out after that.

@@ -5,8 +5,8 @@ import json
 import sys
 from pathlib import Path
 
-from testing.audit import chaos, clocks, crowd, oracle, remote, workers
-from testing.audit.episodes import STORIES
+from testing.audit import background, chaos, clocks, oracle, remote, workers
+from testing.audit.episodes import SCENARIOS
 from testing.audit.record import Recorder
 
 
@@ -14,15 +14,17 @@ def main() -> bool:
     options = _parser().parse_args()
     match options.command:
         case "sandbox":
-            chaos.run(options.out, options.seed, options.stories, options.haste, options.crowd)
+            chaos.run(
+                options.out, options.seed, options.scenarios, options.load_factor, options.background_workers
+            )
             return True
-        case "crowd":
-            crowd.run(options.address, options.size)
+        case "background":
+            background.run(options.address, options.size)
             return True
         case "work":
             recorder = Recorder(options.out, options.name, options.beacon)
             role = workers.ROLES[options.role]
-            worker = workers.Worker(recorder, role, options.writer, options.seed, options.haste)
+            worker = workers.Worker(recorder, role, options.writer, options.seed, options.load_factor)
             worker.run(options.address, options.bounds)
             return True
         case "attend":
@@ -40,9 +42,9 @@ def _judge(options: argparse.Namespace) -> bool:
                 campaign.Plan(
                     options.out / f"seed-{seed}",
                     seed,
-                    options.story or chaos.stories_for(seed),
-                    options.haste,
-                    options.crowd,
+                    options.scenario or chaos.scenarios_for(seed),
+                    options.load_factor,
+                    options.background_workers,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -64,13 +66,13 @@ def _parser() -> argparse.ArgumentParser:
         added.add_argument("out", type=Path, help="the folder for records, logs and verdicts")
         if loaded:
             added.add_argument("--seed", type=int, default=0)
-            added.add_argument("--haste", type=float, default=1.0, help="multiplies the load")
+            added.add_argument("--load-factor", type=float, default=1.0, help="multiplies the load")
         return added
 
     runs = command("chaos", "inject faults under load, and judge every promise")
     runs.add_argument("--runs", type=int, default=1, help="with one seed after another")
     runs.add_argument("--jobs", type=int, default=1, help="runs side by side")
-    runs.add_argument("--story", action="append", choices=STORIES, help="tell only these")
+    runs.add_argument("--scenario", action="append", choices=SCENARIOS, help="play only these")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
     planted.add_argument("bugs", nargs="*")
@@ -91,13 +93,15 @@ def _parser() -> argparse.ArgumentParser:
         each.add_argument("--bounds", type=_bounds, default=chaos.bounds_for(0), help="as JSON")
 
     sandbox = command("sandbox", "what `chaos` runs inside its namespaces")
-    sandbox.add_argument("stories", nargs="*")
+    sandbox.add_argument("scenarios", nargs="*")
     for each in (runs, sandbox):
-        each.add_argument("--crowd", type=int, default=0, help="more workers, which record nothing")
+        each.add_argument(
+            "--background-workers", type=int, default=0, help="more workers, which record nothing"
+        )
 
-    throng = commands.add_parser("crowd", help="be many workers that record nothing, until killed")
-    throng.add_argument("address", help="of the coordinators")
-    throng.add_argument("size", type=int)
+    many = commands.add_parser("background", help="be many workers that record nothing, until killed")
+    many.add_argument("address", help="of the coordinators")
+    many.add_argument("size", type=int)
     return parser
 
 

@@ -30,18 +30,18 @@ PLANTED = {
     "checkpoint-misses-rows": ("8", []),
     "waits-for-slow-worker": ("9", ["pause_worker"]),
 }
-"""Each deliberate bug of a `planted` build, the promise that it breaks, and stories that show it."""
+"""Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
 
-_SECONDS_A_STORY = 200
+_SECONDS_PER_SCENARIO = 200
 
 
 @dataclass(frozen=True)
 class Plan:
     out: Path
     seed: int
-    stories: Sequence[str]
-    haste: float = 1.0
-    crowd: int = 0
+    scenarios: Sequence[str]
+    load_factor: float = 1.0
+    background_workers: int = 0
     planted: str | None = None
 
 
@@ -106,12 +106,19 @@ def _faults_amid_other_work(history: History) -> Counter[str]:
     return +amid
 
 
-def carry_out(plan: Plan) -> Outcome:
+def run_plan(plan: Plan) -> Outcome:
     """Runs and judges one plan. Records are kept only if they hold a surprise."""
     shutil.rmtree(plan.out, ignore_errors=True)
     plan.out.mkdir(parents=True)
-    command = [sys.executable, "-m", "testing.audit", "sandbox", str(plan.out.resolve()), *plan.stories]
-    command += ["--seed", str(plan.seed), "--haste", str(plan.haste), "--crowd", str(plan.crowd)]
+    command = [sys.executable, "-m", "testing.audit", "sandbox", str(plan.out.resolve()), *plan.scenarios]
+    command += [
+        "--seed",
+        str(plan.seed),
+        "--load-factor",
+        str(plan.load_factor),
+        "--background-workers",
+        str(plan.background_workers),
+    ]
     environment = (
         os.environ | {"PATH": hosts.PATH} | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
     )
@@ -122,7 +129,7 @@ def carry_out(plan: Plan) -> Outcome:
             env=environment,
             stdout=log,
             stderr=log,
-            timeout=_SECONDS_A_STORY * (len(plan.stories) + 3),
+            timeout=_SECONDS_PER_SCENARIO * (len(plan.scenarios) + 3),
             check=False,  # The record tells how it ended.
         )
     if not any(plan.out.glob("*.record")):
@@ -138,7 +145,7 @@ def chaos(plans: Sequence[Plan], jobs: int) -> bool:
     """Whether every promise held in every run."""
     total = Outcome()
     with ProcessPoolExecutor(jobs) as pool:
-        for outcome in pool.map(carry_out, plans):
+        for outcome in pool.map(run_plan, plans):
             print(outcome.report, flush=True)
             total.add(outcome)
     if len(plans) > 1:
@@ -154,7 +161,7 @@ def planted(out: Path, bugs: Sequence[str], jobs: int) -> bool:
     plans = [Plan(out / bug, 0, PLANTED[bug][1], planted=bug) for bug in bugs]
     caught = []
     with ProcessPoolExecutor(jobs) as pool:
-        for bug, outcome in zip(bugs, pool.map(carry_out, plans), strict=True):
+        for bug, outcome in zip(bugs, pool.map(run_plan, plans), strict=True):
             promise = PLANTED[bug][0]
             caught.append(outcome.broken[promise] > 0)
             refuted = " ".join(each for each in PROMISES if outcome.broken[each]) or "nothing"

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from testing.audit import clocks, oracle, workers
 from testing.audit.cluster import BEACON, Cluster
-from testing.audit.episodes import STORIES, Episode
+from testing.audit.episodes import SCENARIOS, Episode
 from testing.audit.faults import Faults
 from testing.audit.hosts import Network
 from testing.audit.liveness import SLACK_S
@@ -32,31 +32,31 @@ def bounds_for(seed: int) -> oracle.Bounds:
     return _BOUNDS[seed % len(_BOUNDS)]
 
 
-def stories_for(seed: int) -> list[str]:
-    return random.Random(seed).sample(STORIES, len(STORIES))
+def scenarios_for(seed: int) -> list[str]:
+    return random.Random(seed).sample(SCENARIOS, len(SCENARIOS))
 
 
-def run(out: Path, seed: int, stories: Sequence[str], haste: float, crowd: int) -> None:
+def run(out: Path, seed: int, scenarios: Sequence[str], load_factor: float, background_workers: int) -> None:
     """Leaves records and logs in `out`. Must be the first process of a sandbox."""
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     network = Network()
     clocks.start_beacon(BEACON)
     recorder, bounds = Recorder(out, "operator", BEACON), bounds_for(seed)
     with recorder.call("run", name=f"of seed {seed}"):
-        cluster = Cluster(out, network, recorder, bounds, seed, haste)
+        cluster = Cluster(out, network, recorder, bounds, seed, load_factor)
         cluster.start()
-        if crowd:
-            cluster.draw_crowd(crowd)
+        if background_workers:
+            cluster.start_background_workers(background_workers)
         time.sleep(1.0)
-        for index, story in enumerate(stories):
-            Episode(cluster, random.Random(f"{seed} {index}")).play(story)
+        for index, scenario in enumerate(scenarios):
+            Episode(cluster, random.Random(f"{seed} {index}")).play(scenario)
             time.sleep(0.5)
             cluster.replace_leavers()
-        _close_the_books(cluster, bounds)
+        _final_reads(cluster, bounds)
         _change_history(cluster, bounds, random.Random(seed))
 
 
-def _close_the_books(cluster: Cluster, bounds: oracle.Bounds) -> None:
+def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
     if not cluster.operator.checkpoint():
         raise RuntimeError("a calm cluster failed to save a checkpoint")
     # Trainers fall idle with updates in hand, which must leave without a flush.
@@ -64,14 +64,14 @@ def _close_the_books(cluster: Cluster, bounds: oracle.Bounds) -> None:
         cluster.workers[role].send(signal.SIGUSR1)
     time.sleep(max(role.flush_interval for role in workers.ROLES.values()) + SLACK_S + 0.3)
     cluster.operator.read_everything(bounds)
-    cluster.dismiss(*workers.TRAINERS, "bulk")
+    cluster.stop_workers(*workers.TRAINERS, "bulk")
     cluster.operator.read_everything(bounds)
 
 
 def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random) -> None:
     """Restores each checkpoint under workers that carry on, often after a disaster."""
     operator, faults = cluster.operator, Faults(cluster)
-    cluster.hire("cached")
+    cluster.start_workers("cached")
     with cluster.recorder.call("episode", name="change_history"):
         if disks_lost := draw.randrange(3):
             _lose_a_shard(cluster, bounds, draw, disks_lost)
@@ -86,7 +86,7 @@ def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random
             time.sleep(SLACK_S)  # Time for a stray retry to cross over, if it can.
             operator.read_everything(bounds, restored=checkpoint)
             operator.await_redundancy(cluster.supervise)
-        cluster.dismiss(*cluster.workers)
+        cluster.stop_workers(*cluster.workers)
 
 
 def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, disks_lost: int) -> None:

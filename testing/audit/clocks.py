@@ -19,7 +19,7 @@ DRIFT = 0.01
 """How far the rates of two clocks may differ: twenty times what NTP will slew."""
 
 Address = tuple[str, int]
-Sounding = tuple[float, float, float]
+ClockProbe = tuple[float, float, float]
 """Local time of the question, the beacon's answer, local time of its arrival."""
 
 _TIME = struct.Struct("<d")
@@ -43,7 +43,7 @@ def _answer(beacon: socket.socket) -> None:
             continue  # The asker is partitioned away, and will ask again.
 
 
-def soundings(beacon: Address) -> Iterator[Sounding]:
+def probes(beacon: Address) -> Iterator[ClockProbe]:
     """Asks the beacon for ever. Lost questions only widen the brackets."""
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as link:
         link.settimeout(_PERIOD_S)
@@ -60,15 +60,15 @@ def soundings(beacon: Address) -> Iterator[Sounding]:
 
 
 def bracket(
-    taken: Sequence[Sounding], moments: NDArray[np.float64]
+    taken: Sequence[ClockProbe], moments: NDArray[np.float64]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """The earliest and latest beacon times at which local `moments` can have happened.
 
-    The moments must follow the arrival of the first sounding.
+    The moments must follow the arrival of the first probe.
     """
     asked, answer, arrived = np.array(taken).T
     last = np.searchsorted(arrived, moments, side="right") - 1
-    assert (last >= 0).all(), "a call was recorded before the first sounding"
+    assert (last >= 0).all(), "a call was recorded before the first probe"
     slow, fast = 1 - DRIFT, 1 + DRIFT
     earliest = np.maximum.accumulate(answer - slow * arrived)[last] + slow * moments
     latest = np.minimum.accumulate(answer - fast * asked)[last] + fast * moments

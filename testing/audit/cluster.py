@@ -24,11 +24,17 @@ class Cluster:
     """Owns every process of a run. Nothing is started until `start`."""
 
     def __init__(
-        self, out: Path, network: Network, recorder: Recorder, bounds: oracle.Bounds, seed: int, haste: float
+        self,
+        out: Path,
+        network: Network,
+        recorder: Recorder,
+        bounds: oracle.Bounds,
+        seed: int,
+        load_factor: float,
     ) -> None:
         self._out, self._logs, self._network = out, out / "logs", network
         self._logs.mkdir()
-        self._workload = ["--bounds", json.dumps(asdict(bounds)), "--haste", str(haste)]
+        self._workload = ["--bounds", json.dumps(asdict(bounds)), "--load-factor", str(load_factor)]
         self._seed = seed
         self._writers = 0
         self._lives = 0
@@ -65,16 +71,16 @@ class Cluster:
         for node in self.nodes:
             node.start()
         self.operator.await_redundancy()
-        self.hire(*workers.ROLES)
+        self.start_workers(*workers.ROLES)
 
-    def draw_crowd(self, size: int) -> None:
+    def start_background_workers(self, size: int) -> None:
         """Adds workers that no fault touches, on a host of their own."""
-        command = [sys.executable, "-m", "testing.audit", "crowd", self.operator.address, str(size)]
-        crowd = Process("crowd", self._network.add_host("crowd"), command, self._logs)
-        crowd.start()
-        _await_ready([crowd])
+        command = [sys.executable, "-m", "testing.audit", "background", self.operator.address, str(size)]
+        background = Process("background", self._network.add_host("background"), command, self._logs)
+        background.start()
+        _await_ready([background])
 
-    def hire(self, *roles: str) -> None:
+    def start_workers(self, *roles: str) -> None:
         """Starts a new worker in each role, and waits until they have opened their tables."""
         for role in roles:
             self._lives += 1
@@ -83,14 +89,14 @@ class Cluster:
             command += ["--name", name, "--seed", str(1000 * self._seed + self._lives)]
             command += ["--address", self.operator.address, "--beacon", f"{BEACON[0]}:{BEACON[1]}"]
             if role in workers.TRAINERS:
-                assert self.spare_writers, "the tally table has no columns left for another trainer"
+                assert self.spare_writers, "the counter table has no columns left for another trainer"
                 command += ["--writer", str(self._writers)]
                 self._writers += 1
             self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
             self.workers[role].start()
         _await_ready([self.workers[role] for role in roles])
 
-    def dismiss(self, *roles: str) -> None:
+    def stop_workers(self, *roles: str) -> None:
         """Lets workers flush and leave."""
         leaving = [self.workers.pop(role) for role in roles]
         for worker in leaving:
@@ -102,8 +108,8 @@ class Cluster:
     def replace_leavers(self) -> None:
         """A worker leaves once it has reported lost updates. The load must not leave with it."""
         left = [role for role, worker in self.workers.items() if "leaving" in worker.log.read_text()]
-        self.dismiss(*left)
-        self.hire(*left)
+        self.stop_workers(*left)
+        self.start_workers(*left)
 
     def supervise(self, excused: Process | None = None) -> None:
         """Restarts nodes that have stopped by themselves, as any service manager would."""

@@ -1,4 +1,4 @@
-"""The stories that a run tells with `faults`, each ending with all of them healed.
+"""The scenarios that a run plays with `faults`, each ending with all of them healed.
 
 Within an episode at most one machine loses data, which is as much as promise 1 covers. Any number
 may lose power or network. Faults last from a moment to several seconds, so they fall on both sides
@@ -24,7 +24,7 @@ _LONG_S = 3.0
 
 
 class Episode:
-    """Every public method but `play` is a story. `draw` makes all its choices."""
+    """Every public method but `play` is a scenario. `draw` makes all its choices."""
 
     def __init__(self, cluster: Cluster, draw: random.Random) -> None:
         self._cluster, self._draw, self._faults = cluster, draw, Faults(cluster)
@@ -35,7 +35,7 @@ class Episode:
         self._may_exit: Process | None = None
 
     def play(self, name: str) -> None:
-        """Tells the story, then waits for full redundancy."""
+        """Plays the scenario, then waits for full redundancy."""
         cluster = self._cluster
         alone = {"worker": cluster.workers[self._role].name} if name.endswith("_worker") else {}
         with cluster.recorder.call("episode", name=name, **alone):
@@ -64,8 +64,8 @@ class Episode:
 
     def fail_over_twice(self) -> None:
         """The second server may be the first one's heir, and fail before it has a backup."""
-        self._hold_long(self._stumble(self._server))
-        self._hold(self._stumble(self._second))
+        self._hold_long(self._harmless_fault(self._server))
+        self._hold(self._harmless_fault(self._second))
 
     def pause_one_kill_another(self) -> None:
         with self._faults.pause(self._server):
@@ -159,29 +159,29 @@ class Episode:
     # Coordinators and etcd.
 
     def fail_coordinator(self) -> None:
-        with self._stumble(self._draw.choice(self._cluster.coordinators)):
-            self._hold(self._stumble(self._server))
+        with self._harmless_fault(self._draw.choice(self._cluster.coordinators)):
+            self._hold(self._harmless_fault(self._server))
 
     def fail_etcd(self) -> None:
         with ExitStack() as failed:
             for member in self._draw.sample(self._cluster.etcd, self._draw.randint(1, 3)):
-                failed.enter_context(self._stumble(member))
-            self._hold(self._stumble(self._server))
+                failed.enter_context(self._harmless_fault(member))
+            self._hold(self._harmless_fault(self._server))
 
     def lose_etcd_replies(self) -> None:
         with self._faults.lose_replies(self._cluster.etcd, self._cluster.coordinators):
-            self._hold_long(self._stumble(self._server))
+            self._hold_long(self._harmless_fault(self._server))
 
     def lose_control_plane(self) -> None:
         with self._faults.kill(*self._control), self._cluster.recorder.call("unwatched"):
             time.sleep(SLACK_S + 2)
 
     def lose_etcd_data(self) -> None:
-        """The one story in which the operator helps, as the runbook says."""
+        """The one scenario in which the operator helps, as the runbook says."""
         self._hold(self._faults.wipe(*self._cluster.etcd), 1.0)
         time.sleep(_LONG_S)
         self._cluster.operator.command("rewrite-map")
-        self._hold_long(self._stumble(self._server))
+        self._hold_long(self._harmless_fault(self._server))
 
     def outage(self) -> None:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
@@ -221,7 +221,7 @@ class Episode:
         with self._slow_copies(), ThreadPoolExecutor(1) as background:
             saving = background.submit(self._cluster.operator.checkpoint)
             self._wait(0.05)
-            self._hold(self._stumble(self._server))
+            self._hold(self._harmless_fault(self._server))
             saving.result()
 
     def fault_during_shard_moves(self) -> None:
@@ -230,7 +230,7 @@ class Episode:
         with self._slow_copies(), ThreadPoolExecutor(1) as background:
             draining = background.submit(operator.command, "drain", drained)
             self._strike_while_copying(self._server, self._second, *self._cluster.coordinators)
-            with suppress(CommandFailed):  # It may lose patience; the recovery must not.
+            with suppress(CommandFailed):  # It may time out; the recovery must not.
                 draining.result()
             operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
@@ -239,7 +239,7 @@ class Episode:
         self._cluster.operator.await_copying()
         self._wait(0.3)
         victim = self._draw.choice(candidates)
-        self._hold(self._stumble(victim, may_kill=victim is not keep_running))
+        self._hold(self._harmless_fault(victim, may_kill=victim is not keep_running))
 
     @contextmanager
     def _slow_copies(self) -> Iterator[None]:
@@ -250,7 +250,7 @@ class Episode:
             yield
 
     @contextmanager
-    def _stumble(self, node: Process, may_kill: bool = True) -> Iterator[None]:
+    def _harmless_fault(self, node: Process, may_kill: bool = True) -> Iterator[None]:
         """A fault that loses no data."""
         faults = self._faults
         choices = [faults.kill(node), faults.pause(node), faults.partition([node])]
@@ -269,4 +269,4 @@ class Episode:
         time.sleep(self._draw.uniform(0, longest_s))
 
 
-STORIES = [name for name in vars(Episode) if not name.startswith("_") and name != "play"]
+SCENARIOS = [name for name in vars(Episode) if not name.startswith("_") and name != "play"]

@@ -34,7 +34,7 @@ class Faults:
             self._cluster.recorder.note("death", name=worker.name)
             worker.stop()
             yield
-            self._cluster.hire(role)
+            self._cluster.start_workers(role)
 
     @contextmanager
     def pause(self, process: Process) -> Iterator[None]:
@@ -116,7 +116,7 @@ class Faults:
         with self._recorded("fill disk", [server]):
             disk.fill()
             yield
-            disk.make_room()
+            disk.free_space()
 
     def _data(self, server: Process) -> Path:
         return self._cluster.disks[server.name].data
@@ -154,17 +154,17 @@ class Faults:
 def _damage(path: Path, draw: random.Random) -> str:
     content = bytearray(path.read_bytes())
     # Files may be padded with zeros ahead of use, and damage there would test nothing.
-    place = int(draw.random() * len(content.rstrip(b"\0")))
+    offset = int(draw.random() * len(content.rstrip(b"\0")))
     how = draw.choice(["flip", "flip", "zero", "cut", "delete"])
     match how:
         case "flip":
-            content[place] ^= 1 << draw.randrange(8)
+            content[offset] ^= 1 << draw.randrange(8)
         case "zero":
-            content[place : place + 4096] = bytes(len(content[place : place + 4096]))
+            content[offset : offset + 4096] = bytes(len(content[offset : offset + 4096]))
         case "cut":
-            del content[place:]
+            del content[offset:]
         case "delete":
             path.unlink()
             return how
     path.write_bytes(content)
-    return f"{how} at {place} of"
+    return f"{how} at {offset} of"

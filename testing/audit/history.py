@@ -25,32 +25,32 @@ class Staircase:
     _TICKS_A_SECOND = 1e6
 
     def __init__(self, keys: Array, times: Array, values: Array, calls: Array) -> None:
-        places = self._place(keys, times)
-        order = np.argsort(places, kind="stable")
+        positions = self._position(keys, times)
+        order = np.argsort(positions, kind="stable")
         keys, values = keys[order], values[order].astype(np.int64)
         lifted = values + (keys << 40)  # So that one running maximum starts anew at each key.
         rises = np.diff(np.maximum.accumulate(lifted), prepend=-1) > 0
         # The leading step of key -1 answers questions that come before all others.
-        self._places = np.append(-1, places[order][rises])
+        self._positions = np.append(-1, positions[order][rises])
         self._keys = np.append(-1, keys[rises])
         self._values = np.append(0, values[rises])
         self._calls = np.append(-1, calls[order][rises])
 
     def before(self, keys: Array, times: Array) -> tuple[Array, Array]:
         """The highest values strictly before `times` and the calls that set them, or 0 and -1."""
-        step = np.searchsorted(self._places, self._place(keys, times)) - 1
+        step = np.searchsorted(self._positions, self._position(keys, times)) - 1
         found = self._keys[step] == keys
         return np.where(found, self._values[step], 0), np.where(found, self._calls[step], -1)
 
     @classmethod
-    def _place(cls, keys: Array, times: Array) -> Array:
+    def _position(cls, keys: Array, times: Array) -> Array:
         ticks = (np.clip(times, 0, NEVER) * cls._TICKS_A_SECOND).astype(np.int64)
         return np.asarray((keys.astype(np.int64) << 41) + ticks)
 
 
 @dataclass
 class Served:
-    """Rows of the tally table that calls returned, one line each."""
+    """Rows of the counter table that calls returned, one entry each."""
 
     call: Array
     who: Array
@@ -67,14 +67,14 @@ class Served:
 
 @dataclass
 class Updates:
-    """One writer's updates that did not raise, one line for each row of each call."""
+    """One writer's updates that did not raise, one entry for each row of each call."""
 
     who: str
     column: int
     call: Array
     row: Array
     count: Array
-    """This update's place among the writer's updates to its row, from 1."""
+    """This update's position among the writer's updates to its row, from 1."""
     tag: Array
     """The sum of their tags so far."""
     begun: Array
@@ -106,7 +106,7 @@ class History:
         return [call for call in self.calls if call.kind in kinds]
 
     def setting(self, name: str, who: Array) -> Array:
-        """A worker's setting, for each line of `who`."""
+        """A worker's setting, for each entry of `who`."""
         return np.array([self.settings.get(each, {}).get(name, 0) for each in self.names])[who]
 
     @cached_property
@@ -127,7 +127,7 @@ class History:
         columns = {who: settings["writer"] for who, settings in self.settings.items()}
         return [self._updates(who, column) for who, column in columns.items() if column is not None]
 
-    def vouched_until(self, who: str) -> float:
+    def flushed_until(self, who: str) -> float:
         """The index of the last call of `who` whose updates it cannot have reported lost."""
         last_flush = -1
         for index, call in self._made_by(who):
@@ -142,7 +142,7 @@ class History:
 
     def _served(self, wanted: Callable[[Call], bool]) -> Served:
         chosen = [i for i, call in enumerate(self.calls) if call.error is None and wanted(call)]
-        call, row, version = self._lines(chosen, "rows", "versions")
+        call, row, version = self._entries(chosen, "rows", "versions")
         nothing = np.zeros((0, 2 * oracle.WRITERS), np.float32)
         values = np.concatenate([nothing, *(self.calls[i].data["values"] for i in chosen)])
         values = np.nan_to_num(values, nan=-1, posinf=-1, neginf=-1)  # Negative is refuted too.
@@ -155,13 +155,13 @@ class History:
         mine = list(self._made_by(who))
         chosen = [i for i, call in mine if call.kind == "update" and call.error in (None, OPEN)]
         flushes = [i for i, call in mine if call.kind == "flush" and call.error is None]
-        call, row, tag = self._lines(chosen, "rows", "tags")
+        call, row, tag = self._entries(chosen, "rows", "tags")
         order = np.argsort(row, kind="stable")
         call, row, tag = call[order], row[order], tag[order]
         first = np.searchsorted(row, row)
         total = np.cumsum(tag)
         flush = np.array([*flushes, -1])[np.searchsorted(flushes, call)]
-        vouched = call <= self.vouched_until(who)
+        vouched = call <= self.flushed_until(who)
         return Updates(
             who,
             column,
@@ -175,8 +175,8 @@ class History:
             flushed=np.where(vouched & (flush >= 0), self.latest[flush], NEVER),
         )
 
-    def _lines(self, chosen: list[int], *fields: str) -> list[Array]:
-        """The calls' indices and `fields`, with one line for each row of each call."""
+    def _entries(self, chosen: list[int], *fields: str) -> list[Array]:
+        """The calls' indices and `fields`, with one entry for each row of each call."""
         data = [self.calls[index].data for index in chosen]
         call = np.repeat(np.array(chosen, np.int64), [len(each["rows"]) for each in data])
         nothing = np.zeros(0, np.int64)

@@ -161,7 +161,7 @@ class Disk:
                 return
         raise RuntimeError(f"could not shrink {self._mount}")
 
-    def make_room(self) -> None:
+    def free_space(self) -> None:
         _run(f"mount -o remount,size={_DISK_BYTES} {self._mount}")
 
 

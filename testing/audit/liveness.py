@@ -76,7 +76,7 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
 
 def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -> None:
     """In an outage one server is down and nothing fails over. The sentry must still get rows."""
-    patrols = [call for call in calls if history.settings[call.who]["job"] == "patrol"]
+    patrols = [call for call in calls if history.settings[call.who]["job"] == "probe_shards"]
     for outage in history.of("outage"):
         during = [c for c in patrols if outage.earliest < c.earliest and c.latest < outage.latest]
         failed = next((call for call in during if call.error), None)

@@ -1,6 +1,6 @@
 """Two tables whose rows tell their own history.
 
-In the **tally** table (SGD at rate 1, rows start at zero) every writer owns two columns. An update
+In the **counter** table (SGD at rate 1, rows start at zero) every writer owns two columns. An update
 adds 1 to the writer's *count* and a small random number to its *tag*. So a row says how many of each
 writer's updates it holds, and a loss that hides behind a duplicate still spoils the tag. All sums
 stay far below 2^24, where f32 is exact.
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 WRITERS = 12
 """The most writers in a run. A restarted worker is a new writer."""
-TALLY_ROWS = 1024
+COUNTER_ROWS = 1024
 HOT_ROWS = 16
 BULK_ROWS = 50_000
 BULK_DIM = 32
@@ -25,7 +25,7 @@ BULK_DIM = 32
 
 @dataclass(frozen=True)
 class Bounds:
-    """What the tally table is created with."""
+    """What the counter table is created with."""
 
     read_bound: int
     write_bound: int
@@ -38,8 +38,8 @@ def ids(rows: NDArray[np.int64]) -> NDArray[np.uint64]:
     return np.where(rows == 1, np.uint64(2**64 - 1), scattered)
 
 
-def tally_gradients(rows: NDArray[np.int64], tags: NDArray[np.int64], writer: int) -> NDArray[np.float32]:
-    """One line for each of `rows`. A repeated row is one update: only its first line counts."""
+def counter_gradients(rows: NDArray[np.int64], tags: NDArray[np.int64], writer: int) -> NDArray[np.float32]:
+    """One gradient for each of `rows`. A repeated row is one update: only its first gradient counts."""
     gradients = np.zeros((len(rows), 2 * WRITERS), np.float32)
     gradients[np.unique(rows, return_index=True)[1], writer] = -1
     gradients[:, WRITERS + writer] = -tags

@@ -58,9 +58,9 @@ class Recorder:
         flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND
         self._file = os.open(directory / f"{who}.record", flags, 0o644)
         self._numbers = itertools.count()
-        soundings = clocks.soundings(beacon)
-        self._write("sounding", next(soundings))
-        threading.Thread(target=self._keep_sounding, args=(soundings,), daemon=True).start()
+        probes = clocks.probes(beacon)
+        self._write("probe", next(probes))
+        threading.Thread(target=self._keep_probing, args=(probes,), daemon=True).start()
 
     @contextmanager
     def call(self, kind: str, **sent: Any) -> Iterator[dict[str, Any]]:
@@ -81,9 +81,9 @@ class Recorder:
         with self.call(kind, **facts):
             pass
 
-    def _keep_sounding(self, soundings: Iterator[clocks.Sounding]) -> None:
-        for sounding in soundings:
-            self._write("sounding", sounding)
+    def _keep_probing(self, probes: Iterator[clocks.ClockProbe]) -> None:
+        for probe in probes:
+            self._write("probe", probe)
 
     def _write(self, *entry: Any) -> None:
         entry_bytes = pickle.dumps(entry)
@@ -98,11 +98,11 @@ def load(directory: Path) -> list[Call]:
 
 def _load_one(path: Path) -> list[Call]:
     calls: dict[int, Call] = {}
-    soundings = []
+    probes = []
     for entry in _entries(path):
         match entry:
-            case ("sounding", sounding):
-                soundings.append(sounding)
+            case ("probe", probe):
+                probes.append(probe)
             case ("begin", number, kind, now, sent):
                 calls[number] = Call(path.stem, kind, now, data=sent)
             case ("end", number, error, now, got):
@@ -110,8 +110,8 @@ def _load_one(path: Path) -> list[Call]:
                 calls[number].data.update(got)
     if not calls:
         return []
-    earliest, _ = clocks.bracket(soundings, np.array([call.begin for call in calls.values()]))
-    _, latest = clocks.bracket(soundings, np.array([call.end for call in calls.values()]))
+    earliest, _ = clocks.bracket(probes, np.array([call.begin for call in calls.values()]))
+    _, latest = clocks.bracket(probes, np.array([call.end for call in calls.values()]))
     for call, low, high in zip(calls.values(), earliest, latest, strict=True):
         call.earliest, call.latest = float(low), min(float(high), NEVER)
     return list(calls.values())

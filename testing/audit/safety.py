@@ -33,12 +33,12 @@ def check(history: History, verdict: Verdict) -> None:
 def holds_at_least(
     verdict: Verdict, promise: str, claim: str, writer: Updates, served: Served, due: tuple[Array, Array]
 ) -> None:
-    """Each line of `served` must hold as many of the writer's updates as are `due`."""
+    """Each entry of `served` must hold as many of the writer's updates as are `due`."""
     least, witness = due
     held = served.counts[:, writer.column]
 
-    def why(line: int) -> str:
-        return f"it holds {held[line]:g} updates by {writer.who}, and must hold {least[line]}"
+    def why(i: int) -> str:
+        return f"it holds {held[i]:g} updates by {writer.who}, and must hold {least[i]}"
 
     verdict.rows(promise, claim, served, held < least, why, witness)
 
@@ -58,7 +58,7 @@ def _nothing_extra(verdict: Verdict, promise: str, writer: Updates, served: Serv
         "a row holds no more updates than were accepted",
         served,
         held > most,
-        lambda line: f"it holds {held[line]:g} updates by {writer.who}, who had made {most[line]}",
+        lambda i: f"it holds {held[i]:g} updates by {writer.who}, who had made {most[i]}",
         witness,
     )
     # Only a row that holds all the updates so far is known to hold particular ones.
@@ -68,7 +68,7 @@ def _nothing_extra(verdict: Verdict, promise: str, writer: Updates, served: Serv
         "a row holds the very gradients that were sent",
         served,
         ((held == most) & (tag != full)) | ((held < most) & (tag >= full)),
-        lambda line: f"the tags of {writer.who} sum to {tag[line]:g}; it had sent {full[line]}",
+        lambda i: f"the tags of {writer.who} sum to {tag[i]:g}; it had sent {full[i]}",
         witness,
     )
 
@@ -95,7 +95,7 @@ def _accounts_balance(history: History, verdict: Verdict, writer: Updates) -> No
     if calls[-1].kind != "flush" or calls[-1].error:
         return
     for read in history.of("read"):
-        whole = read.error is None and len(read.data["rows"]) == oracle.TALLY_ROWS
+        whole = read.error is None and len(read.data["rows"]) == oracle.COUNTER_ROWS
         if whole and calls[-1].latest < read.earliest and read.latest < history.ends:
             applied = read.data["values"][:, writer.column].sum()
             broken = not accepted - refused - unknown <= applied <= accepted - refused
@@ -110,7 +110,7 @@ def _versions_match_values(verdict: Verdict, promise: str, reads: Served) -> Non
         "a row's version is the number of updates in its values",
         reads,
         (total != reads.version) | _garbled(reads),
-        lambda line: f"the counts add up to {total[line]:g}; the tags are {reads.tags[line]}",
+        lambda i: f"the counts add up to {total[i]:g}; the tags are {reads.tags[i]}",
     )
 
 
@@ -123,7 +123,7 @@ def _lookups_are_whole(history: History, verdict: Verdict) -> None:
         "a served row's values belong to its version",
         lookups,
         (lookups.version < others) | (lookups.version > total) | _garbled(lookups),
-        lambda line: f"the version must lie between {others[line]:g} and {total[line]:g}",
+        lambda i: f"the version must lie between {others[i]:g} and {total[i]:g}",
     )
 
 
@@ -134,7 +134,7 @@ def _garbled(served: Served) -> Array:
 
 
 def _by_others(history: History, lookups: Served) -> Array:
-    """How many of the updates in each line are not the worker's own, so came from the shard."""
+    """How many of the updates in each entry are not the worker's own, so came from the shard."""
     total = lookups.counts.sum(axis=1)
     for writer in history.writers:
         own = lookups.who == history.names.index(writer.who)
@@ -164,8 +164,8 @@ def _read_bound(history: History, verdict: Verdict) -> None:
     bound = history.setting("read_bound", lookups.who)
     stale = lookups.version < reached - bound
 
-    def why(line: int) -> str:
-        return f"v is at least {reached[line]}, and R is {bound[line]}"
+    def why(i: int) -> str:
+        return f"v is at least {reached[i]}, and R is {bound[i]}"
 
     verdict.rows("4", "a lookup is at most R behind", lookups, stale, why, witness)
     default = ~lookups.counts.any(axis=1) & (stale | (lookups.version > 0))
@@ -207,14 +207,14 @@ def _lookups_never_go_back(history: History, verdict: Verdict) -> None:
         "the versions served to one worker never fall",
         lookups,
         lookups.version < highest,
-        lambda line: f"the same worker had been served version {highest[line]}",
+        lambda i: f"the same worker had been served version {highest[i]}",
         witness,
     )
 
 
 def _own_updates_show_once(history: History, verdict: Verdict, writer: Updates) -> None:
     own = history.lookups.who == history.names.index(writer.who)
-    lookups = history.lookups.where(own & (history.lookups.call < history.vouched_until(writer.who)))
+    lookups = history.lookups.where(own & (history.lookups.call < history.flushed_until(writer.who)))
     made, asked = _in_program_order(writer.call), _in_program_order(lookups.call)
     count, witness = writer.counts_by(made).before(lookups.row, asked)
     tag, _ = Staircase(writer.row, made, writer.tag, writer.call).before(lookups.row, asked)
@@ -224,16 +224,16 @@ def _own_updates_show_once(history: History, verdict: Verdict, writer: Updates) 
         "a worker sees each of its own updates once",
         lookups,
         (held != count) | (held_tag != tag),
-        lambda line: (
-            f"it holds {held[line]:g} of the worker's updates with tag {held_tag[line]:g}; "
-            f"the worker had made {count[line]} with tag {tag[line]}"
+        lambda i: (
+            f"it holds {held[i]:g} of the worker's updates with tag {held_tag[i]:g}; "
+            f"the worker had made {count[i]} with tag {tag[i]}"
         ),
         witness,
     )
 
 
 def _worker_and_row(served: Served) -> Array:
-    return np.asarray(served.who * oracle.TALLY_ROWS + served.row)
+    return np.asarray(served.who * oracle.COUNTER_ROWS + served.row)
 
 
 def _in_program_order(calls: Array) -> Array:
@@ -300,9 +300,9 @@ def _bulk_versions(history: History) -> tuple[Staircase, Staircase]:
 
 def _count_up(batches: list[tuple[float, Array]]) -> Staircase:
     totals = np.zeros(oracle.BULK_ROWS, np.int64)
-    lines = [(totals[:0], totals[:0], totals[:0])]
+    parts = [(totals[:0], totals[:0], totals[:0])]
     for time, rows in sorted(batches, key=lambda batch: batch[0]):
         totals[rows] += 1
-        lines.append((rows, np.full(len(rows), time), totals[rows]))
-    keys, times, values = map(np.concatenate, zip(*lines, strict=True))
+        parts.append((rows, np.full(len(rows), time), totals[rows]))
+    keys, times, values = map(np.concatenate, zip(*parts, strict=True))
     return Staircase(keys, times, values, calls=np.full(len(keys), -1))

@@ -55,19 +55,19 @@ class Verdict:
         why: Callable[[int], str],
         witness: Array | None = None,
     ) -> None:
-        """Notes a test of `claim` on each line of `served`, against the call in `witness`."""
+        """Notes a test of `claim` on each entry of `served`, against the call in `witness`."""
         rule = self._rule(promise, claim, checked=len(broken), broken=int(broken.sum()))
         if not broken.any():
             return
-        line = int(np.where(broken, served.latest, np.inf).argmin())
-        indices = [served.call[line]]
-        if witness is not None and witness[line] >= 0:
-            indices.insert(0, witness[line])
-        row = served.row[line : line + 1]
-        counts = " ".join(f"{count:g}" for count in served.counts[line])
-        shown = f"row {row[0]} (id {oracle.ids(row)[0]}) came at version {served.version[line]}"
+        i = int(np.where(broken, served.latest, np.inf).argmin())
+        indices = [served.call[i]]
+        if witness is not None and witness[i] >= 0:
+            indices.insert(0, witness[i])
+        row = served.row[i : i + 1]
+        counts = " ".join(f"{count:g}" for count in served.counts[i])
+        shown = f"row {row[0]} (id {oracle.ids(row)[0]}) came at version {served.version[i]}"
         calls = [self._history.calls[index] for index in indices]
-        self._offer(rule, calls, f"{shown} with counts [{counts}]\n{why(line)}")
+        self._offer(rule, calls, f"{shown} with counts [{counts}]\n{why(i)}")
 
     def total(self, promise: str) -> tuple[int, int]:
         """How many tests a promise met, and how many it failed."""

@@ -22,7 +22,7 @@ Rows = NDArray[np.int64]
 _BATCH = 24
 _BULK_BATCH = 512
 _LONGER_THAN_ANY_WRITE_BOUND = 20
-_PATIENCE_S = 90.0
+_TIMEOUT_S = 90.0
 
 
 @dataclass(frozen=True)
@@ -42,17 +42,17 @@ ROLES = {
     "cramped": Role("train", cache_bytes=1 << 14, max_read_delay=1.0, timeout=20.0),
     "strict": Role("train", max_read_delay=0.0),
     "uncached": Role("train", cache_bytes=0),
-    "reader": Role("browse", timeout=1.0),
+    "reader": Role("read_cached", timeout=1.0),
     "observer": Role("observe", pause_s=0.04),
-    "sentry": Role("patrol", timeout=0.2, max_read_delay=0.0),
-    "bulk": Role("haul", pause_s=0.05, cache_bytes=0),
+    "sentry": Role("probe_shards", timeout=0.2, max_read_delay=0.0),
+    "bulk": Role("train_bulk", pause_s=0.05, cache_bytes=0),
 }
 TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
 
 
-def open_tally(client: embank.Client, bounds: oracle.Bounds, **own: Any) -> embank.Table:
+def open_counter(client: embank.Client, bounds: oracle.Bounds, **own: Any) -> embank.Table:
     optimizer, dim = embank.Sgd(lr=1.0), 2 * oracle.WRITERS
-    return client.table("tally", dim=dim, optimizer=optimizer, init=embank.Zeros(), **asdict(bounds), **own)
+    return client.table("counter", dim=dim, optimizer=optimizer, init=embank.Zeros(), **asdict(bounds), **own)
 
 
 def open_bulk(client: embank.Client, **own: Any) -> embank.Table:
@@ -62,16 +62,18 @@ def open_bulk(client: embank.Client, **own: Any) -> embank.Table:
 
 def read_everything(recorder: Recorder, address: str, bounds: oracle.Bounds, **facts: Any) -> None:
     """Records both tables whole, as a new client finds them."""
-    with embank.connect(address, timeout=_PATIENCE_S) as client:
-        _fetch(recorder, "read", open_tally(client, bounds), np.arange(oracle.TALLY_ROWS), **facts)
+    with embank.connect(address, timeout=_TIMEOUT_S) as client:
+        _fetch(recorder, "read", open_counter(client, bounds), np.arange(oracle.COUNTER_ROWS), **facts)
         _fetch(recorder, "bulk read", open_bulk(client), np.arange(oracle.BULK_ROWS), **facts)
 
 
 class Worker:
-    """One client in one role. `writer` picks a trainer's columns; `haste` divides its pauses."""
+    """One client in one role. `writer` picks a trainer's columns; `load_factor` divides its pauses."""
 
-    def __init__(self, recorder: Recorder, role: Role, writer: int | None, seed: int, haste: float) -> None:
-        self._recorder, self._role, self._writer, self._haste = recorder, role, writer, haste
+    def __init__(
+        self, recorder: Recorder, role: Role, writer: int | None, seed: int, load_factor: float
+    ) -> None:
+        self._recorder, self._role, self._writer, self._load_factor = recorder, role, writer, load_factor
         self._random = np.random.default_rng(seed)
         self._idle = self._leaving = False
         self._steps = 0
@@ -91,7 +93,7 @@ class Worker:
                     self._steps += 1
                     with suppress(embank.Unavailable, embank.HistoryChanged):
                         getattr(self, self._role.job)()
-                time.sleep(self._random.uniform(0, 2 * self._role.pause_s / self._haste))
+                time.sleep(self._random.uniform(0, 2 * self._role.pause_s / self._load_factor))
         signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Python drops its handlers as it exits.
         print("leaving", flush=True)
         while True:
@@ -126,7 +128,7 @@ class Worker:
         elif chance < 0.08:
             _fetch(self._recorder, "read", self._table, self._next_rows)
 
-    def browse(self) -> None:
+    def read_cached(self) -> None:
         """Never writes, so no acknowledgement refreshes its copies; and naps on a prefetch."""
         rows = self._draw()
         if self._random.random() < 0.01:
@@ -139,14 +141,14 @@ class Worker:
 
     def observe(self) -> None:
         """Reads the hot rows, and the rest in turn, from the shards."""
-        turn = (self._steps * 48 + np.arange(48)) % oracle.TALLY_ROWS
+        turn = (self._steps * 48 + np.arange(48)) % oracle.COUNTER_ROWS
         _fetch(self._recorder, "read", self._table, np.union1d(np.arange(oracle.HOT_ROWS), turn))
 
-    def patrol(self) -> None:
+    def probe_shards(self) -> None:
         """Asks for one row at a time, so that each call needs just one shard."""
-        _fetch(self._recorder, "lookup", self._table, np.array([self._steps % oracle.TALLY_ROWS]))
+        _fetch(self._recorder, "lookup", self._table, np.array([self._steps % oracle.COUNTER_ROWS]))
 
-    def haul(self) -> None:
+    def train_bulk(self) -> None:
         """Makes one Adagrad step on many rows of the bulk table, and samples the result."""
         rows = self._random.choice(oracle.BULK_ROWS, _BULK_BATCH, replace=False)
         with self._recorder.call("bulk lookup"):
@@ -164,13 +166,13 @@ class Worker:
             "flush_interval": role.flush_interval,
             "cache_bytes": role.cache_bytes,
         }
-        deadline = time.monotonic() + _PATIENCE_S
+        deadline = time.monotonic() + _TIMEOUT_S
         while True:
             try:
                 self._client = embank.connect(address, timeout=role.timeout)
-                if role.job == "haul":
+                if role.job == "train_bulk":
                     return open_bulk(self._client, **own)
-                return open_tally(self._client, bounds, **own)
+                return open_counter(self._client, bounds, **own)
             except embank.Unavailable:
                 if time.monotonic() > deadline:
                     raise
@@ -179,15 +181,15 @@ class Worker:
         """Hot rows that all workers fight over, warm ones that drift, and cold ones."""
         third = _BATCH // 3
         hot = self._random.integers(0, oracle.HOT_ROWS, third)
-        warm = (self._steps // 16 + self._random.integers(0, 64, third)) % oracle.TALLY_ROWS
-        cold = self._random.integers(0, oracle.TALLY_ROWS, third)
+        warm = (self._steps // 16 + self._random.integers(0, 64, third)) % oracle.COUNTER_ROWS
+        cold = self._random.integers(0, oracle.COUNTER_ROWS, third)
         return np.concatenate([hot, warm, cold])
 
     def _update(self, rows: Rows, spoiled: bool = False) -> None:
         assert self._writer is not None
         tags = self._random.integers(1, 16, len(rows))
-        gradients = oracle.tally_gradients(rows, tags, self._writer)
-        if spoiled:  # The call must raise, and accept none of the good lines before this one.
+        gradients = oracle.counter_gradients(rows, tags, self._writer)
+        if spoiled:  # The call must raise, and accept none of the good rows before this one.
             gradients[-1, -1] = np.nan
         distinct, inverse = np.unique(rows, return_inverse=True)
         sums = np.bincount(inverse, tags).astype(np.int64)
@@ -200,11 +202,11 @@ class Worker:
             got["acknowledged"] = self._table.stats().updates_acknowledged
 
     def _flush_patiently(self) -> None:
-        deadline = time.monotonic() + _PATIENCE_S
+        deadline = time.monotonic() + _TIMEOUT_S
         while time.monotonic() < deadline:
             with suppress(embank.Unavailable):
                 return self._flush()
-        raise TimeoutError(f"no flush succeeded in {_PATIENCE_S} s")
+        raise TimeoutError(f"no flush succeeded in {_TIMEOUT_S} s")
 
 
 def _fetch(recorder: Recorder, kind: str, table: embank.Table, rows: Rows, **facts: Any) -> None:

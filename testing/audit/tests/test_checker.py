@@ -29,7 +29,7 @@ class Story:
             "flush_interval": 9,
             "timeout": 5,
         }
-        for who, writer, job in [("ann", 0, "train"), ("bob", None, "patrol"), ("cat", None, "")]:
+        for who, writer, job in [("ann", 0, "train"), ("bob", None, "probe_shards"), ("cat", None, "")]:
             self.add(who, "start", writer=writer, job=job, **shared)
 
     def add(self, who: str, kind: str, seconds: float = 0.01, error: str | None = None, **data: Any) -> Call:
@@ -59,173 +59,173 @@ class Story:
         return verdict
 
 
-def a_flushed_update_is_lost(story: Story, wrong: bool) -> str:
-    story.update(2, flush=True)
-    story.serve("bob", "read", 2 - wrong)
+def a_flushed_update_is_lost(scenario: Story, wrong: bool) -> str:
+    scenario.update(2, flush=True)
+    scenario.serve("bob", "read", 2 - wrong)
     return "1"
 
 
-def an_update_is_applied_twice(story: Story, wrong: bool) -> str:
-    story.update()
-    story.serve("bob", "read", 1 + wrong)
+def an_update_is_applied_twice(scenario: Story, wrong: bool) -> str:
+    scenario.update()
+    scenario.serve("bob", "read", 1 + wrong)
     return "2"
 
 
-def a_duplicate_hides_a_loss(story: Story, wrong: bool) -> str:
-    story.update(2, flush=True)
-    story.serve("bob", "read", 2, tag=2 * TAG + wrong)
+def a_duplicate_hides_a_loss(scenario: Story, wrong: bool) -> str:
+    scenario.update(2, flush=True)
+    scenario.serve("bob", "read", 2, tag=2 * TAG + wrong)
     return "2"
 
 
-def an_update_that_raised_is_applied(story: Story, wrong: bool) -> str:
-    story.update(error="Unavailable" if wrong else OPEN)
-    story.calls[-1].end += 5
-    story.serve("bob", "read", 1)
+def an_update_that_raised_is_applied(scenario: Story, wrong: bool) -> str:
+    scenario.update(error="Unavailable" if wrong else OPEN)
+    scenario.calls[-1].end += 5
+    scenario.serve("bob", "read", 1)
     return "2"
 
 
-def a_refused_update_is_applied(story: Story, wrong: bool) -> str:
-    story.update(2)
-    story.add("ann", "flush", error="UpdatesLost", refused=int(wrong), unknown=int(not wrong))
-    story.add("ann", "flush", acknowledged=1)
-    read = story.serve("bob", "read", 2)
-    only = (np.arange(oracle.TALLY_ROWS) == ROW).astype(np.int64)
+def a_refused_update_is_applied(scenario: Story, wrong: bool) -> str:
+    scenario.update(2)
+    scenario.add("ann", "flush", error="UpdatesLost", refused=int(wrong), unknown=int(not wrong))
+    scenario.add("ann", "flush", acknowledged=1)
+    read = scenario.serve("bob", "read", 2)
+    only = (np.arange(oracle.COUNTER_ROWS) == ROW).astype(np.int64)
     values = only[:, None] * read.data["values"]
-    read.data.update(rows=np.arange(oracle.TALLY_ROWS), versions=2 * only, values=values)
+    read.data.update(rows=np.arange(oracle.COUNTER_ROWS), versions=2 * only, values=values)
     return "2"
 
 
-def a_version_parts_from_its_values(story: Story, wrong: bool) -> str:
-    story.update(2)
-    story.serve("bob", "read", 1, version=1 + wrong)
+def a_version_parts_from_its_values(scenario: Story, wrong: bool) -> str:
+    scenario.update(2)
+    scenario.serve("bob", "read", 1, version=1 + wrong)
     return "3"
 
 
-def optimizer_state_parts_from_its_values(story: Story, wrong: bool) -> str:
+def optimizer_state_parts_from_its_values(scenario: Story, wrong: bool) -> str:
     for _ in range(2):
-        story.add("cat", "bulk update", rows=ROW)
-        story.add("cat", "flush")
+        scenario.add("cat", "bulk update", rows=ROW)
+        scenario.add("cat", "flush")
     value = 2.0 if wrong else 1 + 0.5**0.5
-    story.add("cat", "bulk read", rows=ROW, versions=np.array([2]), values=np.full((1, 2), value))
+    scenario.add("cat", "bulk read", rows=ROW, versions=np.array([2]), values=np.full((1, 2), value))
     return "3"
 
 
-def a_copy_outlives_its_max_read_delay(story: Story, wrong: bool) -> str:
-    story.update(6, flush=True)
-    story.now += 1.1 if wrong else 0.9
-    story.serve("bob", "lookup", 1)
+def a_copy_outlives_its_max_read_delay(scenario: Story, wrong: bool) -> str:
+    scenario.update(6, flush=True)
+    scenario.now += 1.1 if wrong else 0.9
+    scenario.serve("bob", "lookup", 1)
     return "4"
 
 
-def a_worker_ignores_what_it_was_told(story: Story, wrong: bool) -> str:
-    story.update(6, flush=True)
-    story.serve("bob" if wrong else "cat", "read", 6)
-    story.serve("bob", "lookup", 1)
+def a_worker_ignores_what_it_was_told(scenario: Story, wrong: bool) -> str:
+    scenario.update(6, flush=True)
+    scenario.serve("bob" if wrong else "cat", "read", 6)
+    scenario.serve("bob", "lookup", 1)
     return "4"
 
 
-def a_worker_holds_too_many_updates(story: Story, wrong: bool) -> str:
-    story.update(2 + wrong)
-    story.serve("bob", "read", 0)
+def a_worker_holds_too_many_updates(scenario: Story, wrong: bool) -> str:
+    scenario.update(2 + wrong)
+    scenario.serve("bob", "read", 0)
     return "5"
 
 
-def a_worker_holds_an_update_too_long(story: Story, wrong: bool) -> str:
-    story.update()
-    story.add("operator", "episode", seconds=20, **({"worker": "cat"} if wrong else {}))
-    story.serve("bob", "read", 0)
+def a_worker_holds_an_update_too_long(scenario: Story, wrong: bool) -> str:
+    scenario.update()
+    scenario.add("operator", "episode", seconds=20, **({"worker": "cat"} if wrong else {}))
+    scenario.serve("bob", "read", 0)
     return "5"
 
 
-def a_default_row_is_served(story: Story, wrong: bool) -> str:
-    story.update(6, flush=True)
-    story.now += 2
-    story.serve("bob", "lookup", 0 if wrong else 2)
+def a_default_row_is_served(scenario: Story, wrong: bool) -> str:
+    scenario.update(6, flush=True)
+    scenario.now += 2
+    scenario.serve("bob", "lookup", 0 if wrong else 2)
     return "46"
 
 
-def a_call_outlasts_its_timeout(story: Story, wrong: bool) -> str:
-    story.add("bob", "lookup", seconds=9 if wrong else 5, error="Unavailable")
+def a_call_outlasts_its_timeout(scenario: Story, wrong: bool) -> str:
+    scenario.add("bob", "lookup", seconds=9 if wrong else 5, error="Unavailable")
     return "6"
 
 
-def a_call_gives_up_early(story: Story, wrong: bool) -> str:
-    story.add("bob", "lookup", seconds=1 if wrong else 5, error="Unavailable")
+def a_call_gives_up_early(scenario: Story, wrong: bool) -> str:
+    scenario.add("bob", "lookup", seconds=1 if wrong else 5, error="Unavailable")
     return "6"
 
 
-def one_shard_takes_the_others_down(story: Story, wrong: bool) -> str:
-    story.add("operator", "outage").latest += 60
-    story.add("bob", "lookup", seconds=5, error="Unavailable")
-    story.serve("bob", "lookup", 0, seconds=5, error="Unavailable" if wrong else None)
+def one_shard_takes_the_others_down(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "outage").latest += 60
+    scenario.add("bob", "lookup", seconds=5, error="Unavailable")
+    scenario.serve("bob", "lookup", 0, seconds=5, error="Unavailable" if wrong else None)
     return "6"
 
 
-def a_shard_goes_back(story: Story, wrong: bool) -> str:
-    story.update(2)
-    story.serve("bob", "lookup", 2)
-    story.serve("cat", "read", 2 - wrong)
+def a_shard_goes_back(scenario: Story, wrong: bool) -> str:
+    scenario.update(2)
+    scenario.serve("bob", "lookup", 2)
+    scenario.serve("cat", "read", 2 - wrong)
     return "7"
 
 
-def a_worker_is_served_an_older_version(story: Story, wrong: bool) -> str:
-    story.update(2)
-    story.serve("bob", "lookup", 2)
-    story.serve("bob" if wrong else "cat", "lookup", 1)
+def a_worker_is_served_an_older_version(scenario: Story, wrong: bool) -> str:
+    scenario.update(2)
+    scenario.serve("bob", "lookup", 2)
+    scenario.serve("bob" if wrong else "cat", "lookup", 1)
     return "7"
 
 
-def a_worker_misses_its_own_update(story: Story, wrong: bool) -> str:
-    story.update(2)
-    story.serve("ann", "lookup", 2 - wrong, version=0)
+def a_worker_misses_its_own_update(scenario: Story, wrong: bool) -> str:
+    scenario.update(2)
+    scenario.serve("ann", "lookup", 2 - wrong, version=0)
     return "7"
 
 
-def a_checkpoint_misses_an_update(story: Story, wrong: bool) -> str:
-    story.update(flush=True)
-    story.add("operator", "checkpoint", name="one")
-    story.update(flush=True)
-    story.add("operator", "restore", name="one")
-    story.serve("operator", "read", 1 - wrong, name="one")
+def a_checkpoint_misses_an_update(scenario: Story, wrong: bool) -> str:
+    scenario.update(flush=True)
+    scenario.add("operator", "checkpoint", name="one")
+    scenario.update(flush=True)
+    scenario.add("operator", "restore", name="one")
+    scenario.serve("operator", "read", 1 - wrong, name="one")
     return "8"
 
 
-def a_retry_crosses_a_restore(story: Story, wrong: bool) -> str:
-    story.add("operator", "checkpoint", name="one")
-    story.update()
-    story.add("operator", "restore", name="one")
-    story.serve("operator", "read", int(wrong), name="one")
+def a_retry_crosses_a_restore(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "checkpoint", name="one")
+    scenario.update()
+    scenario.add("operator", "restore", name="one")
+    scenario.serve("operator", "read", int(wrong), name="one")
     return "8"
 
 
-def a_copy_crosses_a_restore(story: Story, wrong: bool) -> str:
-    story.add("operator", "restore", name="one")
-    story.now += 2
-    story.serve("bob", "lookup", 0, error=None if wrong else "HistoryChanged")
+def a_copy_crosses_a_restore(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "restore", name="one")
+    scenario.now += 2
+    scenario.serve("bob", "lookup", 0, error=None if wrong else "HistoryChanged")
     return "8"
 
 
-def a_worker_waits_for_another(story: Story, wrong: bool) -> str:
-    story.add("operator", "episode", worker="ann").latest += 5
-    story.serve("bob" if wrong else "ann", "lookup", 0, seconds=4)
+def a_worker_waits_for_another(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "episode", worker="ann").latest += 5
+    scenario.serve("bob" if wrong else "ann", "lookup", 0, seconds=4)
     return "9"
 
 
-def a_call_that_never_returns_is_a_wait_unless_its_maker_died(story: Story, wrong: bool) -> str:
-    story.serve("bob", "lookup", 0, error=OPEN)
-    story.add("operator", "death", name="cat" if wrong else "bob")
-    story.add("operator", "episode", seconds=5, worker="ann")
+def a_call_that_never_returns_is_a_wait_unless_its_maker_died(scenario: Story, wrong: bool) -> str:
+    scenario.serve("bob", "lookup", 0, error=OPEN)
+    scenario.add("operator", "death", name="cat" if wrong else "bob")
+    scenario.add("operator", "episode", seconds=5, worker="ann")
     return "9"
 
 
-def training_stops_with_the_coordinators(story: Story, wrong: bool) -> str:
-    story.add("operator", "unwatched").latest += 5
-    story.serve("bob", "lookup", 0, seconds=4 if wrong else 1)
+def training_stops_with_the_coordinators(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "unwatched").latest += 5
+    scenario.serve("bob", "lookup", 0, seconds=4 if wrong else 1)
     return "6"
 
 
-def redundancy_does_not_return(story: Story, wrong: bool) -> str:
-    story.add("operator", "recovery", error="NotRecovered" if wrong else None)
+def redundancy_does_not_return(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "recovery", error="NotRecovered" if wrong else None)
     return "R"
 
 
@@ -235,33 +235,33 @@ def redundancy_does_not_return(story: Story, wrong: bool) -> str:
 )
 @pytest.mark.parametrize("wrong", [False, True])
 def test_only_the_broken_promise_is_refuted(tell: Any, wrong: bool) -> None:
-    story = Story()
-    promises = set(tell(story, wrong))
-    verdict = story.verdict()
+    scenario = Story()
+    promises = set(tell(scenario, wrong))
+    verdict = scenario.verdict()
     assert verdict.broken == (promises if wrong else set()), str(verdict)
 
 
 def test_calls_that_the_clocks_cannot_order_prove_nothing() -> None:
-    story = Story()
-    story.update(flush=True)
-    story.serve("bob", "read", 0).earliest -= 0.005
-    assert not story.verdict().broken
+    scenario = Story()
+    scenario.update(flush=True)
+    scenario.serve("bob", "read", 0).earliest -= 0.005
+    assert not scenario.verdict().broken
 
 
 def test_an_update_reported_lost_may_be_missing() -> None:
-    story = Story()
-    story.update(3)
-    story.add("ann", "flush", error="UpdatesLost")
-    story.serve("bob", "read", 0)
-    assert not story.verdict().broken
+    scenario = Story()
+    scenario.update(3)
+    scenario.add("ann", "flush", error="UpdatesLost")
+    scenario.serve("bob", "read", 0)
+    assert not scenario.verdict().broken
 
 
 def test_the_counter_example_is_the_first_and_names_two_calls() -> None:
-    story = Story()
-    story.update(2, flush=True)
-    story.serve("cat", "read", 1)
-    story.serve("bob", "read", 1)
-    example = story.verdict().rules["1", "flushed updates are there"].example
+    scenario = Story()
+    scenario.update(2, flush=True)
+    scenario.serve("cat", "read", 1)
+    scenario.serve("bob", "read", 1)
+    example = scenario.verdict().rules["1", "flushed updates are there"].example
     witness, culprit, *_ = example.splitlines()
     assert witness.endswith("ann: flush")
     assert culprit.endswith("cat: read")
@@ -287,7 +287,7 @@ def test_brackets_hold_the_true_time_whatever_the_offset_drift_and_delays(rate: 
 def test_a_record_cut_short_by_a_kill_leaves_its_last_call_open(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(clocks, "soundings", lambda _: iter([(0.0, 0.0, 0.0)]))
+    monkeypatch.setattr(clocks, "probes", lambda _: iter([(0.0, 0.0, 0.0)]))
     recorder = record.Recorder(tmp_path, "ann", ("", 0))
     recorder.note("flush")
     recorder.note("update")

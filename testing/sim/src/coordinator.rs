@@ -11,9 +11,9 @@ use crate::env::{Clock, Env, Input, Message};
 use crate::fault::Host;
 
 const TICK: Duration = Duration::from_millis(100);
-const RELOAD: Duration = Duration::from_millis(250);
+const RELOAD_INTERVAL: Duration = Duration::from_millis(250);
 /// How long an answer from the store is waited for. The swap may still take effect afterwards.
-const STORE_PATIENCE: Duration = Duration::from_millis(400);
+const STORE_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct Process {
     number: usize,
@@ -67,7 +67,7 @@ impl Process {
                 if now >= self.busy_until
                     && let Some(message) = self.next_call(now, env)
                 {
-                    (self.busy_until, self.next_load) = (now + STORE_PATIENCE, now + RELOAD);
+                    (self.busy_until, self.next_load) = (now + STORE_TIMEOUT, now + RELOAD_INTERVAL);
                     env.send(host, Host::Etcd, message);
                 }
                 env.wake(host, TICK);

@@ -17,7 +17,7 @@ use crate::oracle::Oracle;
 use crate::plan::Plan;
 
 /// How often each thing of note happened.
-pub type Tally = BTreeMap<&'static str, u64>;
+pub type Counters = BTreeMap<&'static str, u64>;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
@@ -53,7 +53,7 @@ pub(crate) struct Env {
     /// The true time, which no process knows.
     pub now: Time,
     pub oracle: Oracle,
-    pub tally: Tally,
+    pub counters: Counters,
     /// What the first sends to the second is lost.
     pub cuts: BTreeSet<(Host, Host)>,
     pub mishaps: f64,
@@ -95,7 +95,7 @@ impl Env {
             rng: SmallRng::seed_from_u64(plan.seed),
             now: Time(0),
             oracle: Oracle::default(),
-            tally: Tally::new(),
+            counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,
             events: BTreeMap::new(),
@@ -186,7 +186,7 @@ impl Env {
 
     pub fn count(&mut self, what: &'static str, times: u64) {
         if times > 0 {
-            *self.tally.entry(what).or_default() += times;
+            *self.counters.entry(what).or_default() += times;
         }
     }
 

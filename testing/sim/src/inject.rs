@@ -23,7 +23,7 @@ impl World {
                 self.servers[server].stop(how, env);
             }
             Fault::Leave(server) => self.servers[server].leave(env),
-            Fault::Harm(server, how) => self.harm(server, how),
+            Fault::Harm(server, how) => self.damage_disk(server, how),
             Fault::CopyDisk(server) => self.servers[server].old_copy = self.servers[server].copy_disk(),
             Fault::FailDisk(server, writes) => {
                 let replicas =
@@ -74,7 +74,7 @@ impl World {
             .collect()
     }
 
-    fn harm(&mut self, number: usize, how: DiskFault) {
+    fn damage_disk(&mut self, number: usize, how: DiskFault) {
         self.inject(Fault::Stop(number, Stop::PowerCut));
         self.has_harmed_disk = true;
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);

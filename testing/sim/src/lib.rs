@@ -22,13 +22,13 @@ mod world;
 
 use std::panic::catch_unwind;
 
-pub use env::Tally;
+pub use env::Counters;
 pub use fault::{DiskFault, Fault, Host, Stop};
 pub use plan::Plan;
 pub use world::World;
 
 /// Runs one seed. Returns what happened in it, or else what went wrong.
-pub fn run(seed: u64, trace: bool) -> Result<Tally, String> {
+pub fn run(seed: u64, trace: bool) -> Result<Counters, String> {
     let attempt = || {
         let mut world = World::new(Plan { trace, ..Plan::draw(seed) });
         nemesis::attack(&mut world);

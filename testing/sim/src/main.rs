@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Parser;
-use embank_sim::Tally;
+use embank_sim::Counters;
 
 /// Attacks simulated clusters and checks embank's promises. A seed always gives the same run.
 #[derive(Parser)]
@@ -33,15 +33,15 @@ fn main() -> ExitCode {
     }
 
     let next = AtomicU64::new(seeds.start);
-    let results = Mutex::new((Tally::new(), 0));
+    let results = Mutex::new((Counters::new(), 0));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
             let result = embank_sim::run(seed, trace);
             let (total, failed) = &mut *results.lock().expect("no panic escapes a run");
             match result {
-                Ok(tally) => {
-                    tally.into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times)
+                Ok(counters) => {
+                    counters.into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times)
                 }
                 Err(why) => {
                     *failed += 1;

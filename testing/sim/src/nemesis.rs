@@ -15,7 +15,7 @@ use crate::fault::{DiskFault, Fault, Host, Stop};
 use crate::plan::pick;
 use crate::world::World;
 
-const LENGTH: Duration = Duration::from_secs(20);
+const ATTACK_DURATION: Duration = Duration::from_secs(20);
 
 type Attack = fn(&mut World, usize);
 
@@ -25,9 +25,9 @@ const ATTACKS: [Attack; 16] = [
     crash,
     cut_all_power,
     leave,
-    harm_disk,
-    harm_disk,
-    hamper_disk,
+    damage_disk,
+    damage_disk,
+    slow_or_fill_disk,
     pause,
     pause,
     isolate,
@@ -43,7 +43,7 @@ pub(crate) fn attack(world: &mut World) {
     let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
     attacks.push(pick(&mut world.env.rng, &ATTACKS));
     let gap = Duration::from_millis(pick(&mut world.env.rng, &[800, 2000, 5000]));
-    let end = world.now() + LENGTH;
+    let end = world.now() + ATTACK_DURATION;
     while world.now() < end {
         let (revision, wait) = (world.map.revision, world.env.up_to(gap));
         if !world.env.chance(0.4) {
@@ -52,7 +52,7 @@ pub(crate) fn attack(world: &mut World) {
             let moment = world.env.up_to(world.env.plan.latency * 8);
             world.run_for(moment);
         }
-        world.has_harmed_disk &= !world.is_whole();
+        world.has_harmed_disk &= !world.is_fully_replicated();
         let victim = choose_victim(world);
         if world.env.chance(0.3) {
             world.inject(Fault::CopyDisk(victim));
@@ -107,7 +107,7 @@ fn leave(world: &mut World, victim: usize) {
     for_a_while(world, Fault::Leave(victim), Fault::Start(Host::Server(victim)));
 }
 
-fn harm_disk(world: &mut World, victim: usize) {
+fn damage_disk(world: &mut World, victim: usize) {
     use DiskFault::{Corrupt, CorruptRows, Replace, RollBack, Wipe};
     if may_lose_data(world) {
         let how = pick(&mut world.env.rng, &[Wipe, Replace, RollBack, RollBack, Corrupt, CorruptRows]);
@@ -116,7 +116,7 @@ fn harm_disk(world: &mut World, victim: usize) {
     }
 }
 
-fn hamper_disk(world: &mut World, victim: usize) {
+fn slow_or_fill_disk(world: &mut World, victim: usize) {
     let rng = &mut world.env.rng;
     let (kind, writes, has_memory) = (rng.random_range(0..3), rng.random_range(0..20), rng.random());
     let delay = Duration::from_millis(pick(rng, &[100, 1000, 10_000]));

@@ -12,8 +12,8 @@ use embank_wire::{Epoch, History, LogIndex, Push, Reply, ReplyBody, Sequence, Ta
 
 #[derive(Default)]
 pub(crate) struct Oracle {
-    rows: BTreeMap<(TableId, RowId), Row>,
-    streams: BTreeMap<(ShardId, WriterId), Stream>,
+    rows: BTreeMap<(TableId, RowId), RowUpdates>,
+    writers: BTreeMap<(ShardId, WriterId), WriterPushes>,
     /// The epoch of each entry that any replica has called committed.
     committed: BTreeMap<(ShardId, LogIndex), Epoch>,
     digests: BTreeMap<(ShardId, History, LogIndex), u64>,
@@ -22,7 +22,7 @@ pub(crate) struct Oracle {
 }
 
 #[derive(Default)]
-struct Row {
+struct RowUpdates {
     /// By worker.
     accepted: BTreeMap<usize, u64>,
     /// Each acknowledgement that a shard has sent: when, to which worker, and of how many updates.
@@ -30,7 +30,7 @@ struct Row {
 }
 
 /// One writer's pushes.
-struct Stream {
+struct WriterPushes {
     worker: usize,
     table: TableId,
     acknowledged: Sequence,
@@ -48,7 +48,7 @@ impl Oracle {
 
     /// Notes a push as it leaves its worker.
     pub fn send(&mut self, worker: usize, target: Target, push: &Push, dim: usize) {
-        let stream = self.streams.entry((target.shard, push.writer)).or_insert_with(|| Stream {
+        let pushes = self.writers.entry((target.shard, push.writer)).or_insert_with(|| WriterPushes {
             worker,
             table: target.table,
             acknowledged: Sequence(0),
@@ -58,10 +58,10 @@ impl Oracle {
         if self.expects_loss {
             return;
         }
-        assert_eq!(stream.worker, worker, "writer {} was given to two workers", push.writer);
-        if push.sequence > stream.acknowledged {
+        assert_eq!(pushes.worker, worker, "writer {} was given to two workers", push.writer);
+        if push.sequence > pushes.acknowledged {
             let rows: Vec<_> = push.rows.iter(dim).map(|(row, _)| (row.id, row.updates.into())).collect();
-            assert_eq!(*stream.sent.entry(push.sequence).or_insert(rows.clone()), rows, "a retry changed");
+            assert_eq!(*pushes.sent.entry(push.sequence).or_insert(rows.clone()), rows, "a retry changed");
         }
     }
 
@@ -72,22 +72,22 @@ impl Oracle {
         else {
             return;
         };
-        let Some(stream) = self.streams.get_mut(&(reply.target.shard, writer)).filter(|_| !self.expects_loss)
+        let Some(pushes) = self.writers.get_mut(&(reply.target.shard, writer)).filter(|_| !self.expects_loss)
         else {
             return;
         };
         let is_closed = matches!(reply.body, ReplyBody::Closed { .. });
-        assert!(!stream.is_closed || applied <= stream.acknowledged, "a closed writer's push was applied");
-        assert!(!is_closed || applied >= stream.acknowledged, "an acknowledged push was taken back");
-        stream.is_closed |= is_closed;
-        while stream.acknowledged < applied {
-            stream.acknowledged = stream.acknowledged.next();
+        assert!(!pushes.is_closed || applied <= pushes.acknowledged, "a closed writer's push was applied");
+        assert!(!is_closed || applied >= pushes.acknowledged, "an acknowledged push was taken back");
+        pushes.is_closed |= is_closed;
+        while pushes.acknowledged < applied {
+            pushes.acknowledged = pushes.acknowledged.next();
             let rows =
-                stream.sent.remove(&stream.acknowledged).expect("a push was acknowledged, but never sent");
+                pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
             for (id, updates) in rows {
-                self.rows.entry((stream.table, id)).or_default().acknowledged.push((
+                self.rows.entry((pushes.table, id)).or_default().acknowledged.push((
                     now,
-                    stream.worker,
+                    pushes.worker,
                     updates,
                 ));
             }

@@ -14,14 +14,14 @@ pub(crate) struct Promises {
     shown: BTreeMap<RowId, Version>,
     /// Each row's updates that were accepted, less those that the worker has heard are applied.
     unacknowledged: BTreeMap<RowId, u64>,
-    sent: BTreeMap<(ShardId, WriterId), Stream>,
+    sent: BTreeMap<(ShardId, WriterId), WriterPushes>,
 }
 
 #[derive(Default)]
-struct Stream {
+struct WriterPushes {
     heard: Sequence,
     /// The rows of each push after that, with their counts of updates.
-    pushes: BTreeMap<Sequence, Vec<(RowId, u64)>>,
+    unacknowledged: BTreeMap<Sequence, Vec<(RowId, u64)>>,
 }
 
 /// What a lookup returned.
@@ -38,19 +38,21 @@ impl Promises {
     }
 
     pub fn note_push(&mut self, shard: ShardId, push: &Push) {
-        let stream = self.sent.entry((shard, push.writer)).or_default();
-        if push.sequence > stream.heard {
+        let writer_pushes = self.sent.entry((shard, push.writer)).or_default();
+        if push.sequence > writer_pushes.heard {
             let rows = push.rows.iter(self.table.spec.dim).map(|(row, _)| (row.id, row.updates.into()));
-            stream.pushes.insert(push.sequence, rows.collect());
+            writer_pushes.unacknowledged.insert(push.sequence, rows.collect());
         }
     }
 
     /// Notes that the worker has heard, in whatever answer, how far a writer's pushes are applied.
     pub fn note_applied(&mut self, shard: ShardId, writer: WriterId, applied: Sequence) {
-        let Some(stream) = self.sent.get_mut(&(shard, writer)) else { return };
-        stream.heard = stream.heard.max(applied);
-        let later = stream.pushes.split_off(&applied.next());
-        for (id, updates) in std::mem::replace(&mut stream.pushes, later).into_values().flatten() {
+        let Some(writer_pushes) = self.sent.get_mut(&(shard, writer)) else { return };
+        writer_pushes.heard = writer_pushes.heard.max(applied);
+        let later = writer_pushes.unacknowledged.split_off(&applied.next());
+        for (id, updates) in
+            std::mem::replace(&mut writer_pushes.unacknowledged, later).into_values().flatten()
+        {
             self.unacknowledged.entry(id).and_modify(|count| *count = count.saturating_sub(updates));
         }
     }

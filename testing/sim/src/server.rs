@@ -20,7 +20,7 @@ pub(crate) const ID_STRIDE: u32 = 100;
 const RESERVE_BYTES: u64 = 1 << 30;
 const DISK: DiskSettings = DiskSettings { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
 /// How long a server that is asked to stop waits for its shards to be taken.
-const LEAVE_PATIENCE: Duration = Duration::from_secs(10);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) type Folders = BTreeMap<ShardId, SimFs>;
 
@@ -50,7 +50,7 @@ pub(crate) struct Hosted {
     pub disk: Disk<SimFs>,
     queue: Vec<Command>,
     /// Whether it has had input since it last advanced.
-    is_stirred: bool,
+    is_ready: bool,
     /// What the oracle has seen of it.
     checked: LogIndex,
 }
@@ -94,7 +94,7 @@ impl Server {
         if let Some(process) = self.process.take() {
             self.stopped_cleanly = how == Stop::Clean && process.reporter.can_stop_cleanly();
             for (shard, mut hosted) in process.replicas {
-                hosted.tally(env);
+                hosted.add_counters(env);
                 if how == Stop::Clean {
                     hosted.replica.advance(process.clock.read(env));
                     let outputs = std::iter::from_fn(|| hosted.replica.poll_output());
@@ -120,7 +120,7 @@ impl Server {
     pub fn leave(&mut self, env: &mut Env) {
         if let Some(process) = &mut self.process {
             process.reporter.leave();
-            process.leave_by.get_or_insert(env.now + LEAVE_PATIENCE);
+            process.leave_by.get_or_insert(env.now + HANDOVER_TIMEOUT);
             env.wake(host_of(self.id), Duration::ZERO);
         }
     }
@@ -159,7 +159,7 @@ impl Server {
                     return self.stop(Stop::PowerCut, env);
                 };
                 completions.into_iter().for_each(|completion| hosted.replica.handle_disk(now, completion));
-                hosted.is_stirred = true;
+                hosted.is_ready = true;
             }
             Input::Wake | Input::Disconnected(_) => {
                 process.advance(now, self.room, self.disk_delay, env);
@@ -186,24 +186,24 @@ impl Process {
         (settings.feed_ids, settings.tombstones) = (16, env.plan.tombstones);
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
-        self.replicas.insert(
-            shard,
-            Hosted { replica, disk, queue: Vec::new(), is_stirred: true, checked: LogIndex(0) },
-        );
+        self.replicas
+            .insert(shard, Hosted { replica, disk, queue: Vec::new(), is_ready: true, checked: LogIndex(0) });
     }
 
     fn receive(&mut self, now: Time, from: Host, message: Message, env: &mut Env) {
         match (from, message) {
-            (Host::Worker(worker), Message::Request(request)) => match self.stir(request.target.shard) {
-                Some(replica) => replica.handle_request(now, ConnectionId(worker as u64), request),
-                None => env.send(
-                    host_of(self.member.server),
-                    from,
-                    Message::Reply(request.refuse(Refusal::NotPrimary)),
-                ),
-            },
+            (Host::Worker(worker), Message::Request(request)) => {
+                match self.mark_ready(request.target.shard) {
+                    Some(replica) => replica.handle_request(now, ConnectionId(worker as u64), request),
+                    None => env.send(
+                        host_of(self.member.server),
+                        from,
+                        Message::Reply(request.refuse(Refusal::NotPrimary)),
+                    ),
+                }
+            }
             (_, Message::Peer { from, to, message }) if to == self.member.server => {
-                if let Some(replica) = self.stir(message.shard) {
+                if let Some(replica) = self.mark_ready(message.shard) {
                     replica.handle_peer(now, from, message);
                 }
             }
@@ -213,7 +213,7 @@ impl Process {
                     if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
                         self.open(shard, SimFs::default(), env);
                     }
-                    if let Some(replica) = self.stir(shard) {
+                    if let Some(replica) = self.mark_ready(shard) {
                         replica.handle_map(now, &map);
                     }
                 }
@@ -223,16 +223,16 @@ impl Process {
         }
     }
 
-    fn stir(&mut self, shard: ShardId) -> Option<&mut Replica> {
+    fn mark_ready(&mut self, shard: ShardId) -> Option<&mut Replica> {
         let hosted = self.replicas.get_mut(&shard)?;
-        hosted.is_stirred = true;
+        hosted.is_ready = true;
         Some(&mut hosted.replica)
     }
 
     fn advance(&mut self, now: Time, room: Room, disk_delay: Duration, env: &mut Env) {
         let host = host_of(self.member.server);
         self.replicas.retain(|&shard, hosted| {
-            if !std::mem::take(&mut hosted.is_stirred) && now < hosted.replica.next_wake() {
+            if !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;
             }
             hosted.replica.set_room(room);
@@ -289,7 +289,7 @@ impl Hosted {
                 Output::Submitted(..) => {}
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));
-                    self.tally(env);
+                    self.add_counters(env);
                     return false;
                 }
             }
@@ -309,7 +309,7 @@ impl Hosted {
         }
     }
 
-    pub fn tally(&self, env: &mut Env) {
+    pub fn add_counters(&self, env: &mut Env) {
         let stats = self.replica.stats();
         env.count("pushes logged", stats.pushes);
         env.count("duplicate pushes", stats.duplicates);

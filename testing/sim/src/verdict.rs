@@ -9,35 +9,38 @@ use embank_rows::{Format, ShardId, Version};
 use embank_wire::{Found, Read, RequestId, Sequence, ServerId, TableInfo, WantedRowsBuilder};
 
 use crate::coordinator::summary;
-use crate::env::Tally;
+use crate::env::Counters;
 use crate::fault::{Fault, Host};
 use crate::worker::row;
 use crate::world::World;
 
 /// Generous, since some plans copy rows at a kilobyte a second.
-const RECOVERY: Duration = Duration::from_secs(120);
-const BEAT: Duration = Duration::from_millis(500);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the map must stand still. Longer than a new server waits for its first shard.
-const QUIET: Duration = Duration::from_secs(3);
+const QUIET_PERIOD: Duration = Duration::from_secs(3);
 
 impl World {
     /// Heals everything, and checks that the cluster becomes whole and even, under load or idle.
     /// Then flushes the workers, and checks every row of every copy.
-    pub fn finish(mut self) -> Tally {
+    pub fn finish(mut self) -> Counters {
         let is_idle = self.env.chance(0.3);
         self.workers.iter_mut().for_each(|worker| worker.is_finishing |= is_idle);
         self.recover();
         self.workers.iter_mut().for_each(|worker| worker.is_finishing = true);
         let has_flushed =
-            self.run_until(RECOVERY, |world| world.workers.iter().all(|worker| worker.is_done()));
+            self.run_until(RECOVERY_TIMEOUT, |world| world.workers.iter().all(|worker| worker.is_done()));
         assert!(has_flushed, "stuck: a worker cannot flush to a healthy cluster");
-        assert!(self.run_until(RECOVERY, Self::is_level), "stuck: the backups do not catch up");
+        assert!(
+            self.run_until(RECOVERY_TIMEOUT, Self::are_replicas_caught_up),
+            "stuck: the backups do not catch up"
+        );
         self.check_rows();
         for process in self.servers.iter().flat_map(|server| &server.process) {
-            process.replicas.values().for_each(|hosted| hosted.tally(&mut self.env));
+            process.replicas.values().for_each(|hosted| hosted.add_counters(&mut self.env));
         }
         self.env.count("steps", self.workers.iter().map(|worker| worker.steps).sum());
-        self.env.tally
+        self.env.counters
     }
 
     fn recover(&mut self) {
@@ -54,18 +57,18 @@ impl World {
         }
         self.workers.iter_mut().for_each(|worker| worker.reconnect(|_, _| true));
 
-        let deadline = self.now() + RECOVERY;
+        let deadline = self.now() + RECOVERY_TIMEOUT;
         let (mut revision, mut changed) = (0, self.now());
-        while !(self.is_at_rest() && self.now() >= changed + QUIET) {
+        while !(self.is_settled() && self.now() >= changed + QUIET_PERIOD) {
             assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
             // A server may yet stop because it was asked to.
             for host in self.stopped_hosts() {
                 self.inject(Fault::Start(host));
             }
-            self.run_for(BEAT);
+            self.run_for(CHECK_INTERVAL);
             if self.map.revision != revision {
                 (revision, changed) = (self.map.revision, self.now());
-            } else if self.now() >= changed + QUIET && self.are_all_up() {
+            } else if self.now() >= changed + QUIET_PERIOD && self.are_all_up() {
                 self.accept_losses();
             }
         }
@@ -100,19 +103,19 @@ impl World {
         })
     }
 
-    fn is_at_rest(&self) -> bool {
+    fn is_settled(&self) -> bool {
         let has_no_strays = self.servers.iter().flat_map(|server| &server.process).all(|process| {
             process.replicas.keys().all(|&shard| self.map.names(shard, process.member.server))
         });
-        self.is_whole()
+        self.is_fully_replicated()
             && self.are_all_up()
             && has_no_strays
             && self.map.shards.iter().all(|p| p.learner.is_none())
-            && self.is_even()
+            && self.is_balanced()
     }
 
     /// Whether drained servers are empty, and the others within one copy and two primaries of each other.
-    fn is_even(&self) -> bool {
+    fn is_balanced(&self) -> bool {
         let serving =
             self.map.servers.iter().filter(|(_, entry)| entry.state == ServerState::Up && !entry.drained);
         let mut loads: BTreeMap<ServerId, [usize; 2]> = serving.map(|(&id, _)| (id, [0, 0])).collect();
@@ -134,8 +137,8 @@ impl World {
         spread(0) <= 1 && spread(1) <= 2
     }
 
-    fn is_level(&self) -> bool {
-        self.is_whole()
+    fn are_replicas_caught_up(&self) -> bool {
+        self.is_fully_replicated()
             && self.pairs().all(|(shard, pair)| {
                 let tip = self.replica_of(pair.primary, shard).map(|replica| replica.report().tip.index);
                 let applied = |member| Some(self.replica_of(member, shard)?.shard()?.applied());

@@ -217,7 +217,7 @@ impl Worker {
                 let (mut values, mut versions) = outputs(batch);
                 self.cache.poll_lookup(now, lookup, &mut values, Some(&mut versions)).map_ok(|()| {
                     let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
-                    let lost = self.lost.refused + self.lost.unknown + written_off(&self.cache);
+                    let lost = self.lost.refused + self.lost.unknown + updates_given_up(&self.cache);
                     self.promises.check_lookup(&served, self.began, lost, env);
                 })
             }
@@ -239,7 +239,7 @@ impl Worker {
             }
             (Step::Update(batch, _), Ok(())) => {
                 self.steps += 1;
-                self.promises.check_update(batch.distinct(), written_off(&self.cache));
+                self.promises.check_update(batch.distinct(), updates_given_up(&self.cache));
                 env.oracle.accept(self.number, self.table.id, batch.distinct());
             }
             (Step::Flush { is_last: true, .. }, Ok(())) => self.step = Step::Done,
@@ -297,7 +297,7 @@ fn new_cache(table: &TableInfo, env: &mut Env) -> Cache {
 }
 
 /// How many updates a cache has given up on, whether or not it has reported them yet.
-fn written_off(cache: &Cache) -> u64 {
+fn updates_given_up(cache: &Cache) -> u64 {
     let stats = cache.stats();
     stats.updates_refused + stats.updates_unknown
 }

@@ -9,7 +9,7 @@ use embank_replica::Replica;
 use embank_rows::{Init, Optimizer, ShardId, TableSpec};
 use embank_wire::{ClusterId, ServerId, Time};
 
-use crate::env::{Env, Event, Input, Tally};
+use crate::env::{Counters, Env, Event, Input};
 use crate::fault::Host;
 use crate::plan::Plan;
 use crate::server::{ID_STRIDE, Server};
@@ -98,8 +98,8 @@ impl World {
     }
 
     /// What has happened so far. A replica's counts are added when it ends.
-    pub fn tally(&self) -> &Tally {
-        &self.env.tally
+    pub fn counters(&self) -> &Counters {
+        &self.env.counters
     }
 
     /// The numbers of the hosts of a shard's newest primary, its backup, and its learner if it has one.
@@ -136,7 +136,7 @@ impl World {
     }
 
     /// Whether every shard has an active epoch whose members run and have all the rows, in truth.
-    pub fn is_whole(&self) -> bool {
+    pub fn is_fully_replicated(&self) -> bool {
         self.map.placements().all(|(shard, placement)| {
             let Some(pair) = placement.active.filter(|_| placement.settled) else { return false };
             let is_ready =

@@ -9,7 +9,7 @@ use embank_placement::{Change, Durability, RowsHeld};
 use embank_replica::Room;
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
-use embank_sim::{DiskFault, Fault, Plan, Stop, Tally, World};
+use embank_sim::{Counters, DiskFault, Fault, Plan, Stop, World};
 
 const SEEDS: u64 = 10;
 
@@ -18,15 +18,15 @@ fn seconds(count: f64) -> Duration {
 }
 
 /// Stages `scenario` on a running cluster with one shard, for several seeds. Returns what happened in all.
-fn stage(servers: u32, adjust: impl Fn(&mut Plan), scenario: impl Fn(&mut World, usize, usize)) -> Tally {
-    let mut total = Tally::new();
+fn stage(servers: u32, adjust: impl Fn(&mut Plan), scenario: impl Fn(&mut World, usize, usize)) -> Counters {
+    let mut total = Counters::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
         let mut plan = Plan::calm(seed, servers, 1);
         adjust(&mut plan);
         let mut world = World::new(plan);
         world.run_for(seconds(3.0));
-        assert!(world.is_whole());
+        assert!(world.is_fully_replicated());
         world.take_longest_wait();
         let holders = world.holders(0);
         scenario(&mut world, holders[0], holders[holders.len() - 1]);
@@ -125,7 +125,7 @@ fn a_swap_whose_reply_is_lost_takes_effect_all_the_same() {
 
 #[test]
 fn tails_that_diverge_in_two_quick_failovers_are_cut() {
-    let tally = stage(2, as_is, |world, first, second| {
+    let counters = stage(2, as_is, |world, first, second| {
         for (old, new) in [(first, second), (second, first)] {
             let links = vec![(Server(old), Server(new))];
             world.inject(Fault::Cut(links.clone()));
@@ -137,7 +137,7 @@ fn tails_that_diverge_in_two_quick_failovers_are_cut() {
             world.run_for(seconds(0.3));
         }
     });
-    assert!(tally["divergent tails cut"] >= SEEDS);
+    assert!(counters["divergent tails cut"] >= SEEDS);
 }
 
 #[test]
@@ -161,11 +161,11 @@ fn the_last_replica_standing_commits_nothing_and_is_not_trusted_after_a_restart(
 #[test]
 fn a_disk_that_is_old_empty_or_corrupt_is_repaired_from_its_peer() {
     use DiskFault::{Corrupt, CorruptRows, Replace, RollBack, Wipe};
-    for harm in [Wipe, Replace, RollBack, Corrupt, CorruptRows] {
+    for damage_disk in [Wipe, Replace, RollBack, Corrupt, CorruptRows] {
         stage(2, as_is, |world, primary, backup| {
             world.inject(Fault::CopyDisk(primary));
             world.run_for(seconds(2.0));
-            world.inject(Fault::Harm(primary, harm));
+            world.inject(Fault::Harm(primary, damage_disk));
             world.inject(Fault::Start(Server(primary)));
             assert!(trains(world, 4.0) && is_led_by(world, backup));
         });
@@ -174,7 +174,7 @@ fn a_disk_that_is_old_empty_or_corrupt_is_repaired_from_its_peer() {
 
 #[test]
 fn a_primary_that_is_destroyed_while_its_paused_backup_is_being_replaced_loses_nothing() {
-    let tally = stage(3, slow_copy, |world, primary, backup| {
+    let counters = stage(3, slow_copy, |world, primary, backup| {
         let spare = 3 - primary - backup;
         world.inject(Fault::Pause(Server(backup)));
         assert!(trains(world, 2.5));
@@ -185,12 +185,14 @@ fn a_primary_that_is_destroyed_while_its_paused_backup_is_being_replaced_loses_n
         world.inject(Fault::Resume(Server(backup)));
         assert!(trains(world, 5.0) && is_led_by(world, backup));
     });
-    assert!(tally["primaries without rows proposed"] >= SEEDS && !tally.contains_key("losses accepted"));
+    assert!(
+        counters["primaries without rows proposed"] >= SEEDS && !counters.contains_key("losses accepted")
+    );
 }
 
 #[test]
 fn a_worker_that_outsleeps_its_writer_and_a_failover_loses_and_repeats_nothing() {
-    let tally = stage(
+    let counters = stage(
         3,
         |plan| plan.replica.writer_expiry = seconds(1.0),
         |world, primary, _| {
@@ -200,13 +202,13 @@ fn a_worker_that_outsleeps_its_writer_and_a_failover_loses_and_repeats_nothing()
             world.inject(Fault::Pause(Worker(0)));
             world.run_for(seconds(2.0));
             world.inject(Fault::Harm(primary, DiskFault::Replace));
-            wait(world, World::is_whole);
+            wait(world, World::is_fully_replicated);
             world.inject(Fault::Resume(Worker(0)));
             assert!(trains(world, 3.0));
             assert_eq!(world.updates_lost(), (0, 0));
         },
     );
-    assert!(tally["writers expired"] >= SEEDS);
+    assert!(counters["writers expired"] >= SEEDS);
 }
 
 #[test]
@@ -239,7 +241,7 @@ fn a_full_holder_refuses_writes_clearly_and_keeps_what_it_has() {
             world.inject(Fault::SetRoom(if room.memory { backup } else { primary }, room));
             world.run_for(seconds(5.0));
             let (refused, unknown) = world.updates_lost();
-            assert!(refused > 0 && unknown == 0 && world.is_whole());
+            assert!(refused > 0 && unknown == 0 && world.is_fully_replicated());
         });
     }
 }
@@ -280,7 +282,7 @@ fn a_power_cut_of_everything_is_survived_even_with_one_disk_from_an_earlier_epoc
 
 #[test]
 fn two_old_disks_keep_the_shard_down_until_the_loss_is_accepted() {
-    let tally = stage(2, as_is, |world, primary, backup| {
+    let counters = stage(2, as_is, |world, primary, backup| {
         [primary, backup].into_iter().for_each(|server| world.inject(Fault::CopyDisk(server)));
         world.run_for(seconds(1.0));
         for server in [primary, backup] {
@@ -292,15 +294,15 @@ fn two_old_disks_keep_the_shard_down_until_the_loss_is_accepted() {
         world.inject(Fault::RequestBody(Change::AcceptLoss { shard: ShardId(0) }));
         assert!(trains(world, 5.0));
     });
-    assert_eq!(tally["losses accepted"], SEEDS);
+    assert_eq!(counters["losses accepted"], SEEDS);
 }
 
 #[test]
 fn a_loss_can_be_accepted_whatever_is_left_of_the_only_copy() {
-    for harm in [DiskFault::Wipe, DiskFault::CorruptRows] {
+    for damage_disk in [DiskFault::Wipe, DiskFault::CorruptRows] {
         stage(1, as_is, |world, primary, _| {
             world.run_for(seconds(5.0));
-            world.inject(Fault::Harm(primary, harm));
+            world.inject(Fault::Harm(primary, damage_disk));
             world.inject(Fault::Start(Server(primary)));
             assert!(!trains(world, 2.0) && world.is_lost(0));
             world.expect_loss();
@@ -484,18 +486,19 @@ fn a_cluster_grows_from_four_to_eight_shrinks_to_three_and_restarts_with_no_wait
         };
         (4..8).for_each(|server| world.inject(Fault::Start(Server(server))));
         wait(world, |world| {
-            world.is_whole() && (0..8).all(|at| (count(world, at, 1), count(world, at, 3)) == (1, 2))
+            world.is_fully_replicated()
+                && (0..8).all(|at| (count(world, at, 1), count(world, at, 3)) == (1, 2))
         });
         for server in 3..8 {
             world.inject(Fault::RequestBody(Change::Drain { server: world.id(server), drained: true }));
-            wait(world, |world| count(world, server, 3) == 0 && world.is_whole());
+            wait(world, |world| count(world, server, 3) == 0 && world.is_fully_replicated());
             world.inject(Fault::Stop(server, Stop::Clean));
         }
         for server in 0..3 {
             world.inject(Fault::Leave(server));
             wait(world, |world| !world.is_running(server));
             world.inject(Fault::Start(Server(server)));
-            wait(world, World::is_whole);
+            wait(world, World::is_fully_replicated);
         }
         assert!(world.take_longest_wait() < seconds(0.3));
         assert_eq!(world.updates_lost(), (0, 0));
