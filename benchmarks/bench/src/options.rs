@@ -6,7 +6,8 @@ use std::time::Duration;
 use clap::{Args, ValueEnum, value_parser};
 use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
-use embank_rows::{Format, Init, Optimizer, Staleness, TableSpec};
+use embank_rows::{Format, Init, Optimizer, TableSpec};
+use embank_wire::Staleness;
 use serde::{Deserialize, Serialize};
 
 use crate::units;

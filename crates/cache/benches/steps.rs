@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use embank_cache::{Cache, CacheConfig};
-use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, mix};
+use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
 use embank_shard::{LogEntry, Outcome, Shard};
+use embank_staleness::Staleness;
 use embank_wire::{Catalog, ReplyBody, RequestBody, TableInfo, Time};
 
 const WORKERS: u64 = 4;

@@ -3,24 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embank_rows::{Invalid, RowId, ShardId, Staleness, TableSpec, mix};
+use embank_rows::{Invalid, RowId, ShardId, TableSpec, mix};
+use embank_staleness::{CachePolicy, Staleness};
 use embank_wire::{PushedRowsBuilder, Refusal, ReplyBody, RequestBody, Subject, TableInfo, Time};
 
 use crate::config::CacheConfig;
 use crate::entry::{Entries, Slot};
 use crate::error::{Error, Lost};
+use crate::eviction::Eviction;
+use crate::flush_timer::FlushTimer;
 use crate::oscillation::Oscillation;
-use crate::policy::Policy;
-use crate::reader::{CallId, Gathered, Manner, Reader};
-use crate::rules::Rules;
-use crate::stats::{Cause, Stats};
+use crate::reader::{CallId, Gathered, ReadOptions, ReadStream};
+use crate::stats::{PushCause, Stats};
 use crate::steps::Steps;
-use crate::sweep::Sweep;
-use crate::writer::Writer;
+use crate::writer::PushStream;
 
 /// How many of the largest batch may be in flight, and the fewest rows that may be.
 const BATCHES_IN_FLIGHT: usize = 8;
-const LEAST_ROWS_IN_FLIGHT: usize = 1 << 14;
+const MIN_ROWS_IN_FLIGHT: usize = 1 << 14;
 /// The slots to set aside, in batches, for steps under way and for pushes with their payload.
 const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
 
@@ -32,31 +32,31 @@ pub struct Cache {
     pub(crate) spec: TableSpec,
     pub(crate) staleness: Staleness,
     pub(crate) config: CacheConfig,
-    pub(crate) rules: Rules,
+    pub(crate) policy: CachePolicy,
     pub(crate) seed: u64,
-    manner: Manner,
-    pub(crate) most_pushed_rows: usize,
+    read_options: ReadOptions,
+    pub(crate) max_pushed_rows: usize,
     /// How many slots fit in `bytes`.
     pub(crate) capacity: usize,
     /// The most workers that a shard has lately counted.
     pub(crate) workers: u32,
 
     pub(crate) entries: Entries,
-    pub(crate) policy: Policy,
+    pub(crate) eviction: Eviction,
     pub(crate) steps: Steps,
     pub(crate) exact_reads: BTreeMap<CallId, Gathered>,
-    pub(crate) sweep: Sweep,
+    pub(crate) flush_timer: FlushTimer,
     pub(crate) oscillation: Oscillation,
     /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
     pub(crate) had_late_rows: bool,
     /// The rate at which gradients are pushed.
-    pub(crate) rate: f32,
+    pub(crate) lr: f32,
 
-    pub(crate) shards: Vec<Shard>,
+    pub(crate) shards: Vec<ShardStreams>,
     /// The shards that may have something to send.
-    pub(crate) stirred: BTreeSet<ShardId>,
+    pub(crate) ready_shards: BTreeSet<ShardId>,
     retry_at: Option<Time>,
-    patience_when_full: Duration,
+    full_timeout: Duration,
     now: Time,
     last_call: CallId,
 
@@ -71,11 +71,11 @@ pub struct Cache {
 
 /// The worker's dealings with one shard.
 #[derive(Default)]
-pub(crate) struct Shard {
-    pub reader: Reader,
-    pub writer: Writer,
+pub(crate) struct ShardStreams {
+    pub reader: ReadStream,
+    pub writer: PushStream,
     /// Rows whose buffered gradients go as soon as there is room in flight. Each is pinned.
-    pub due: VecDeque<(Slot, Cause)>,
+    pub due: VecDeque<(Slot, PushCause)>,
     /// How many rows have left `due`.
     pub dequeued: u64,
     pub workers: u32,
@@ -97,28 +97,28 @@ impl Cache {
             spec,
             staleness,
             config,
-            rules: Rules::new(&spec, &staleness, 1, seed),
+            policy: CachePolicy::new(&spec, &staleness, 1),
             seed,
-            manner: Manner {
+            read_options: ReadOptions {
                 revision,
                 follows_feed: config.feed && capacity > 0,
                 confirms: config.max_read_delay.is_zero(),
             },
-            most_pushed_rows: PushedRowsBuilder::max_rows(config.wire, spec.dim),
+            max_pushed_rows: PushedRowsBuilder::max_rows(config.wire, spec.dim),
             capacity,
             workers: 1,
             entries: Entries::new(spec.dim, capacity, seed),
-            policy: Policy::new(capacity, seed),
+            eviction: Eviction::new(capacity, seed),
             steps: Steps::default(),
             exact_reads: BTreeMap::new(),
-            oscillation: Oscillation::new(table.spec.optimizer.is_linear(), config.wire),
+            oscillation: Oscillation::new(table.spec.optimizer.is_linear(), config.wire, staleness.tuning),
             had_late_rows: false,
-            sweep: Sweep::new(config.flush_interval),
-            rate: if spec.optimizer.is_linear() { 1.0 } else { spec.optimizer.lr() },
-            shards: (0..shards).map(|_| Shard::default()).collect(),
-            stirred: BTreeSet::new(),
+            flush_timer: FlushTimer::new(config.flush_interval),
+            lr: if spec.optimizer.is_linear() { 1.0 } else { spec.optimizer.lr() },
+            shards: (0..shards).map(|_| ShardStreams::default()).collect(),
+            ready_shards: BTreeSet::new(),
             retry_at: None,
-            patience_when_full: Duration::from_secs(1),
+            full_timeout: Duration::from_secs(1),
             now: Time(0),
             last_call: CallId(0),
             is_closing: false,
@@ -131,18 +131,18 @@ impl Cache {
 
     /// Sets how long a full server is given to make room before its pushes are reported as refused.
     /// It starts at one second.
-    pub fn set_patience_when_full(&mut self, patience: Duration) {
-        self.patience_when_full = patience;
+    pub fn set_full_timeout(&mut self, timeout: Duration) {
+        self.full_timeout = timeout;
     }
 
     /// The next request to send. Requests for one shard must be sent in the order yielded.
     pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, RequestBody)> {
-        while let Some(&id) = self.stirred.first() {
+        while let Some(&id) = self.ready_shards.first() {
             if let Some(ask) = self.poll_shard(now, id) {
                 self.stats.requests += 1;
                 return Some((id, ask));
             }
-            self.stirred.pop_first();
+            self.ready_shards.pop_first();
         }
         None
     }
@@ -150,7 +150,7 @@ impl Cache {
     /// Takes an answer from a shard's primary. Answers may be late, repeated or out of order.
     pub fn handle_reply(&mut self, now: Time, shard: ShardId, answer: ReplyBody) {
         let now = self.tick(now);
-        let Some(Shard { writer, .. }) = self.shards.get_mut(shard.0 as usize) else { return };
+        let Some(ShardStreams { writer, .. }) = self.shards.get_mut(shard.0 as usize) else { return };
         match answer {
             ReplyBody::Opened { id, writer: opened } => writer.handle_opened(now, id, opened),
             ReplyBody::Acknowledged { writer: id, applied } => writer.handle_applied(now, id, applied),
@@ -159,14 +159,14 @@ impl Cache {
             ReplyBody::Refused { subject, refusal } => self.handle_refusal(now, shard, subject, refusal),
         }
         self.settle_pushes(shard);
-        self.stirred.insert(shard);
+        self.ready_shards.insert(shard);
     }
 
     /// Whatever was sent to this shard may be lost. Nothing is sent until [`Self::handle_connected`].
     pub fn handle_reset(&mut self, shard: ShardId) {
         if embank_planted::is_on("failover-forgets-copies") {
             (0..self.entries.slots())
-                .for_each(|slot| self.entries[slot as _].copy = crate::entry::Standing::Missing);
+                .for_each(|slot| self.entries[slot as _].copy = crate::entry::CopyState::Missing);
         }
         let shard = &mut self.shards[shard.0 as usize];
         shard.is_disconnected = true;
@@ -177,7 +177,7 @@ impl Cache {
     /// The shard can be reached again. Everything unanswered is sent anew.
     pub fn handle_connected(&mut self, shard: ShardId) {
         self.shards[shard.0 as usize].is_disconnected = false;
-        self.stirred.insert(shard);
+        self.ready_shards.insert(shard);
     }
 
     /// Ends the cache's use because its table was dropped or its history is over. Every later call
@@ -194,24 +194,24 @@ impl Cache {
 
     /// When [`Self::handle_timer`] is due. Calling it early or often does no harm.
     pub fn next_timer(&self) -> Option<Time> {
-        let sweep = (self.entries.dirty_rows() > 0).then(|| self.sweep.deadline());
-        sweep.into_iter().chain(self.retry_at).min()
+        let flush_timer = (self.entries.dirty_rows() > 0).then(|| self.flush_timer.deadline());
+        flush_timer.into_iter().chain(self.retry_at).min()
     }
 
     /// Queues the gradients that have waited long enough, and the retries that are due.
     pub fn handle_timer(&mut self, now: Time) {
         let now = self.tick(now);
-        if self.sweep.deadline() <= now {
-            self.sweep_aged(now);
+        if self.flush_timer.deadline() <= now {
+            self.queue_aged(now);
         }
         if self.retry_at.take_if(|at| *at <= now).is_some() {
-            self.stirred.extend(self.shard_ids());
+            self.ready_shards.extend(self.shard_ids());
         }
     }
 
     /// The shards that have yet to answer something: the ones to blame when a call stays pending.
     pub fn awaited_shards(&self) -> impl Iterator<Item = ShardId> {
-        let is_awaited = |Shard { reader, writer, .. }: &Shard| {
+        let is_awaited = |ShardStreams { reader, writer, .. }: &ShardStreams| {
             writer.rows() > 0 || !reader.is_done_with(reader.last_ticket())
         };
         self.shard_ids().zip(&self.shards).filter(move |(_, shard)| is_awaited(shard)).map(|(id, _)| id)
@@ -221,9 +221,9 @@ impl Cache {
     pub fn stats(&self) -> Stats {
         let in_flight: usize = self.shards.iter().map(|shard| shard.writer.bytes()).sum();
         Stats {
-            cached_rows: self.policy.cached_rows() as u64,
+            cached_rows: self.eviction.cached_rows() as u64,
             dirty_rows: self.entries.dirty_rows() as u64,
-            bytes: (self.entries.bytes() + self.policy.bytes() + in_flight) as u64,
+            bytes: (self.entries.bytes() + self.eviction.bytes() + in_flight) as u64,
             ..self.stats.clone()
         }
     }
@@ -249,17 +249,17 @@ impl Cache {
     }
 
     pub(crate) fn follows_feed(&self) -> bool {
-        self.manner.follows_feed
+        self.read_options.follows_feed
     }
 
     /// How many rows may be cached, next to those that are only passing through.
-    pub(crate) fn room(&self) -> usize {
+    pub(crate) fn target_rows(&self) -> usize {
         self.capacity - (BATCHES_RESERVED * self.steps.largest).min(self.capacity / 2)
     }
 
     /// How many unacknowledged rows one shard may have before updates to it wait.
     pub(crate) fn window(&self) -> usize {
-        (BATCHES_IN_FLIGHT * self.steps.largest).max(LEAST_ROWS_IN_FLIGHT).div_ceil(self.shards.len())
+        (BATCHES_IN_FLIGHT * self.steps.largest).max(MIN_ROWS_IN_FLIGHT).div_ceil(self.shards.len())
     }
 
     pub(crate) fn check_usable(&self) -> Result<(), Error> {
@@ -285,14 +285,14 @@ impl Cache {
         }
         let now = self.tick(now);
         self.push_due(now, id);
-        let Shard { reader, writer, .. } = &mut self.shards[id.0 as usize];
+        let ShardStreams { reader, writer, .. } = &mut self.shards[id.0 as usize];
         if self.is_closing {
             writer.retire();
         }
         let mut ask = writer.poll(now, &mut self.stats);
         let mut deadlines = [self.retry_at, writer.deadline(), None];
         if ask.is_none() && self.read_failure.is_none() {
-            ask = reader.poll(now, self.manner, writer, &mut self.stats).map(RequestBody::Read);
+            ask = reader.poll(now, self.read_options, writer, &mut self.stats).map(RequestBody::Read);
             deadlines[2] = reader.deadline();
         }
         self.retry_at = deadlines.into_iter().flatten().min();
@@ -300,7 +300,7 @@ impl Cache {
     }
 
     fn handle_refusal(&mut self, now: Time, shard: ShardId, subject: Subject, refusal: Refusal) {
-        let Shard { reader, writer, .. } = &mut self.shards[shard.0 as usize];
+        let ShardStreams { reader, writer, .. } = &mut self.shards[shard.0 as usize];
         match (subject, &refusal) {
             (_, Refusal::Dropped | Refusal::HistoryChanged) => self.fail(refusal),
             // What is buffered can still be flushed.
@@ -311,7 +311,7 @@ impl Cache {
                     writer.handle_forgotten(&refusal);
                 }
             }
-            _ => writer.handle_refusal(now, subject, &refusal, self.patience_when_full),
+            _ => writer.handle_refusal(now, subject, &refusal, self.full_timeout),
         }
     }
 

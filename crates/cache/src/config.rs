@@ -1,4 +1,4 @@
-//! The settings that each worker chooses for itself. The table's own are [`embank_rows::Staleness`].
+//! The settings that each worker chooses for itself. The table's own are [`embank_staleness::Staleness`].
 
 use std::time::Duration;
 
@@ -6,10 +6,10 @@ use embank_rows::{Format, Invalid};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entries;
-use crate::policy;
+use crate::eviction;
 
 /// Buffered gradients are sent by a timer, which cannot be trusted with less.
-const LEAST_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How one worker caches one table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,9 +53,9 @@ impl CacheConfig {
                 self.bytes
             )));
         }
-        if self.bytes > 0 && !self.flush_interval.is_zero() && self.flush_interval < LEAST_FLUSH_INTERVAL {
+        if self.bytes > 0 && !self.flush_interval.is_zero() && self.flush_interval < MIN_FLUSH_INTERVAL {
             return Err(Invalid(format!(
-                "flush_interval={:?} is too short to keep: give at least {LEAST_FLUSH_INTERVAL:?}, or 0 to send \
+                "flush_interval={:?} is too short to keep: give at least {MIN_FLUSH_INTERVAL:?}, or 0 to send \
                  every update at once",
                 self.flush_interval
             )));
@@ -71,5 +71,5 @@ impl CacheConfig {
 
 /// The most memory that one cached row costs, wherever it is spent.
 fn bytes_per_row(dim: usize) -> u64 {
-    (Entries::bytes_per_row(dim) + policy::BYTES_PER_ROW) as u64
+    (Entries::bytes_per_row(dim) + eviction::BYTES_PER_ROW) as u64
 }

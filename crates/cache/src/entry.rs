@@ -1,15 +1,16 @@
 //! What the worker knows about each row that it uses, and where that lies in memory.
 //!
-//! A row has a *slot*: an [`Entry`], a line of values and a line for its buffered gradient. The slot
+//! A row has a *slot*: an [`CacheEntry`], the values and a row for its buffered gradient. The slot
 //! lasts while the row is cached, pinned or has an unacknowledged update. Freed slots are reused last
 //! in, first out, so rows that only pass through stay within the processor's caches.
 
-use embank_rows::{Allowance, RowId, Version, mix, prefetch};
+use embank_rows::{RowId, Version, mix, prefetch};
+use embank_staleness::RowBudget;
 use embank_wire::Time;
 
 pub(crate) use crate::index::Slot;
 use crate::index::{self, Index, Tag};
-use crate::pages::{Lines, Pages};
+use crate::pages::{Pages, RowArray};
 
 /// How many rows ahead a loop over slots prefetches.
 pub(crate) const AHEAD: usize = 8;
@@ -18,10 +19,13 @@ const GROUP: usize = 64;
 /// Room for so many slots beyond the capacity, so that a large batch does not move the whole cache.
 const SPARE_SLOTS: usize = 1 << 17;
 
+/// What a gradient that was computed on no copy is said to have read: it has missed nothing.
+pub(crate) const READ_NOTHING: Version = Version(u64::MAX);
+
 /// One row's bookkeeping, in one cache line.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-pub(crate) struct Entry {
+pub(crate) struct CacheEntry {
     pub id: RowId,
     /// The shard's version of the copy.
     pub version: Version,
@@ -29,7 +33,7 @@ pub(crate) struct Entry {
     pub checked_at: Time,
     /// What the row's next push says that it read.
     pub read_at: Version,
-    /// The parts of its [`Allowance`], which would not pack as tightly.
+    /// The parts of its [`RowBudget`], which would not pack as tightly.
     pub budget: u32,
     pub watched: bool,
     pub late: bool,
@@ -37,7 +41,7 @@ pub(crate) struct Entry {
     pub squares: f32,
     /// Updates that were pushed and not yet acknowledged.
     pub in_flight: u32,
-    /// The number of the row's newest line among its shard's pushes.
+    /// The number of the row's newest row among its shard's pushes.
     pub last_pushed: u32,
     /// Occurrences behind the buffered gradient, up to the largest number that fits.
     pub samples: u32,
@@ -47,8 +51,8 @@ pub(crate) struct Entry {
     pub previewed: u16,
     /// Steps, reads and queues that name this slot.
     pub pins: u16,
-    pub copy: Standing,
-    /// Whether the row is cached, and how often it was used lately: see [`crate::policy`].
+    pub copy: CopyState,
+    /// Whether the row is cached, and how often it was used lately: see [`crate::eviction`].
     pub uses: u8,
     /// Whether a read of the row is on its way.
     pub asked: bool,
@@ -58,36 +62,47 @@ pub(crate) struct Entry {
 
 /// What a slot's values are good for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum CopyState {
     /// Nothing.
     #[default]
     Missing,
     /// The feed has not announced the row since the copy was read.
-    Unmarked,
-    /// It has. Only [`Entry::checked_at`] vouches for the copy now.
-    Marked,
+    Valid,
+    /// It has. Only [`CacheEntry::checked_at`] guarantees the copy now.
+    Invalidated,
 }
 
-impl Entry {
+impl CacheEntry {
     pub fn is_cached(&self) -> bool {
         self.uses > 0
     }
 
-    pub fn allow(&mut self, allowance: Allowance) {
-        Allowance { budget: self.budget, watched: self.watched, late: self.late } = allowance;
+    pub fn budget(&self) -> RowBudget {
+        RowBudget { updates: self.budget, watched: self.watched, late: self.late }
+    }
+
+    /// The version that a gradient computed on this copy is said to have read. It counts the worker's
+    /// own pushes that the copy previews, but not the updates that will travel with that gradient.
+    #[inline]
+    pub fn version_seen(&self) -> Version {
+        Version(self.version.0.saturating_add(u64::from(self.previewed.saturating_sub(self.buffered))))
+    }
+
+    pub fn allow(&mut self, budget: RowBudget) {
+        RowBudget { updates: self.budget, watched: self.watched, late: self.late } = budget;
     }
 
     /// The version of the copy, if there is one.
     pub fn held(&self) -> Option<Version> {
-        (self.copy != Standing::Missing).then_some(self.version)
+        (self.copy != CopyState::Missing).then_some(self.version)
     }
 }
 
 /// All slots, and the index from ids to them.
 pub(crate) struct Entries {
-    entries: Pages<Entry>,
-    values: Lines,
-    gradients: Lines,
+    entries: Pages<CacheEntry>,
+    values: RowArray,
+    gradients: RowArray,
     index: Index,
     free: Vec<Slot>,
     /// Slots that are free but still in the index, which they leave together.
@@ -102,15 +117,15 @@ impl Entries {
     /// The most memory that one slot costs, here and in the queues that name it.
     pub fn bytes_per_row(dim: usize) -> usize {
         let queues = 3 * size_of::<Slot>();
-        size_of::<Entry>() + 2 * dim * size_of::<f32>() + index::BYTES_PER_ROW + queues
+        size_of::<CacheEntry>() + 2 * dim * size_of::<f32>() + index::BYTES_PER_ROW + queues
     }
 
     /// No slots yet. There will be about `capacity`, and with none no gradient is ever buffered.
     pub fn new(dim: usize, capacity: usize, seed: u64) -> Self {
         Self {
             entries: Pages::new(capacity + SPARE_SLOTS),
-            values: Lines::new(dim, capacity + SPARE_SLOTS),
-            gradients: Lines::new(if capacity > 0 { dim } else { 0 }, capacity + SPARE_SLOTS),
+            values: RowArray::new(dim, capacity + SPARE_SLOTS),
+            gradients: RowArray::new(if capacity > 0 { dim } else { 0 }, capacity + SPARE_SLOTS),
             index: Index::new(),
             free: Vec::new(),
             idle: Vec::new(),
@@ -126,19 +141,19 @@ impl Entries {
     }
 
     pub fn bytes(&self) -> usize {
-        let lines = self.values.bytes() + self.gradients.bytes();
-        size_of_val(&*self.entries) + lines + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
+        let row_refs = self.values.bytes() + self.gradients.bytes();
+        size_of_val(&*self.entries) + row_refs + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
     }
 
     /// Pins each row, giving it an entry like `new` if it has none.
-    pub fn pin_all(&mut self, ids: &[RowId], new: Entry) -> Vec<Slot> {
+    pub fn pin_all(&mut self, ids: &[RowId], new: CacheEntry) -> Vec<Slot> {
         self.reclaim_idle();
         let mut slots = Vec::with_capacity(ids.len());
         for group in ids.chunks(GROUP) {
             self.warm(group);
             self.free.iter().rev().take(GROUP).for_each(|slot| self.prefetch_entry(Some(slot)));
             slots.extend(group.iter().map(|&id| {
-                let Some(slot) = self.find(id) else { return self.insert(Entry { id, pins: 1, ..new }) };
+                let Some(slot) = self.find(id) else { return self.insert(CacheEntry { id, pins: 1, ..new }) };
                 self[slot].pins += 1;
                 slot
             }));
@@ -147,10 +162,10 @@ impl Entries {
     }
 
     /// Calls `visit` with the entry of each of these rows that has one.
-    pub fn visit(&mut self, mut ids: impl Iterator<Item = RowId>, mut visit: impl FnMut(&mut Entry)) {
+    pub fn visit(&mut self, mut ids: impl Iterator<Item = RowId>, mut visit: impl FnMut(&mut CacheEntry)) {
         let mut group = [RowId(0); GROUP];
         loop {
-            let filled = group.iter_mut().zip(&mut ids).map(|(place, id)| *place = id).count();
+            let filled = group.iter_mut().zip(&mut ids).map(|(i, id)| *i = id).count();
             if filled == 0 {
                 return;
             }
@@ -175,8 +190,8 @@ impl Entries {
     }
 
     pub fn unpin_all(&mut self, slots: &[Slot]) {
-        for (place, &slot) in slots.iter().enumerate() {
-            self.prefetch_entry(slots.get(place + AHEAD));
+        for (i, &slot) in slots.iter().enumerate() {
+            self.prefetch_entry(slots.get(i + AHEAD));
             self.unpin(slot);
         }
     }
@@ -202,7 +217,7 @@ impl Entries {
 
     /// A slot's entry, values and buffered gradient. The last means nothing unless the row is dirty.
     #[inline]
-    pub fn row_mut(&mut self, slot: Slot) -> (&mut Entry, &mut [f32], &mut [f32]) {
+    pub fn row_mut(&mut self, slot: Slot) -> (&mut CacheEntry, &mut [f32], &mut [f32]) {
         (&mut self.entries[slot as usize], self.values.get_mut(slot), self.gradients.get_mut(slot))
     }
 
@@ -241,8 +256,8 @@ impl Entries {
     }
 
     fn reclaim_idle(&mut self) {
-        for (place, &(tag, slot)) in self.idle.iter().enumerate() {
-            if let Some(&(later, _)) = self.idle.get(place + 2 * AHEAD) {
+        for (i, &(tag, slot)) in self.idle.iter().enumerate() {
+            if let Some(&(later, _)) = self.idle.get(i + 2 * AHEAD) {
                 self.index.prefetch(later);
             }
             self.index.remove(tag, slot);
@@ -258,7 +273,7 @@ impl Entries {
     }
 
     #[inline]
-    fn insert(&mut self, entry: Entry) -> Slot {
+    fn insert(&mut self, entry: CacheEntry) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| self.grow());
         self[slot] = entry;
         self.index.insert(self.tag(entry.id), slot);
@@ -266,7 +281,7 @@ impl Entries {
     }
 
     fn grow(&mut self) -> Slot {
-        self.entries.grow(self.slots() + 1, Entry::default());
+        self.entries.grow(self.slots() + 1, CacheEntry::default());
         self.values.grow(self.slots());
         self.gradients.grow(self.slots());
         self.dirty.resize(self.slots().div_ceil(64), 0);
@@ -280,19 +295,19 @@ impl Entries {
 }
 
 impl std::ops::Index<Slot> for Entries {
-    type Output = Entry;
+    type Output = CacheEntry;
 
     #[inline]
-    fn index(&self, slot: Slot) -> &Entry {
+    fn index(&self, slot: Slot) -> &CacheEntry {
         &self.entries[slot as usize]
     }
 }
 
 impl std::ops::IndexMut<Slot> for Entries {
     #[inline]
-    fn index_mut(&mut self, slot: Slot) -> &mut Entry {
+    fn index_mut(&mut self, slot: Slot) -> &mut CacheEntry {
         &mut self.entries[slot as usize]
     }
 }
 
-const _: () = assert!(size_of::<Entry>() == 64);
+const _: () = assert!(size_of::<CacheEntry>() == 64);

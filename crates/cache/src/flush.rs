@@ -6,9 +6,9 @@ use embank_rows::ShardId;
 use embank_wire::Time;
 
 use crate::cache::Cache;
-use crate::entry::{AHEAD, Standing};
+use crate::entry::{AHEAD, CopyState};
 use crate::error::{Error, Lost};
-use crate::stats::Cause;
+use crate::stats::PushCause;
 use crate::writer::Outcome;
 
 /// A flush under way. It holds nothing, so it can simply be dropped.
@@ -27,7 +27,7 @@ impl Cache {
     /// Starts to send every update that has been accepted so far.
     pub fn begin_flush(&mut self, now: Time) -> Flush {
         self.tick(now);
-        self.make_part_due(0, 1, Cause::Flushed);
+        self.make_part_due(0, 1, PushCause::Flushed);
         Flush(
             self.shards
                 .iter()
@@ -59,7 +59,7 @@ impl Cache {
     pub fn close(&mut self, now: Time) {
         let _ = self.begin_flush(now);
         self.is_closing = true;
-        self.stirred.extend(self.shard_ids());
+        self.ready_shards.extend(self.shard_ids());
     }
 
     /// Whether every update has had its outcome since [`Self::close`]. Then, or when tired of
@@ -99,18 +99,18 @@ impl Cache {
 
     /// Takes the outcomes of a shard's pushes to their rows.
     pub(crate) fn settle_pushes(&mut self, shard: ShardId) {
-        while let Some((lines, outcome)) = self.shards[shard.0 as usize].writer.take_outcome() {
-            for (place, line) in lines.iter().enumerate() {
-                self.entries.prefetch_entry(lines.get(place + 2 * AHEAD).map(|line| &line.slot));
-                let entry = &mut self.entries[line.slot];
-                entry.in_flight -= line.updates;
+        while let Some((row_refs, outcome)) = self.shards[shard.0 as usize].writer.take_outcome() {
+            for (i, row) in row_refs.iter().enumerate() {
+                self.entries.prefetch_entry(row_refs.get(i + 2 * AHEAD).map(|row| &row.slot));
+                let entry = &mut self.entries[row.slot];
+                entry.in_flight -= row.updates;
                 if !matches!(outcome, Outcome::Acknowledged) {
                     // The copy previews an update that the table may never get.
-                    entry.copy = Standing::Missing;
+                    entry.copy = CopyState::Missing;
                 }
-                self.entries.free_if_idle(line.slot);
+                self.entries.free_if_idle(row.slot);
             }
-            self.count_outcome(lines.iter().map(|line| u64::from(line.updates)).sum(), outcome);
+            self.count_outcome(row_refs.iter().map(|row| u64::from(row.updates)).sum(), outcome);
         }
     }
 

@@ -51,7 +51,7 @@ impl Index {
 
     /// The first slot filed under `tag` that `is_match` accepts.
     pub fn find(&self, tag: Tag, is_match: impl Fn(Slot) -> bool) -> Option<Slot> {
-        let at = self.probe(tag, |bucket| bucket.is_empty() || (bucket.tag == tag && is_match(bucket.slot)));
+        let at = self.row(tag, |bucket| bucket.is_empty() || (bucket.tag == tag && is_match(bucket.slot)));
         let bucket = self.buckets[at];
         (!bucket.is_empty()).then_some(bucket.slot)
     }
@@ -61,17 +61,17 @@ impl Index {
             let larger = vec![EMPTY; 2 * self.buckets.len()];
             for bucket in std::mem::replace(&mut self.buckets, larger) {
                 if !bucket.is_empty() {
-                    self.place(bucket);
+                    self.i(bucket);
                 }
             }
         }
-        self.place(Bucket { tag, slot });
+        self.i(Bucket { tag, slot });
         self.len += 1;
     }
 
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
         let mask = self.buckets.len() - 1;
-        let mut hole = self.probe(tag, |bucket| bucket.slot == slot || bucket.is_empty());
+        let mut hole = self.row(tag, |bucket| bucket.slot == slot || bucket.is_empty());
         assert!(!self.buckets[hole].is_empty(), "slot {slot} is not in the index");
         let mut next = (hole + 1) & mask;
         while !self.buckets[next].is_empty() {
@@ -87,12 +87,12 @@ impl Index {
         self.len -= 1;
     }
 
-    fn place(&mut self, bucket: Bucket) {
-        let at = self.probe(bucket.tag, Bucket::is_empty);
+    fn i(&mut self, bucket: Bucket) {
+        let at = self.row(bucket.tag, Bucket::is_empty);
         self.buckets[at] = bucket;
     }
 
-    fn probe(&self, tag: Tag, stop: impl Fn(Bucket) -> bool) -> usize {
+    fn row(&self, tag: Tag, stop: impl Fn(Bucket) -> bool) -> usize {
         let mut at = self.home(tag);
         while !stop(self.buckets[at]) {
             at = (at + 1) & (self.buckets.len() - 1);

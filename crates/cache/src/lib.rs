@@ -10,24 +10,23 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backoff;
 mod cache;
 mod config;
 mod entry;
 mod error;
-mod exact;
+mod eviction;
+mod exact_read;
 mod flush;
+mod flush_timer;
 mod index;
 mod lookup;
 mod oscillation;
-mod pace;
 mod pages;
-mod policy;
 mod reader;
 mod refresh;
-mod rules;
 mod stats;
 mod steps;
-mod sweep;
 mod update;
 mod writer;
 
@@ -35,7 +34,7 @@ pub use cache::Cache;
 pub use config::CacheConfig;
 pub use embank_wire::Histogram;
 pub use error::{Error, Lost};
-pub use exact::ExactRead;
+pub use exact_read::ExactRead;
 pub use flush::Flush;
 pub use lookup::{Awaited, Lookup};
 pub use stats::Stats;

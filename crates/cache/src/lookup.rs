@@ -11,11 +11,10 @@ use embank_rows::{Batch, ShardId, Version};
 use embank_wire::{Time, WantedRows, WantedRowsBuilder};
 
 use crate::cache::Cache;
-use crate::entry::{AHEAD, Entry, Slot, Standing};
+use crate::entry::{AHEAD, CacheEntry, CopyState, READ_NOTHING, Slot};
 use crate::error::Error;
-use crate::reader::{Purpose, Question, Ticket};
-use crate::rules;
-use crate::stats::Cause;
+use crate::reader::{PendingRead, Purpose, Ticket};
+use crate::stats::PushCause;
 use crate::steps::{self, Step};
 
 /// A lookup under way. It pins its rows until it is ready or given to [`Cache::cancel_lookup`].
@@ -74,11 +73,11 @@ impl Cache {
             && self.steps.served.is_empty()
             && let Some(mut next) = self.steps.prefetched.pop_front()
         {
-            self.ask_for_late(&mut next);
+            self.request_late(&mut next);
             self.steps.prefetched.push_front(next);
         }
         let mut step = self.begin_step(batch);
-        self.ask_for_spent(&mut step, false);
+        self.request_stale(&mut step, false);
         self.steps.prefetched.push_back(step);
         self.release_abandoned();
         Ok(())
@@ -92,21 +91,21 @@ impl Cache {
         }
         let step = match steps::take(&mut self.steps.prefetched, batch) {
             Some(mut step) => {
-                self.ask_for_late(&mut step);
+                self.request_late(&mut step);
                 step
             }
             None => {
                 let mut step = self.begin_step(batch);
                 // A lone uncached worker then computes just what one process would, with no previews.
                 let is_exact = self.capacity == 0 && self.workers == 1 && self.steps.prefetched.is_empty();
-                self.ask_for_spent(&mut step, is_exact || self.had_late_rows);
+                self.request_stale(&mut step, is_exact || self.had_late_rows);
                 step
             }
         };
         Lookup { step: Some(step), began }
     }
 
-    /// Once the rows are good to serve, writes a line of `values` and a version for each.
+    /// Once the rows are good to serve, writes the `values` and a version for each.
     ///
     /// The values include the worker's own updates. The versions count only what the shard had applied.
     ///
@@ -127,7 +126,7 @@ impl Cache {
         let step = lookup.step.as_mut().expect("a lookup is not polled once it is ready");
         assert_eq!(values.len(), step.slots.len() * self.spec.dim, "one line for each distinct row");
         let gives_up = embank_planted::is_on("default-row-on-timeout") && waited.as_millis() > 300;
-        if !gives_up && (self.is_awaiting(step) || self.ask_for_unvouched(step, lookup.began)) {
+        if !gives_up && (self.is_awaiting(step) || self.request_unverified(step, lookup.began)) {
             return Poll::Pending;
         }
         self.serve(step, values, versions);
@@ -154,8 +153,8 @@ impl Cache {
 
     pub(crate) fn begin_step(&mut self, batch: &Arc<Batch>) -> Step {
         self.steps.note_size(batch);
-        let mut new = Entry { read_at: rules::READ_NOTHING, ..Entry::default() };
-        new.allow(self.rules.unwritten);
+        let mut new = CacheEntry { read_at: READ_NOTHING, ..CacheEntry::default() };
+        new.allow(self.policy.unwritten);
         let slots = self.entries.pin_all(batch.distinct(), new);
         Step {
             id: self.next_call(),
@@ -178,27 +177,27 @@ impl Cache {
         if self.capacity == 0 {
             return;
         }
-        let room = self.room();
-        for (place, &slot) in step.slots.iter().enumerate() {
-            if let Some(&later) = step.slots.get(place + 2 * AHEAD)
+        let target_rows = self.target_rows();
+        for (i, &slot) in step.slots.iter().enumerate() {
+            if let Some(&later) = step.slots.get(i + 2 * AHEAD)
                 && !self.entries[later].is_cached()
             {
-                self.policy.prefetch(self.entries[later].id);
+                self.eviction.prefetch(self.entries[later].id);
             }
-            let is_promising = self.rules.is_promising(&self.entries[slot]);
-            self.policy.record_use(&mut self.entries, slot, is_promising, room);
+            let admit_at_once = self.policy.admits_at_once(self.entries[slot].budget());
+            self.eviction.record_use(&mut self.entries, slot, admit_at_once, target_rows);
         }
-        while let Some(slot) = self.policy.evict(&mut self.entries, room) {
+        while let Some(slot) = self.eviction.evict(&mut self.entries, target_rows) {
             self.stats.evictions += 1;
-            self.make_due(slot, Cause::Evicted);
+            self.make_due(slot, PushCause::Evicted);
             self.entries.free_if_idle(slot);
         }
     }
 
     fn release(&mut self, step: Step) {
         for &(shard, _) in &step.awaited {
-            while let Some(question) = self.shards[shard.0 as usize].reader.cancel_one(step.id) {
-                if let Purpose::Copies { slots, .. } = question.purpose {
+            while let Some(read) = self.shards[shard.0 as usize].reader.cancel_one(step.id) {
+                if let Purpose::Copies { slots, .. } = read.purpose {
                     slots.iter().for_each(|&slot| self.entries[slot].asked = false);
                     self.entries.unpin_all(&slots);
                 }
@@ -218,11 +217,11 @@ impl Cache {
     }
 
     /// Asks for every row that is missing, or whose copy may have outlived its budget.
-    fn ask_for_spent(&mut self, step: &mut Step, after_own_pushes: bool) {
+    fn request_stale(&mut self, step: &mut Step, after_own_pushes: bool) {
         let is_caching = self.capacity > 0;
         let mut wants = Wants { after_own_pushes, ..self.wants(is_caching) };
-        for (place, &slot) in step.slots.iter().enumerate() {
-            self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
+        for (i, &slot) in step.slots.iter().enumerate() {
+            self.entries.prefetch_entry(step.slots.get(i + 2 * AHEAD));
             let entry = &self.entries[slot];
             let shard = self.shard_of(entry.id).0 as usize;
             let is_covered = self.config.feed && self.shards[shard].reader.covers(entry);
@@ -235,12 +234,12 @@ impl Cache {
                     continue;
                 }
                 // An earlier step's read will do, unless it is for a copy that lasts only one use.
-                _ if entry.asked && (entry.watched || entry.copy == Standing::Missing) => {
+                _ if entry.asked && (entry.watched || entry.copy == CopyState::Missing) => {
                     want.need = Need::EarlierReads;
                     step.hits += 1;
                     continue;
                 }
-                Standing::Missing => &mut self.stats.misses_absent,
+                CopyState::Missing => &mut self.stats.misses_absent,
                 _ if entry.watched && self.config.feed => &mut self.stats.misses_announced,
                 _ => &mut self.stats.misses_unwatched,
             };
@@ -251,15 +250,15 @@ impl Cache {
     }
 
     /// Asks again for the prefetched rows that cannot bear having been read a step ago.
-    fn ask_for_late(&mut self, step: &mut Step) {
+    fn request_late(&mut self, step: &mut Step) {
         // A read that overtook the worker's last push would be early again by a whole round.
         let mut wants = Wants { after_own_pushes: self.workers > 1, ..self.wants(self.capacity > 0) };
         let mut is_called_for = false;
-        for (place, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
-            self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
+        for (i, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
+            self.entries.prefetch_entry(step.slots.get(i + 2 * AHEAD));
             let entry = &self.entries[slot];
-            if self.rules.is_read_late(entry, count) {
-                is_called_for |= self.rules.calls_for_late_read(entry, count);
+            if self.policy.is_read_late(entry.budget(), entry.version, count) {
+                is_called_for |= self.policy.needs_late_read(entry.budget(), entry.version, count);
                 wants.shards[self.shard_of(entry.id).0 as usize].slots.push(slot);
             }
         }
@@ -279,7 +278,7 @@ impl Cache {
     }
 
     /// Asks about every copy that is not known to keep the read bound, and says whether there is one.
-    fn ask_for_unvouched(&mut self, step: &mut Step, began: Time) -> bool {
+    fn request_unverified(&mut self, step: &mut Step, began: Time) -> bool {
         // The worker's clock may run slow, by as much as leases allow for.
         let max_read_delay =
             u64::try_from(self.config.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
@@ -293,7 +292,7 @@ impl Cache {
             let entry = &self.entries[slot];
             let shard = self.shard_of(entry.id).0 as usize;
             let reader = &self.shards[shard].reader;
-            if reader.vouches_for(entry, Time(horizon)) {
+            if reader.is_fresh(entry, Time(horizon)) {
                 continue;
             }
             let want = &mut wants.get_or_insert_with(|| self.wants(true)).shards[shard];
@@ -330,8 +329,8 @@ impl Cache {
                     entry.asked = true;
                 }
                 let purpose = Purpose::Copies { slots: slots.to_vec(), after_own_pushes };
-                reader.ask(Question { call: step.id, purpose, rows: rows.finish(format) });
-                self.stirred.insert(id);
+                reader.ask(PendingRead { call: step.id, purpose, rows: rows.finish(format) });
+                self.ready_shards.insert(id);
             }
             if !slots.is_empty() || need > Need::Feed {
                 step.awaited.push((id, reader.last_ticket()));
@@ -342,20 +341,18 @@ impl Cache {
     fn serve(&mut self, step: &Step, values: &mut [f32], mut versions: Option<&mut [Version]>) {
         let mut had_late_rows = false;
         let falls = embank_planted::is_on("version-falls") && step.id.0.is_multiple_of(7);
-        for (place, (&slot, line)) in
-            step.slots.iter().zip(values.chunks_exact_mut(self.spec.dim)).enumerate()
-        {
-            self.entries.prefetch_values(step.slots.get(place + AHEAD));
-            line.copy_from_slice(self.entries.values(slot));
+        for (i, (&slot, row)) in step.slots.iter().zip(values.chunks_exact_mut(self.spec.dim)).enumerate() {
+            self.entries.prefetch_values(step.slots.get(i + AHEAD));
+            row.copy_from_slice(self.entries.values(slot));
             let entry = &mut self.entries[slot];
-            entry.read_at = rules::read_at(entry);
-            let count = step.batch.counts()[place];
-            had_late_rows |= self.rules.calls_for_late_read(entry, count);
+            entry.read_at = entry.version_seen();
+            let count = step.batch.counts()[i];
+            had_late_rows |= self.policy.needs_late_read(entry.budget(), entry.version, count);
             if self.oscillation.wants(count) {
-                self.oscillation.served(entry, count, line, self.workers);
+                self.oscillation.served(entry, count, row, self.workers);
             }
             if let Some(versions) = &mut versions {
-                versions[place] = Version(entry.version.0.saturating_sub(falls.into()));
+                versions[i] = Version(entry.version.0.saturating_sub(falls.into()));
             }
         }
         self.stats.lookups += step.batch.inverse().len() as u64;

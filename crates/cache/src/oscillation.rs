@@ -7,22 +7,20 @@
 //! unit, and depends neither on the optimizer nor on the scale of the loss.
 
 use embank_rows::{Format, RowId, Version, largest_magnitude, mix};
+use embank_staleness::Tuning;
 
-use crate::entry::Entry;
+use crate::entry::CacheEntry;
 use crate::stats::Stats;
 
-const PROBES: usize = 16;
+const WATCHED_ROWS: usize = 16;
 /// A row's step size is a mean over about this many updates, and is trusted after as many.
 const UPDATES_REMEMBERED: u32 = 8;
-/// Healthy runs stay near 1 or 2, and under SGD reach 5.
-const ALARMING: f32 = 8.0;
-/// A new table's rows all head the same way at first, and that is no harm. It is over sooner than this.
-const ALARMING_STEPS: u32 = 96;
 
 pub(crate) struct Oscillation {
-    probes: [Probe; PROBES],
+    watched: [WatchedRow; WATCHED_ROWS],
     is_linear: bool,
     wire: Format,
+    tuning: Tuning,
     /// Rows that occur less often in a batch are not worth a look.
     floor: u32,
     /// The sum of the ratios found in this step, and their number.
@@ -33,7 +31,7 @@ pub(crate) struct Oscillation {
 
 /// One watched row, as it was last served.
 #[derive(Default)]
-struct Probe {
+struct WatchedRow {
     id: RowId,
     /// Fades unless the row is seen, so that another takes its place.
     occurrences: u32,
@@ -44,8 +42,8 @@ struct Probe {
 }
 
 impl Oscillation {
-    pub fn new(is_linear: bool, wire: Format) -> Self {
-        Self { probes: Default::default(), is_linear, wire, floor: 2, found: (0.0, 0), alarm: 0 }
+    pub fn new(is_linear: bool, wire: Format, tuning: Tuning) -> Self {
+        Self { watched: Default::default(), is_linear, wire, tuning, floor: 2, found: (0.0, 0), alarm: 0 }
     }
 
     /// Whether to show a row that occurs `count` times in its batch to the next two methods.
@@ -55,17 +53,21 @@ impl Oscillation {
     }
 
     /// Sees a row served with these values.
-    pub fn served(&mut self, entry: &Entry, count: u32, values: &[f32], workers: u32) {
-        let probe = &mut self.probes[place(entry.id)];
-        if probe.id != entry.id || probe.values.is_empty() {
-            if count <= 2 * probe.occurrences {
+    pub fn served(&mut self, entry: &CacheEntry, count: u32, values: &[f32], workers: u32) {
+        let row = &mut self.watched[i(entry.id)];
+        if row.id != entry.id || row.values.is_empty() {
+            if count <= 2 * row.occurrences {
                 return;
             }
-            *probe =
-                Probe { id: entry.id, version: entry.version, values: values.to_vec(), ..Probe::default() };
+            *row = WatchedRow {
+                id: entry.id,
+                version: entry.version,
+                values: values.to_vec(),
+                ..WatchedRow::default()
+            };
         }
-        probe.occurrences = count;
-        if entry.version <= probe.version {
+        row.occurrences = count;
+        if entry.version <= row.version {
             // A copy that is never replaced shows no swing. If it lacks more updates than it holds,
             // the worst is the best guess.
             let lacked = u64::from(entry.previewed) * u64::from(workers - 1);
@@ -79,43 +81,43 @@ impl Oscillation {
             Format::F32 => 0.0,
             Format::Int8 => (largest_magnitude(values) / 127.0).powi(2) / 3.0 * values.len() as f32,
         };
-        let walk = (entry.version.0 - probe.version.0) as f32 * probe.step_squared + rounding;
-        if probe.updates == UPDATES_REMEMBERED && walk.is_normal() {
-            let moved: f32 = values.iter().zip(&probe.values).map(|(now, then)| (now - then).powi(2)).sum();
+        let walk = (entry.version.0 - row.version.0) as f32 * row.step_squared + rounding;
+        if row.updates == UPDATES_REMEMBERED && walk.is_normal() {
+            let moved: f32 = values.iter().zip(&row.values).map(|(now, then)| (now - then).powi(2)).sum();
             self.found = (self.found.0 + moved / walk, self.found.1 + 1);
         }
-        probe.version = entry.version;
-        probe.values.copy_from_slice(values);
+        row.version = entry.version;
+        row.values.copy_from_slice(values);
     }
 
     /// Sees a row's gradient.
-    pub fn updated(&mut self, entry: &Entry, gradient: &[f32], rate: f32) {
-        let probe = &mut self.probes[place(entry.id)];
+    pub fn updated(&mut self, entry: &CacheEntry, gradient: &[f32], lr: f32) {
+        let row = &mut self.watched[i(entry.id)];
         let squares = if self.is_linear { 1.0 } else { entry.squares };
-        if probe.id == entry.id && entry.version > Version(0) && squares > 0.0 {
-            let squared = gradient.iter().map(|g| g * g).sum::<f32>() * rate * rate / squares;
-            probe.updates = UPDATES_REMEMBERED.min(probe.updates + 1);
-            probe.step_squared += (squared - probe.step_squared) / probe.updates as f32;
+        if row.id == entry.id && entry.version > Version(0) && squares > 0.0 {
+            let squared = gradient.iter().map(|g| g * g).sum::<f32>() * lr * lr / squares;
+            row.updates = UPDATES_REMEMBERED.min(row.updates + 1);
+            row.step_squared += (squared - row.step_squared) / row.updates as f32;
         }
     }
 
     /// Counts the verdict on a lookup whose rows had these `counts`.
     pub fn end_step(&mut self, counts: &[u32], stats: &mut Stats) {
         self.floor = (counts.iter().copied().max().unwrap_or(0) / 4).max(2);
-        self.probes.iter_mut().for_each(|probe| probe.occurrences -= probe.occurrences.div_ceil(16));
+        self.watched.iter_mut().for_each(|row| row.occurrences -= row.occurrences.div_ceil(16));
         let (sum, count @ 1..) = std::mem::take(&mut self.found) else { return };
         let oscillation = (sum / count as f32).min(1e6);
-        self.alarm = if oscillation > ALARMING {
-            (self.alarm + 1).min(2 * ALARMING_STEPS)
+        self.alarm = if oscillation > self.tuning.oscillation_limit {
+            (self.alarm + 1).min(2 * self.tuning.oscillation_steps)
         } else {
             self.alarm.saturating_sub(1)
         };
         stats.oscillation_steps += 1;
         stats.oscillation_hundredths += (100.0 * oscillation) as u64;
-        stats.oscillating_steps += u64::from(self.alarm >= ALARMING_STEPS);
+        stats.oscillating_steps += u64::from(self.alarm >= self.tuning.oscillation_steps);
     }
 }
 
-fn place(id: RowId) -> usize {
-    mix(id.0) as usize % PROBES
+fn i(id: RowId) -> usize {
+    mix(id.0) as usize % WATCHED_ROWS
 }

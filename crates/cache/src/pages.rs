@@ -55,7 +55,7 @@ impl<T> DerefMut for Pages<T> {
 }
 
 /// Lines of `dim` floats, starting on a cache line.
-pub(crate) struct Lines {
+pub(crate) struct RowArray {
     dim: usize,
     blocks: Pages<Block>,
 }
@@ -68,7 +68,7 @@ impl Block {
     const FLOATS: usize = 16;
 }
 
-impl Lines {
+impl RowArray {
     pub fn new(dim: usize, expected: usize) -> Self {
         Self { dim, blocks: Pages::new((expected * dim).div_ceil(Block::FLOATS)) }
     }
@@ -78,19 +78,19 @@ impl Lines {
     }
 
     #[inline]
-    pub fn grow(&mut self, lines: usize) {
-        self.blocks.grow((lines * self.dim).div_ceil(Block::FLOATS), Block([0.0; Block::FLOATS]));
+    pub fn grow(&mut self, row_refs: usize) {
+        self.blocks.grow((row_refs * self.dim).div_ceil(Block::FLOATS), Block([0.0; Block::FLOATS]));
     }
 
     #[inline]
-    pub fn get(&self, line: u32) -> &[f32] {
+    pub fn get(&self, row: u32) -> &[f32] {
         let floats: &[f32] = zerocopy::transmute_ref!(&*self.blocks);
-        &floats[line as usize * self.dim..][..self.dim]
+        &floats[row as usize * self.dim..][..self.dim]
     }
 
     #[inline]
-    pub fn get_mut(&mut self, line: u32) -> &mut [f32] {
+    pub fn get_mut(&mut self, row: u32) -> &mut [f32] {
         let floats: &mut [f32] = zerocopy::transmute_mut!(&mut *self.blocks);
-        &mut floats[line as usize * self.dim..][..self.dim]
+        &mut floats[row as usize * self.dim..][..self.dim]
     }
 }

@@ -1,4 +1,4 @@
-//! The reads that are on their way to one shard, and what its feed vouches for.
+//! The reads that are on their way to one shard, and what its feed guarantees.
 //!
 //! Answers are taken only in the order of the log: one from behind the cursor is dropped and asked
 //! again. So versions only rise, and no copy can slip in behind its own announcement.
@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use embank_rows::{Version, number};
 use embank_wire::{LogIndex, Read, RequestId, Rows, Sequence, Time, WantedRows};
 
-use crate::entry::{Entries, Entry, Slot, Standing};
-use crate::pace::Pace;
+use crate::backoff::Backoff;
+use crate::entry::{CacheEntry, CopyState, Entries, Slot};
 use crate::stats::Stats;
-use crate::writer::{Incarnation, Writer};
+use crate::writer::{Incarnation, PushStream};
 
 number! {
     /// The call on whose behalf a read is made.
@@ -24,7 +24,7 @@ number! {
 }
 
 /// A read, until it is answered.
-pub(crate) struct Question {
+pub(crate) struct PendingRead {
     pub call: CallId,
     pub purpose: Purpose,
     pub rows: WantedRows,
@@ -34,7 +34,7 @@ pub(crate) enum Purpose {
     /// To refresh the copies in these slots, which the read pins.
     Copies { slots: Vec<Slot>, after_own_pushes: bool },
     /// To fill these places of an exact read.
-    Exact { places: Vec<u32> },
+    Exact { positions: Vec<u32> },
 }
 
 /// The rows of an exact read that have come so far.
@@ -46,19 +46,19 @@ pub(crate) struct Gathered {
 
 /// How every read of a table is made.
 #[derive(Clone, Copy)]
-pub(crate) struct Manner {
+pub(crate) struct ReadOptions {
     pub revision: u64,
     pub follows_feed: bool,
     pub confirms: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Reader {
+pub(crate) struct ReadStream {
     /// In order of ticket.
     pending: VecDeque<Pending>,
     last_ticket: Ticket,
     last_request: RequestId,
-    pace: Pace,
+    backoff: Backoff,
     /// The position of the newest answer taken.
     cursor: Option<LogIndex>,
     heard: Heard,
@@ -70,7 +70,7 @@ pub(crate) struct Reader {
 
 struct Pending {
     ticket: Ticket,
-    question: Question,
+    read: PendingRead,
     attempt: Option<Attempt>,
     was_sent: bool,
 }
@@ -91,15 +91,10 @@ struct Heard {
     ids: usize,
 }
 
-impl Reader {
-    pub fn ask(&mut self, question: Question) {
+impl ReadStream {
+    pub fn ask(&mut self, read: PendingRead) {
         self.last_ticket = self.last_ticket.next();
-        self.pending.push_back(Pending {
-            ticket: self.last_ticket,
-            question,
-            attempt: None,
-            was_sent: false,
-        });
+        self.pending.push_back(Pending { ticket: self.last_ticket, read, attempt: None, was_sent: false });
     }
 
     pub fn last_ticket(&self) -> Ticket {
@@ -112,34 +107,40 @@ impl Reader {
     }
 
     /// Removes one of a call's reads. Its answer will be ignored.
-    pub fn cancel_one(&mut self, call: CallId) -> Option<Question> {
-        let place = self.pending.iter().position(|pending| pending.question.call == call)?;
-        self.pending.remove(place).map(|pending| pending.question)
+    pub fn cancel_one(&mut self, call: CallId) -> Option<PendingRead> {
+        let i = self.pending.iter().position(|pending| pending.read.call == call)?;
+        self.pending.remove(i).map(|pending| pending.read)
     }
 
     /// Whether the feed would have announced it, had this copy passed a mark.
     #[inline]
-    pub fn covers(&self, entry: &Entry) -> bool {
-        entry.copy == Standing::Unmarked && entry.checked_at >= self.unbroken_since
+    pub fn covers(&self, entry: &CacheEntry) -> bool {
+        entry.copy == CopyState::Valid && entry.checked_at >= self.unbroken_since
     }
 
     /// Whether the copy is within the read bound of all that was acknowledged by `horizon`.
     #[inline]
-    pub fn vouches_for(&self, entry: &Entry, horizon: Time) -> bool {
+    pub fn is_fresh(&self, entry: &CacheEntry, horizon: Time) -> bool {
         (self.covers(entry) && self.current_as_of >= horizon)
-            || (entry.copy != Standing::Missing && entry.checked_at >= horizon)
+            || (entry.copy != CopyState::Missing && entry.checked_at >= horizon)
     }
 
     /// The next read to send.
-    pub fn poll(&mut self, now: Time, manner: Manner, writer: &Writer, stats: &mut Stats) -> Option<Read> {
-        if self.pace.gives_up(now) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        read_options: ReadOptions,
+        writer: &PushStream,
+        stats: &mut Stats,
+    ) -> Option<Read> {
+        if self.backoff.gives_up(now) {
             self.pending.iter_mut().for_each(|pending| pending.attempt = None);
         }
-        if !self.pace.may_send(now) {
+        if !self.backoff.may_send(now) {
             return None;
         }
         let (pending, after) = self.pending.iter_mut().find_map(|pending| {
-            let after = match pending.question.purpose {
+            let after = match pending.read.purpose {
                 _ if pending.attempt.is_some() => None,
                 Purpose::Copies { after_own_pushes: true, .. } => writer.last_sent(),
                 _ => Some(Sequence(0)),
@@ -150,15 +151,15 @@ impl Reader {
         let (id, heard) = (self.last_request, self.heard);
         pending.attempt = Some(Attempt { id, sent_at: now, heard, writer: writer.incarnation() });
         stats.retries += u64::from(std::mem::replace(&mut pending.was_sent, true));
-        self.pace.sent(now);
+        self.backoff.sent(now);
         Some(Read {
             id,
-            revision: manner.revision,
+            revision: read_options.revision,
             writer: writer.id(),
             after,
-            cursor: self.cursor.filter(|_| manner.follows_feed),
-            confirm: manner.confirms || matches!(pending.question.purpose, Purpose::Exact { .. }),
-            rows: pending.question.rows.clone(),
+            cursor: self.cursor.filter(|_| read_options.follows_feed),
+            confirm: read_options.confirms || matches!(pending.read.purpose, Purpose::Exact { .. }),
+            rows: pending.read.rows.clone(),
         })
     }
 
@@ -168,13 +169,13 @@ impl Reader {
         &mut self,
         now: Time,
         rows: &Rows,
-        writer: &Writer,
+        writer: &PushStream,
         entries: &mut Entries,
         stats: &mut Stats,
-    ) -> Option<(Question, Time)> {
-        let place = self.place_of(rows.id)?;
-        let attempt = self.pending[place].attempt.take()?;
-        self.pace.answered(now, self.pending.iter().any(|pending| pending.attempt.is_some()));
+    ) -> Option<(PendingRead, Time)> {
+        let i = self.place_of(rows.id)?;
+        let attempt = self.pending[i].attempt.take()?;
+        self.backoff.answered(now, self.pending.iter().any(|pending| pending.attempt.is_some()));
         if Some(rows.position) < self.cursor || !writer.can_preview_on(attempt.writer, rows.applied) {
             return None;
         }
@@ -182,23 +183,23 @@ impl Reader {
         self.cursor = Some(rows.position);
         // The answer is from no earlier in the log than any before it, so it inherits their times.
         self.current_as_of = self.current_as_of.max(self.unbroken_since).max(attempt.sent_at);
-        Some((self.pending.remove(place)?.question, self.current_as_of))
+        Some((self.pending.remove(i)?.read, self.current_as_of))
     }
 
     /// Asks again after a pause. Returns the writer that the refused read named.
     pub fn handle_refusal(&mut self, now: Time, id: RequestId) -> Option<Incarnation> {
-        let place = self.place_of(id)?;
-        self.pace.refused(now);
-        self.pending[place].attempt.take().map(|attempt| attempt.writer)
+        let i = self.place_of(id)?;
+        self.backoff.refused(now);
+        self.pending[i].attempt.take().map(|attempt| attempt.writer)
     }
 
     pub fn handle_reset(&mut self) {
         self.pending.iter_mut().for_each(|pending| pending.attempt = None);
-        self.pace = Pace::default();
+        self.backoff = Backoff::default();
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.pace.deadline().filter(|_| !self.pending.is_empty())
+        self.backoff.deadline().filter(|_| !self.pending.is_empty())
     }
 
     fn place_of(&self, id: RequestId) -> Option<usize> {
@@ -234,7 +235,7 @@ impl Reader {
                 // Until this answer the copy was good, so steps that have already asked may use it
                 // for as long as that news is fresh. Otherwise each would need a second round trip.
                 entry.checked_at = self.current_as_of;
-                entry.copy = Standing::Marked;
+                entry.copy = CopyState::Invalidated;
             }
         });
     }

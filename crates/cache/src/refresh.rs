@@ -3,19 +3,19 @@
 //! A copy is the shard's value plus a preview of each of the worker's own updates that the value
 //! lacks. The answer says which pushes it holds; the rest are still with the writer, or in the buffer.
 
-use embank_rows::{Allowance, Format, RowId, ShardId, TableSpec, Version};
+use embank_rows::{Format, RowId, ShardId, TableSpec, Version};
+use embank_staleness::{CachePolicy, RowBudget};
 use embank_wire::{Found, Refusal, Rows, Time};
 
-use crate::cache::{Cache, Shard};
-use crate::entry::{AHEAD, Slot, Standing};
+use crate::cache::{Cache, ShardStreams};
+use crate::entry::{AHEAD, CopyState, Slot};
 use crate::reader::Purpose;
-use crate::rules::Rules;
 
 impl Cache {
     pub(crate) fn handle_rows(&mut self, now: Time, shard: ShardId, rows: &Rows) {
-        let Shard { reader, writer, .. } = &mut self.shards[shard.0 as usize];
+        let ShardStreams { reader, writer, .. } = &mut self.shards[shard.0 as usize];
         let answered = reader.handle_rows(now, rows, writer, &mut self.entries, &mut self.stats);
-        let Some((question, as_of)) = answered else { return };
+        let Some((read, as_of)) = answered else { return };
         // What is applied is also saved, so the answer doubles as an acknowledgement.
         if let Some(id) = writer.id() {
             writer.handle_applied(now, id, rows.applied);
@@ -23,18 +23,18 @@ impl Cache {
         }
         self.count_workers(shard, rows.workers);
 
-        let wanted = question.rows.ids();
-        let found = rows.rows.iter(question.rows.format(), self.spec.dim);
-        let taken = match &question.purpose {
+        let wanted = read.rows.ids();
+        let found = rows.rows.iter(read.rows.format(), self.spec.dim);
+        let taken = match &read.purpose {
             Purpose::Copies { slots, .. } => self.refresh(shard, slots, found, as_of),
-            Purpose::Exact { places } => self.gather(question.call, places, wanted.clone().zip(found)),
+            Purpose::Exact { positions } => self.gather(read.call, positions, wanted.clone().zip(found)),
         };
         if taken < wanted.len() {
             self.fail_reads(Refusal::Invalid(format!("shard {shard} sent a malformed answer")));
         }
     }
 
-    /// Writes the values of a row that came back new, and returns its version, allowance and squares.
+    /// Writes the values of a row that came back new, and returns its version, budget and squares.
     #[inline]
     pub(crate) fn decode(
         spec: &TableSpec,
@@ -42,15 +42,15 @@ impl Cache {
         id: RowId,
         found: Found,
         values: &mut [f32],
-    ) -> Option<(Version, Option<Allowance>, f32)> {
+    ) -> Option<(Version, Option<RowBudget>, f32)> {
         match found {
             Found::Unwritten => {
                 spec.init.fill(id, values);
                 Some((Version(0), None, spec.optimizer.first_squares()))
             }
-            Found::Row { version, allowance, squares, line } => {
-                format.decode(line, values);
-                Some((version, Some(allowance), squares))
+            Found::Row { version, budget, squares, values: row } => {
+                format.decode(row, values);
+                Some((version, Some(budget), squares))
             }
             Found::StillGood { .. } => None,
         }
@@ -90,37 +90,36 @@ impl Cache {
             let own = u64::from(entry.previewed).saturating_sub(unacknowledged);
             self.stats.staleness.record(version.0.saturating_sub(held.0).saturating_sub(own));
         }
-        if let Some((version, allowance, squares)) = Self::decode(&self.spec, format, entry.id, found, values)
-        {
+        if let Some((version, budget, squares)) = Self::decode(&self.spec, format, entry.id, found, values) {
             self.stats.rows_pulled += 1;
-            self.stats.rows_unwritten += u64::from(allowance.is_none());
+            self.stats.rows_unwritten += u64::from(budget.is_none());
             (entry.version, entry.squares) = (version, squares);
-            entry.allow(allowance.unwrap_or(self.rules.unwritten));
+            entry.allow(budget.unwrap_or(self.policy.unwritten));
             entry.previewed = unacknowledged.try_into().unwrap_or(u16::MAX);
             for _ in 0..=u8::from(embank_planted::is_on("own-gradient-twice")) {
-                for (line, rate) in self.shards[shard.0 as usize].writer.in_flight(entry, self.spec.dim) {
-                    format.decode(line, scratch);
-                    optimizer.preview(values, squares, scratch, rate);
+                for (row, lr) in self.shards[shard.0 as usize].writer.in_flight(entry, self.spec.dim) {
+                    format.decode(row, scratch);
+                    optimizer.preview(values, squares, scratch, lr);
                 }
                 if entry.buffered > 0 {
-                    optimizer.preview(values, squares, buffered, self.rate);
+                    optimizer.preview(values, squares, buffered, self.lr);
                 }
             }
-        } else if let (Some(_), Found::StillGood { allowance, .. }) = (entry.held(), found) {
+        } else if let (Some(_), Found::StillGood { budget, .. }) = (entry.held(), found) {
             self.stats.rows_checked += 1;
-            entry.allow(allowance);
+            entry.allow(budget);
         } else {
             // The copy was dropped while the shard checked it.
             return;
         }
-        entry.copy = Standing::Unmarked;
+        entry.copy = CopyState::Valid;
         entry.checked_at = as_of;
     }
 
     fn count_workers(&mut self, shard: ShardId, workers: u32) {
         if std::mem::replace(&mut self.shards[shard.0 as usize].workers, workers) != workers {
             self.workers = self.shards.iter().map(|shard| shard.workers).fold(1, u32::max);
-            self.rules = Rules::new(&self.spec, &self.staleness, self.workers, self.seed);
+            self.policy = CachePolicy::new(&self.spec, &self.staleness, self.workers);
         }
     }
 }

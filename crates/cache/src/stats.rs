@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Why a gradient is pushed.
 #[derive(Clone, Copy)]
-pub(crate) enum Cause {
+pub(crate) enum PushCause {
     Uncached,
     AtBound,
     Aged,

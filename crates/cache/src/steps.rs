@@ -12,7 +12,7 @@ use crate::entry::Slot;
 use crate::reader::{CallId, Ticket};
 
 /// The most steps that wait for their lookup, and the most that wait for their update.
-const MOST_WAITING: usize = 64;
+const MAX_WAITING: usize = 64;
 /// Evaluation looks up and never updates. Its steps are let go beyond this many of the largest batch.
 const BATCHES_AWAITING_UPDATE: usize = 2;
 const BATCHES_A_PERIOD: usize = 256;
@@ -60,9 +60,9 @@ impl Steps {
     /// Removes a step that has waited too long for its next call.
     pub fn take_abandoned(&mut self) -> Option<Step> {
         let served_rows: usize = self.served.iter().map(|step| step.slots.len()).sum();
-        if self.prefetched.len() > MOST_WAITING {
+        if self.prefetched.len() > MAX_WAITING {
             self.prefetched.pop_front()
-        } else if self.served.len() > MOST_WAITING || served_rows > self.most_served_rows() {
+        } else if self.served.len() > MAX_WAITING || served_rows > self.max_served_rows() {
             self.served.pop_front()
         } else {
             None
@@ -70,8 +70,8 @@ impl Steps {
     }
 
     /// Leaves room for a model that looks one table up many times, in small batches, for one update.
-    fn most_served_rows(&self) -> usize {
-        (BATCHES_AWAITING_UPDATE * self.largest).max((MOST_WAITING * self.largest).min(1 << 15))
+    fn max_served_rows(&self) -> usize {
+        (BATCHES_AWAITING_UPDATE * self.largest).max((MAX_WAITING * self.largest).min(1 << 15))
     }
 }
 

@@ -6,29 +6,25 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_rate, mix, prefetch};
+use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_lr, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, Time};
 
 use crate::cache::Cache;
-use crate::entry::{AHEAD, Slot, Standing};
+use crate::entry::{AHEAD, CopyState, READ_NOTHING, Slot};
 use crate::error::Error;
-use crate::rules;
-use crate::stats::Cause;
+use crate::flush_timer::FlushTimer;
+use crate::stats::PushCause;
 use crate::steps::{self, Step};
-use crate::sweep::Sweep;
-use crate::writer::Line;
-
-/// Buffered gradients go at the newest rate, unless it changes by more than this factor at once.
-const LARGE_RATE_CHANGE: f32 = 1.5;
+use crate::writer::RowRef;
 
 /// A push being put together.
-struct Draft {
+struct PushDraft {
     rows: PushedRowsBuilder,
-    lines: Vec<Line>,
+    row_refs: Vec<RowRef>,
 }
 
 impl Cache {
-    /// Accepts one gradient for each of the batch's distinct rows, at `rate` or else the table's.
+    /// Accepts one gradient for each of the batch's distinct rows, at `lr` or else the table's.
     ///
     /// It accepts all or none. Pending means none: some row is at the write bound, or its shard has
     /// too much in flight, and the call has to be repeated.
@@ -37,11 +33,11 @@ impl Cache {
         now: Time,
         batch: &Arc<Batch>,
         gradients: &[f32],
-        rate: Option<f32>,
+        lr: Option<f32>,
     ) -> Poll<Result<(), Error>> {
-        let rate = rate.unwrap_or(self.spec.optimizer.lr());
+        let lr = lr.unwrap_or(self.spec.optimizer.lr());
         self.check_usable()?;
-        check_rate(rate)?;
+        check_lr(lr)?;
         let floats = batch.distinct().len() * self.spec.dim;
         if gradients.len() != floats {
             Err(Invalid(format!("the batch needs {floats} floats of gradients; got {}", gradients.len())))?;
@@ -50,11 +46,11 @@ impl Cache {
         let step = steps::take(&mut self.steps.served, batch).unwrap_or_else(|| self.begin_blind_step(batch));
         let verdict = match self.lost.take() {
             Some(lost) => Poll::Ready(Err(lost.into())),
-            None if self.make_room_for(&step) => Poll::Ready(check_gradients(gradients).map_err(Error::from)),
+            None if self.can_accept(&step) => Poll::Ready(check_gradients(gradients).map_err(Error::from)),
             None => Poll::Pending,
         };
         if verdict == Poll::Ready(Ok(())) {
-            self.accept(now, &step, batch.counts(), gradients, rate);
+            self.accept(now, &step, batch.counts(), gradients, lr);
         } else {
             self.steps.served.push_back(step);
             self.release_abandoned();
@@ -64,7 +60,7 @@ impl Cache {
 
     /// Queues the row's buffered gradient, if it has one.
     #[inline]
-    pub(crate) fn make_due(&mut self, slot: Slot, cause: Cause) {
+    pub(crate) fn make_due(&mut self, slot: Slot, cause: PushCause) {
         let entry = &mut self.entries[slot];
         if entry.buffered > 0 && !entry.due {
             entry.due = true;
@@ -72,7 +68,7 @@ impl Cache {
             let shard = entry.id.shard(self.shards.len() as u32);
             let due = &mut self.shards[shard.0 as usize].due;
             if due.is_empty() {
-                self.stirred.insert(shard);
+                self.ready_shards.insert(shard);
             }
             due.push_back((slot, cause));
         }
@@ -91,43 +87,44 @@ impl Cache {
         let step = self.begin_step(batch);
         // Otherwise it sums the gradients of several lookups, which have seen to this.
         if self.steps.served.is_empty() {
-            step.slots.iter().for_each(|&slot| self.entries[slot].read_at = rules::READ_NOTHING);
+            step.slots.iter().for_each(|&slot| self.entries[slot].read_at = READ_NOTHING);
             self.record_uses(&step);
         }
         step
     }
 
     /// Says whether every row may take another update, and sends the buffers of those that may not.
-    fn make_room_for(&mut self, step: &Step) -> bool {
+    fn can_accept(&mut self, step: &Step) -> bool {
         let window = self.window();
         let is_any_full = self.shards.iter().any(|shard| shard.writer.rows() >= window);
-        let mut has_room = true;
-        for (place, &slot) in step.slots.iter().enumerate() {
-            self.entries.prefetch_entry(step.slots.get(place + 2 * AHEAD));
+        let mut can_accept = true;
+        for (i, &slot) in step.slots.iter().enumerate() {
+            self.entries.prefetch_entry(step.slots.get(i + 2 * AHEAD));
             let entry = &self.entries[slot];
             let in_flight = if embank_planted::is_on("in-flight-uncounted") { 0 } else { entry.in_flight };
             if is_any_full && self.shards[self.shard_of(entry.id).0 as usize].writer.rows() >= window {
                 return false;
             }
-            has_room &= !self.rules.is_too_far_ahead(entry, step.batch.counts()[place]);
+            can_accept &=
+                !self.policy.is_too_far_ahead(entry.budget(), entry.in_flight, step.batch.counts()[i]);
             if in_flight + u32::from(entry.buffered) >= self.staleness.write_bound {
-                self.make_due(slot, Cause::AtBound);
-                has_room = false;
+                self.make_due(slot, PushCause::AtBound);
+                can_accept = false;
             }
         }
-        has_room
+        can_accept
     }
 
-    fn accept(&mut self, now: Time, step: &Step, counts: &[u32], gradients: &[f32], rate: f32) {
+    fn accept(&mut self, now: Time, step: &Step, counts: &[u32], gradients: &[f32], lr: f32) {
         let dim = self.spec.dim;
-        let scale = self.adopt_rate(now, rate);
+        let scale = self.adopt_lr(now, lr);
         // Before the buffers fill, so that what they get now has a whole turn of the hand.
-        self.sweep_aged(now);
+        self.queue_aged(now);
         let expected_rows = step.slots.len() / self.shards.len();
-        let mut drafts: Vec<Option<Draft>> = self.shards.iter().map(|_| None).collect();
+        let mut drafts: Vec<Option<PushDraft>> = self.shards.iter().map(|_| None).collect();
         let mut scaled = vec![0.0; dim];
-        for (place, (&slot, mut gradient)) in step.slots.iter().zip(gradients.chunks_exact(dim)).enumerate() {
-            if let Some(&later) = step.slots.get(place + AHEAD)
+        for (i, (&slot, mut gradient)) in step.slots.iter().zip(gradients.chunks_exact(dim)).enumerate() {
+            if let Some(&later) = step.slots.get(i + AHEAD)
                 && self.entries[later].is_cached()
             {
                 prefetch(self.entries.values(later));
@@ -137,10 +134,10 @@ impl Cache {
                 scaled.iter_mut().zip(gradient).for_each(|(scaled, g)| *scaled = scale * g);
                 gradient = &scaled;
             }
-            if self.oscillation.wants(counts[place]) {
-                self.oscillation.updated(&self.entries[slot], gradient, self.rate);
+            if self.oscillation.wants(counts[i]) {
+                self.oscillation.updated(&self.entries[slot], gradient, self.lr);
             }
-            if let Some(cause) = self.absorb(slot, counts[place], gradient) {
+            if let Some(cause) = self.absorb(slot, counts[i], gradient) {
                 let shard = self.shard_of(self.entries[slot].id);
                 let draft = drafts[shard.0 as usize].get_or_insert_with(|| self.draft(expected_rows));
                 self.add(now, shard, draft, slot, cause, Some(gradient));
@@ -155,17 +152,17 @@ impl Cache {
         }
     }
 
-    /// Makes ready for gradients at `rate`, and returns the factor to scale them by.
-    fn adopt_rate(&mut self, now: Time, rate: f32) -> f32 {
+    /// Makes ready for gradients at `lr`, and returns the factor to scale them by.
+    fn adopt_lr(&mut self, now: Time, lr: f32) -> f32 {
         if self.spec.optimizer.is_linear() {
             // With the rate folded into them, gradients of any steps add up exactly.
-            return rate;
+            return lr;
         }
-        if rate.max(self.rate) > LARGE_RATE_CHANGE * rate.min(self.rate) {
-            self.make_part_due(0, 1, Cause::Flushed);
+        if lr.max(self.lr) > self.staleness.tuning.large_lr_change * lr.min(self.lr) {
+            self.make_part_due(0, 1, PushCause::Flushed);
             self.shard_ids().for_each(|shard| self.push_due(now, shard));
         }
-        self.rate = rate;
+        self.lr = lr;
         1.0
     }
 
@@ -173,12 +170,12 @@ impl Cache {
     ///
     /// A gradient that is pushed on its own is never written to the buffer.
     #[inline]
-    fn absorb(&mut self, slot: Slot, samples: u32, gradient: &[f32]) -> Option<Cause> {
+    fn absorb(&mut self, slot: Slot, samples: u32, gradient: &[f32]) -> Option<PushCause> {
         let (entry, values, buffer) = self.entries.row_mut(slot);
         if !entry.is_cached() && entry.pins == 1 {
-            entry.copy = Standing::Missing;
-        } else if entry.copy != Standing::Missing {
-            self.spec.optimizer.preview(values, entry.squares, gradient, self.rate);
+            entry.copy = CopyState::Missing;
+        } else if entry.copy != CopyState::Missing {
+            self.spec.optimizer.preview(values, entry.squares, gradient, self.lr);
             entry.previewed = entry.previewed.saturating_add(1);
         }
         entry.samples = entry.samples.saturating_add(samples);
@@ -186,11 +183,14 @@ impl Cache {
             accumulate(buffer, gradient, 1.0);
         }
         let cause = if !entry.is_cached() {
-            Some(Cause::Uncached)
+            Some(PushCause::Uncached)
         } else if self.config.flush_interval.is_zero() {
-            Some(Cause::Aged)
+            Some(PushCause::Aged)
         } else {
-            self.rules.is_ripe(entry, u32::from(entry.buffered) + 1).then_some(Cause::AtBound)
+            let draw = entry.id.0 ^ self.seed ^ u64::from(entry.last_pushed) << 32;
+            self.policy
+                .should_push(entry.budget(), u32::from(entry.buffered) + 1, draw)
+                .then_some(PushCause::AtBound)
         };
         if cause.is_none() {
             entry.buffered += 1;
@@ -203,26 +203,26 @@ impl Cache {
     }
 
     /// Queues the gradients that the hand has passed by now.
-    pub(crate) fn sweep_aged(&mut self, now: Time) {
-        for part in self.sweep.advance(now) {
-            self.make_part_due(part, Sweep::TICKS_A_TURN as usize, Cause::Aged);
+    pub(crate) fn queue_aged(&mut self, now: Time) {
+        for part in self.flush_timer.advance(now) {
+            self.make_part_due(part, FlushTimer::TICKS_A_TURN as usize, PushCause::Aged);
         }
     }
 
     /// Queues the buffered gradients of every `parts`th slot, from slot `part`.
-    pub(crate) fn make_part_due(&mut self, part: usize, parts: usize, cause: Cause) {
+    pub(crate) fn make_part_due(&mut self, part: usize, parts: usize, cause: PushCause) {
         let dirty = self.entries.dirty_slots(part, parts);
-        for (place, &slot) in dirty.iter().enumerate() {
-            self.entries.prefetch_entry(dirty.get(place + AHEAD));
+        for (i, &slot) in dirty.iter().enumerate() {
+            self.entries.prefetch_entry(dirty.get(i + AHEAD));
             self.make_due(slot, cause);
         }
     }
 
-    fn draft(&self, rows: usize) -> Draft {
+    fn draft(&self, rows: usize) -> PushDraft {
         let rows = rows + rows / 8;
-        Draft {
+        PushDraft {
             rows: PushedRowsBuilder::new(self.config.wire, self.spec.dim, rows),
-            lines: Vec::with_capacity(rows),
+            row_refs: Vec::with_capacity(rows),
         }
     }
 
@@ -232,12 +232,12 @@ impl Cache {
         &mut self,
         now: Time,
         shard: ShardId,
-        draft: &mut Draft,
+        draft: &mut PushDraft,
         slot: Slot,
-        cause: Cause,
+        cause: PushCause,
         newest: Option<&[f32]>,
     ) {
-        if draft.lines.len() == self.most_pushed_rows {
+        if draft.row_refs.len() == self.max_pushed_rows {
             let full = std::mem::replace(draft, self.draft(0));
             self.send(now, shard, full);
         }
@@ -253,28 +253,33 @@ impl Cache {
         let gradient = newest.filter(|_| buffered == 0).unwrap_or(buffer);
         draft.rows.add(row, gradient, mix(self.seed ^ self.stats.rows_pushed));
 
-        let number = self.shards[shard.0 as usize].writer.next_line().wrapping_add(draft.lines.len() as u32);
-        draft.lines.push(Line { slot, updates, previous: std::mem::replace(&mut entry.last_pushed, number) });
+        let number =
+            self.shards[shard.0 as usize].writer.next_row().wrapping_add(draft.row_refs.len() as u32);
+        draft.row_refs.push(RowRef {
+            slot,
+            updates,
+            previous: std::mem::replace(&mut entry.last_pushed, number),
+        });
         entry.in_flight += updates;
         if buffered > 0 {
             self.entries.set_dirty(slot, false);
         }
         self.stats.rows_pushed += 1;
         *match cause {
-            Cause::Uncached => &mut self.stats.pushed_uncached,
-            Cause::AtBound => &mut self.stats.pushed_at_bound,
-            Cause::Aged => &mut self.stats.pushed_aged,
-            Cause::Evicted => &mut self.stats.pushed_evicted,
-            Cause::Flushed => &mut self.stats.pushed_flushed,
+            PushCause::Uncached => &mut self.stats.pushed_uncached,
+            PushCause::AtBound => &mut self.stats.pushed_at_bound,
+            PushCause::Aged => &mut self.stats.pushed_aged,
+            PushCause::Evicted => &mut self.stats.pushed_evicted,
+            PushCause::Flushed => &mut self.stats.pushed_flushed,
         } += 1;
     }
 
     /// Fills the push up with the shard's due rows, as far as its window allows, and sends it.
-    fn finish(&mut self, now: Time, id: ShardId, mut draft: Draft) {
+    fn finish(&mut self, now: Time, id: ShardId, mut draft: PushDraft) {
         let window = self.window();
         loop {
             let shard = &mut self.shards[id.0 as usize];
-            if shard.writer.rows() + draft.lines.len() >= window {
+            if shard.writer.rows() + draft.row_refs.len() >= window {
                 break;
             }
             let Some((slot, cause)) = shard.due.pop_front() else { break };
@@ -292,11 +297,11 @@ impl Cache {
         self.send(now, id, draft);
     }
 
-    fn send(&mut self, now: Time, shard: ShardId, draft: Draft) {
-        if !draft.lines.is_empty() {
-            self.stats.rows_moved[shard.0 as usize] += draft.lines.len() as u64;
-            self.shards[shard.0 as usize].writer.push(now, self.rate, draft.rows.finish(), draft.lines);
-            self.stirred.insert(shard);
+    fn send(&mut self, now: Time, shard: ShardId, draft: PushDraft) {
+        if !draft.row_refs.is_empty() {
+            self.stats.rows_moved[shard.0 as usize] += draft.row_refs.len() as u64;
+            self.shards[shard.0 as usize].writer.push(now, self.lr, draft.rows.finish(), draft.row_refs);
+            self.ready_shards.insert(shard);
         }
     }
 }

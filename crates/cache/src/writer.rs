@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use embank_wire::{Push, PushedRows, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId};
 
-use crate::entry::{Entry, Slot};
-use crate::pace::{Pace, Window};
+use crate::backoff::{Backoff, CongestionWindow};
+use crate::entry::{CacheEntry, Slot};
 use crate::stats::Stats;
 
 /// A writer idle for this long may have been forgotten, which would leave the outcome of its next
@@ -19,10 +19,10 @@ const LONGEST_IDLE: Duration = Duration::from_secs(20);
 
 /// One row of an unacknowledged push.
 #[derive(Clone, Copy)]
-pub(crate) struct Line {
+pub(crate) struct RowRef {
     pub slot: Slot,
     pub updates: u32,
-    /// The number of the same row's line before this one.
+    /// The number of the same row's row before this one.
     pub previous: u32,
 }
 
@@ -42,8 +42,8 @@ pub(crate) struct Incarnation {
 }
 
 #[derive(Default)]
-pub(crate) struct Writer {
-    state: State,
+pub(crate) struct PushStream {
+    state: WriterState,
     /// How many writers came before this one.
     ended: u64,
     acknowledged: Sequence,
@@ -52,22 +52,22 @@ pub(crate) struct Writer {
     /// How many of `pushes` are on their way now, and how many ever were under this writer.
     sent: usize,
     ever_sent: usize,
-    /// The number that the next push's first line will get.
-    next_line: u32,
+    /// The number that the next push's first row will get.
+    next_row: u32,
     rows: usize,
     /// How many pushes have had their outcome.
     settled: u64,
-    outcomes: VecDeque<(Vec<Line>, Outcome)>,
+    outcomes: VecDeque<(Vec<RowRef>, Outcome)>,
     /// A writer to close, without waiting for the answer.
-    farewell: Option<WriterId>,
-    pace: Pace,
-    window: Window,
+    pending_close: Option<WriterId>,
+    backoff: Backoff,
+    window: CongestionWindow,
     full_since: Option<Time>,
     last_answer: Time,
 }
 
 #[derive(Default)]
-enum State {
+enum WriterState {
     #[default]
     Absent,
     Opening,
@@ -81,17 +81,17 @@ enum State {
 }
 
 struct Unacknowledged {
-    rate: f32,
+    lr: f32,
     rows: PushedRows,
-    first_line: u32,
-    lines: Vec<Line>,
+    first_row: u32,
+    row_refs: Vec<RowRef>,
 }
 
-impl Writer {
+impl PushStream {
     pub fn id(&self) -> Option<WriterId> {
         match self.state {
-            State::Open(id) | State::Closing { id, .. } => Some(id),
-            State::Absent | State::Opening => None,
+            WriterState::Open(id) | WriterState::Closing { id, .. } => Some(id),
+            WriterState::Absent | WriterState::Opening => None,
         }
     }
 
@@ -118,7 +118,7 @@ impl Writer {
     }
 
     pub fn bytes(&self) -> usize {
-        self.pushes.iter().map(|push| push.rows.bytes() + size_of_val(push.lines.as_slice())).sum()
+        self.pushes.iter().map(|push| push.rows.bytes() + size_of_val(push.row_refs.as_slice())).sum()
     }
 
     /// How many pushes have had their outcome, and how many were ever made.
@@ -126,77 +126,77 @@ impl Writer {
         (self.settled, self.settled + self.pushes.len() as u64)
     }
 
-    pub fn next_line(&self) -> u32 {
-        self.next_line
+    pub fn next_row(&self) -> u32 {
+        self.next_row
     }
 
-    pub fn push(&mut self, now: Time, rate: f32, rows: PushedRows, lines: Vec<Line>) {
+    pub fn push(&mut self, now: Time, lr: f32, rows: PushedRows, row_refs: Vec<RowRef>) {
         if now - self.last_answer > LONGEST_IDLE {
             self.retire();
         }
-        let first_line = self.next_line;
-        self.next_line = first_line.wrapping_add(lines.len() as u32);
-        self.rows += lines.len();
-        self.pushes.push_back(Unacknowledged { rate, rows, first_line, lines });
+        let first_row = self.next_row;
+        self.next_row = first_row.wrapping_add(row_refs.len() as u32);
+        self.rows += row_refs.len();
+        self.pushes.push_back(Unacknowledged { lr, rows, first_row, row_refs });
     }
 
     /// The encoded gradient and the rate of each of the row's unacknowledged pushes, newest first.
-    pub fn in_flight(&self, entry: &Entry, dim: usize) -> impl Iterator<Item = (&[u8], f32)> + use<'_> {
+    pub fn in_flight(&self, entry: &CacheEntry, dim: usize) -> impl Iterator<Item = (&[u8], f32)> + use<'_> {
         let (mut number, mut updates) = (entry.last_pushed, entry.in_flight);
         let mut pushes = self.pushes.iter().rev();
         std::iter::from_fn(move || {
-            let place_in = |push: &Unacknowledged| number.wrapping_sub(push.first_line) as usize;
-            let push = (updates > 0).then(|| pushes.find(|push| place_in(push) < push.lines.len()))??;
-            let place = place_in(push);
-            (number, updates) = (push.lines[place].previous, updates - push.lines[place].updates);
-            Some((push.rows.line(place, dim), push.rate))
+            let place_in = |push: &Unacknowledged| number.wrapping_sub(push.first_row) as usize;
+            let push = (updates > 0).then(|| pushes.find(|push| place_in(push) < push.row_refs.len()))??;
+            let i = place_in(push);
+            (number, updates) = (push.row_refs[i].previous, updates - push.row_refs[i].updates);
+            Some((push.rows.gradient(i, dim), push.lr))
         })
     }
 
-    /// The lines of a push whose outcome has become known.
-    pub fn take_outcome(&mut self) -> Option<(Vec<Line>, Outcome)> {
+    /// The rows of a push whose outcome has become known.
+    pub fn take_outcome(&mut self) -> Option<(Vec<RowRef>, Outcome)> {
         self.outcomes.pop_front()
     }
 
     /// The next request to send.
     pub fn poll(&mut self, now: Time, stats: &mut Stats) -> Option<RequestBody> {
-        if let Some(id) = self.farewell.take() {
+        if let Some(id) = self.pending_close.take() {
             return Some(RequestBody::Close(id));
         }
-        if self.pace.gives_up(now) {
+        if self.backoff.gives_up(now) {
             self.window.lost(self.sent);
             self.rewind();
         }
-        if !self.pace.may_send(now) {
+        if !self.backoff.may_send(now) {
             return None;
         }
         let ask = match &mut self.state {
-            State::Absent if !self.pushes.is_empty() => {
-                self.state = State::Opening;
+            WriterState::Absent if !self.pushes.is_empty() => {
+                self.state = WriterState::Opening;
                 RequestBody::Open(RequestId(self.ended))
             }
-            State::Open(id) if self.window.has_room(self.sent) => {
-                let Unacknowledged { rate, rows, .. } = self.pushes.get(self.sent)?;
+            WriterState::Open(id) if self.window.can_accept(self.sent) => {
+                let Unacknowledged { lr, rows, .. } = self.pushes.get(self.sent)?;
                 stats.retries += u64::from(self.sent < self.ever_sent);
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 let sequence = Sequence(self.acknowledged.0 + self.sent as u64);
-                RequestBody::Push(Push { writer: *id, sequence, rate: *rate, rows: rows.clone() })
+                RequestBody::Push(Push { writer: *id, sequence, lr: *lr, rows: rows.clone() })
             }
-            State::Closing { id, is_sent: is_sent @ false, .. } => {
+            WriterState::Closing { id, is_sent: is_sent @ false, .. } => {
                 *is_sent = true;
                 RequestBody::Close(*id)
             }
             _ => return None,
         };
-        self.pace.sent(now);
+        self.backoff.sent(now);
         Some(ask)
     }
 
     pub fn handle_opened(&mut self, now: Time, request: RequestId, id: WriterId) {
         // A late answer to an earlier request may name a writer that has been used already.
         if self.id().is_none() && request == RequestId(self.ended) {
-            self.state = State::Open(id);
+            self.state = WriterState::Open(id);
             self.made_progress(now);
         }
     }
@@ -219,14 +219,14 @@ impl Writer {
         }
         self.handle_applied(now, id, applied);
         // A writer that merely expired loses nothing: its pushes go again under the next.
-        if let State::Closing { reason, .. } = std::mem::take(&mut self.state) {
+        if let WriterState::Closing { reason, .. } = std::mem::take(&mut self.state) {
             self.settle(self.pushes.len(), &Outcome::Refused(reason));
         }
         self.end();
     }
 
-    /// A server that stays full for longer than `patience` has its refusals taken as final.
-    pub fn handle_refusal(&mut self, now: Time, subject: Subject, refusal: &Refusal, patience: Duration) {
+    /// A server that stays full for longer than `timeout` has its refusals taken as final.
+    pub fn handle_refusal(&mut self, now: Time, subject: Subject, refusal: &Refusal, timeout: Duration) {
         let is_current = match subject {
             Subject::Open(request) => self.id().is_none() && request == RequestId(self.ended),
             Subject::Push(id, sequence) => self.id() == Some(id) && sequence > self.acknowledged,
@@ -238,18 +238,20 @@ impl Writer {
         }
         let is_final = match refusal {
             Refusal::UnknownWriter => return self.handle_forgotten(refusal),
-            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= patience,
+            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= timeout,
             Refusal::Invalid(_) => true,
             _ => false,
         };
         self.window.lost(self.sent);
         self.rewind();
-        self.pace.refused(now);
+        self.backoff.refused(now);
         let reason = refusal.to_string();
         match self.state {
             // An earlier copy of the push may yet be applied. Only closing the writer rules that out.
-            State::Open(id) if is_final => self.state = State::Closing { id, reason, is_sent: false },
-            State::Absent if is_final => self.give_up(&reason),
+            WriterState::Open(id) if is_final => {
+                self.state = WriterState::Closing { id, reason, is_sent: false }
+            }
+            WriterState::Absent if is_final => self.give_up(&reason),
             _ => {}
         }
     }
@@ -262,48 +264,48 @@ impl Writer {
 
     pub fn handle_reset(&mut self) {
         self.rewind();
-        (self.pace, self.window) = Default::default();
+        (self.backoff, self.window) = Default::default();
     }
 
     /// Stops trying, and settles every push as far as can be known without the shard.
     pub fn give_up(&mut self, reason: &str) {
         self.settle(self.ever_sent, &Outcome::Unknown(reason.to_owned()));
         self.settle(self.pushes.len(), &Outcome::Refused(reason.to_owned()));
-        self.farewell = self.id();
+        self.pending_close = self.id();
         self.end();
     }
 
     /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.
     pub fn retire(&mut self) {
         if self.pushes.is_empty() && self.id().is_some() {
-            self.farewell = self.id();
+            self.pending_close = self.id();
             self.end();
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.pace.deadline()
+        self.backoff.deadline()
     }
 
     fn made_progress(&mut self, now: Time) {
         self.last_answer = now;
-        self.pace.answered(now, self.sent > 0 || matches!(self.state, State::Closing { .. }));
+        self.backoff.answered(now, self.sent > 0 || matches!(self.state, WriterState::Closing { .. }));
     }
 
     /// Takes everything unanswered for lost.
     fn rewind(&mut self) {
         self.sent = 0;
         match &mut self.state {
-            State::Opening => self.state = State::Absent,
-            State::Closing { is_sent, .. } => *is_sent = false,
-            State::Absent | State::Open(_) => {}
+            WriterState::Opening => self.state = WriterState::Absent,
+            WriterState::Closing { is_sent, .. } => *is_sent = false,
+            WriterState::Absent | WriterState::Open(_) => {}
         }
     }
 
     fn settle(&mut self, count: usize, outcome: &Outcome) {
         for push in self.pushes.drain(..count) {
-            self.rows -= push.lines.len();
-            self.outcomes.push_back((push.lines, outcome.clone()));
+            self.rows -= push.row_refs.len();
+            self.outcomes.push_back((push.row_refs, outcome.clone()));
         }
         self.settled += count as u64;
         self.sent = self.sent.saturating_sub(count);
@@ -311,10 +313,10 @@ impl Writer {
     }
 
     fn end(&mut self) {
-        self.state = State::Absent;
+        self.state = WriterState::Absent;
         self.ended += 1;
         (self.acknowledged, self.sent, self.ever_sent) = (Sequence(0), 0, 0);
-        self.pace = Pace::default();
+        self.backoff = Backoff::default();
         self.full_since = None;
     }
 }

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Staleness, TableId, TableSpec};
+use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::RowFile;
-use embank_wire::{ClusterId, History, LogIndex, frame};
+use embank_wire::{ClusterId, History, LogIndex, Staleness, frame};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 

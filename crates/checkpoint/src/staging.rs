@@ -1,7 +1,7 @@
 //! Hidden tables that are filled and then put in place by one change of the map, or else dropped.
 
-use embank_rows::{Staleness, TableId, TableSpec};
-use embank_wire::{Catalog, TableInfo};
+use embank_rows::{TableId, TableSpec};
+use embank_wire::{Catalog, Staleness, TableInfo};
 
 use crate::cluster::Cluster;
 use crate::{Error, Result};

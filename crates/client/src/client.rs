@@ -7,7 +7,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Lost};
-use embank_rows::{Staleness, TableSpec};
+use embank_rows::TableSpec;
+use embank_wire::Staleness;
 use parking_lot::Mutex;
 
 use crate::connection::Traffic;
@@ -22,7 +23,7 @@ use crate::table::{self, Table};
 /// Telling shards that a writer is done is a courtesy, since it would expire anyway.
 const FAREWELL: Duration = Duration::from_millis(500);
 /// Long enough for a full server to trim its log, so that a passing shortage costs no updates.
-const PATIENCE_WHEN_FULL: Duration = Duration::from_secs(10);
+const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One worker's connections to a cluster. Any number of threads may share it.
 ///
@@ -67,7 +68,7 @@ impl Client {
         let mut state = self.shared.state.lock();
         let handle = state.open(&description, &routes, config)?;
         // Within the timeout, so that a caller hears the reason rather than that time ran out.
-        state.cache(handle)?.set_patience_when_full(PATIENCE_WHEN_FULL.min(self.shared.options.timeout / 2));
+        state.cache(handle)?.set_full_timeout(FULL_TIMEOUT.min(self.shared.options.timeout / 2));
         Ok(Table { shared: self.shared.clone(), handle, description })
     }
 

@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::Link;
-use embank_rows::{ShardId, Staleness, TableSpec};
+use embank_rows::{ShardId, TableSpec};
 use embank_wire::activity::WorkerReport;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::status::Status;
-use embank_wire::{Role, Routes, TableInfo};
+use embank_wire::{Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

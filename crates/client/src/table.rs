@@ -51,11 +51,11 @@ impl Table {
         lookup_many(&mut [Lookup { table: self, batch, values, versions }])
     }
 
-    /// Accepts all of the gradients or, if it fails, none. `rate` overrides the table's.
-    pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], rate: Option<f32>) -> Result<()> {
+    /// Accepts all of the gradients or, if it fails, none. `lr` overrides the table's.
+    pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<()> {
         let mut state = self.shared.state.lock();
         self.shared.wait(&mut state, self.shared.options.timeout, |state, now| {
-            state.cache(self.handle)?.poll_update(now, batch, gradients, rate).map_err(Error::from)
+            state.cache(self.handle)?.poll_update(now, batch, gradients, lr).map_err(Error::from)
         })?;
         state.send_soon(self.shared.now());
         self.shared.watch_timers(&mut state);

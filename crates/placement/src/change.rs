@@ -1,7 +1,7 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 
-use embank_rows::{ShardId, Staleness, TableSpec};
-use embank_wire::{Catalog, Epoch, ServerId, TableInfo};
+use embank_rows::{ShardId, TableSpec};
+use embank_wire::{Catalog, Epoch, ServerId, Staleness, TableInfo};
 
 use crate::map::{ClusterMap, Member, Pair, ServerState};
 use crate::report::RowsHeld;

@@ -8,8 +8,8 @@ use embank_placement::{
     Change, ClusterMap, Contact, Coordinator, CoordinatorId, Follower, Incarnation, Member, Position,
     ReplicaReport, Report, Reporter, RowsHeld, ServerState, Settings,
 };
-use embank_rows::{Init, Optimizer, ShardId, Staleness, TableSpec};
-use embank_wire::{ClusterId, LogIndex, ServerId, Time};
+use embank_rows::{Init, Optimizer, ShardId, TableSpec};
+use embank_wire::{ClusterId, LogIndex, ServerId, Staleness, Time};
 
 struct Cluster {
     coordinator: Coordinator,

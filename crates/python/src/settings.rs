@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use embank_client::CacheConfig;
-use embank_rows::{Init, Optimizer, Staleness, TableSpec};
+use embank_rows::{Init, Optimizer, TableSpec};
+use embank_wire::Staleness;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 
@@ -24,6 +25,7 @@ pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> 
         adaptive: field(info, "adaptive")?,
         staleness_scale: field(info, "staleness_scale")?,
         window_rows: field(info, "window_rows")?,
+        ..Staleness::default()
     };
     Ok((field(info, "name")?, spec, staleness))
 }
@@ -67,7 +69,7 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyRe
         Init::Uniform { low, high, seed } => class("Uniform")?.call1((wide(low), wide(high), seed)),
         Init::Normal { mean, std, seed } => class("Normal")?.call1((wide(mean), wide(std), seed)),
     }?;
-    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows } = table.staleness;
+    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows, .. } = table.staleness;
     let (name, dim, staleness_scale) = (&table.name, table.spec.dim, staleness_scale.map(wide));
     class("TableInfo")?.call1((
         name,

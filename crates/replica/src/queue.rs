@@ -101,7 +101,7 @@ mod tests {
         let push = Push {
             writer: WriterId(writer),
             sequence: Sequence(sequence),
-            rate: 1.0,
+            lr: 1.0,
             rows: Default::default(),
         };
         let entry = LogEntry::Push { table: TableId(1), push };

@@ -6,11 +6,11 @@ use embank_placement::{
     ClusterMap, Contact, Follower, Incarnation, Member, RowsHeld, ServerEntry, ServerState, Settings,
 };
 use embank_replica::{Config, ConnectionId, Output, Replica};
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_store::{Disk, DiskSettings, SimFs};
 use embank_wire::{
     ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, ReplyBody, Request, RequestBody,
-    RequestId, Sequence, ServerId, TableInfo, Target, Time, WantedRowsBuilder, WriterId,
+    RequestId, Sequence, ServerId, Staleness, TableInfo, Target, Time, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -147,7 +147,7 @@ impl Pair {
         self.ask(RequestBody::Push(Push {
             writer,
             sequence: Sequence(sequence),
-            rate: 1.0,
+            lr: 1.0,
             rows: rows.finish(),
         }))
     }

@@ -1,7 +1,7 @@
 //! One step's ids with duplicates removed, worked out once for prefetch, lookup and update.
 
 use crate::ids::{RowId, mix};
-use crate::lanes::accumulate;
+use crate::simd::accumulate;
 
 /// The distinct rows of a list of ids, in order of first occurrence.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,7 +23,7 @@ impl Batch {
         assert!(ids.len() <= Self::MAX_IDS, "a batch holds at most {} ids", Self::MAX_IDS);
         // Open addressing, at most a quarter full: collisions cost a mispredicted branch each.
         let mask = (ids.len() * 4).next_power_of_two() - 1;
-        let mut places = vec![u32::MAX; mask + 1];
+        let mut slots = vec![u32::MAX; mask + 1];
         let mut distinct = vec![RowId(0); ids.len()];
         let mut counts = vec![0; ids.len()];
         let mut found = 0;
@@ -31,14 +31,14 @@ impl Batch {
             // Writing the id ahead makes "new" and "seen" the same case, with no branch between.
             distinct[found as usize] = id;
             let mut slot = mix(id.0) as usize & mask;
-            while distinct[places[slot].min(found) as usize] != id {
+            while distinct[slots[slot].min(found) as usize] != id {
                 slot = (slot + 1) & mask;
             }
-            let place = places[slot].min(found);
-            places[slot] = place;
-            counts[place as usize] += 1;
-            found += u32::from(place == found);
-            place
+            let i = slots[slot].min(found);
+            slots[slot] = i;
+            counts[i as usize] += 1;
+            found += u32::from(i == found);
+            i
         });
         let inverse = inverse.collect();
         distinct.truncate(found as usize);
@@ -61,11 +61,11 @@ impl Batch {
         &self.inverse
     }
 
-    /// Copies one line of `width` per distinct row into one line per original id.
+    /// Copies one row of `width` per distinct row into one row per original id.
     pub fn expand<T: Copy>(&self, per_row: &[T], width: usize, per_id: &mut [T]) {
         assert_eq!((per_row.len(), per_id.len()), (self.distinct.len() * width, self.inverse.len() * width));
-        for (line, &place) in per_id.chunks_exact_mut(width).zip(&self.inverse) {
-            line.copy_from_slice(&per_row[place as usize * width..][..width]);
+        for (row, &i) in per_id.chunks_exact_mut(width).zip(&self.inverse) {
+            row.copy_from_slice(&per_row[i as usize * width..][..width]);
         }
     }
 
@@ -73,8 +73,8 @@ impl Batch {
     pub fn sum(&self, per_id: &[f32], dim: usize) -> Vec<f32> {
         assert_eq!(per_id.len(), self.inverse.len() * dim);
         let mut per_row = vec![0.0; self.distinct.len() * dim];
-        for (gradient, &place) in per_id.chunks_exact(dim).zip(&self.inverse) {
-            accumulate(&mut per_row[place as usize * dim..][..dim], gradient, 1.0);
+        for (gradient, &i) in per_id.chunks_exact(dim).zip(&self.inverse) {
+            accumulate(&mut per_row[i as usize * dim..][..dim], gradient, 1.0);
         }
         per_row
     }

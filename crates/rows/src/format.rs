@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use crate::invalid::Invalid;
-use crate::lanes::{largest_magnitude, random_bits, unit, vectorised};
+use crate::simd::{largest_magnitude, random_bits, unit, vectorised};
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
 const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
 
-/// The encoding of a line of floats. Shards always keep `f32`.
+/// The encoding of a row of floats. Shards always keep `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
@@ -24,7 +24,7 @@ pub enum Format {
 }
 
 impl Format {
-    /// Bytes in a line of `dim` floats.
+    /// Bytes in a row of `dim` floats.
     #[inline]
     pub fn row_bytes(self, dim: usize) -> usize {
         match self {
@@ -33,7 +33,7 @@ impl Format {
         }
     }
 
-    /// Appends finite `floats` to `out`. `noise` decides the rounding: give each line new random bits.
+    /// Appends finite `floats` to `out`. `noise` decides the rounding: give each row new random bits.
     #[inline]
     pub fn encode(self, floats: &[f32], noise: u64, out: &mut Vec<u8>) {
         match self {
@@ -56,32 +56,29 @@ impl Format {
         }
     }
 
-    /// Reads one line of [`Self::row_bytes`] into `floats`.
+    /// Reads one row of [`Self::row_bytes`] into `floats`.
     #[inline]
-    pub fn decode(self, line: &[u8], floats: &mut [f32]) {
+    pub fn decode(self, row: &[u8], floats: &mut [f32]) {
         match self {
-            Self::F32 => floats.as_mut_bytes().copy_from_slice(line),
+            Self::F32 => floats.as_mut_bytes().copy_from_slice(row),
             Self::Int8 => {
-                assert_eq!(line.len(), self.row_bytes(floats.len()));
-                let scale = scale_of(line);
+                assert_eq!(row.len(), self.row_bytes(floats.len()));
+                let scale = scale_of(row);
                 vectorised!({
-                    floats
-                        .iter_mut()
-                        .zip(&line[2..])
-                        .for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale)
+                    floats.iter_mut().zip(&row[2..]).for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale)
                 });
             }
         }
     }
 
-    /// Whether every float in whole `lines` of `dim` is sure to be finite and within `limit`.
-    pub fn is_within(self, lines: &[u8], dim: usize, limit: f32) -> bool {
+    /// Whether every float in whole `rows` of `dim` is sure to be finite and within `limit`.
+    pub fn is_within(self, rows: &[u8], dim: usize, limit: f32) -> bool {
         match self {
             Self::F32 => vectorised!({
-                let magnitudes = lines.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x).abs().to_bits());
+                let magnitudes = rows.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x).abs().to_bits());
                 magnitudes.fold(0, u32::max) <= limit.to_bits()
             }),
-            Self::Int8 => lines.chunks_exact(2 + dim).all(|line| scale_of(line).abs() * 128.0 <= limit),
+            Self::Int8 => rows.chunks_exact(2 + dim).all(|row| scale_of(row).abs() * 128.0 <= limit),
         }
     }
 }
@@ -89,8 +86,8 @@ impl Format {
 const _: () = assert!(cfg!(target_endian = "little"), "floats are copied to the wire as they lie in memory");
 
 #[inline]
-fn scale_of(line: &[u8]) -> f32 {
-    widen(u16::from_le_bytes([line[0], line[1]]))
+fn scale_of(row: &[u8]) -> f32 {
+    widen(u16::from_le_bytes([row[0], row[1]]))
 }
 
 #[inline]
@@ -127,9 +124,9 @@ mod tests {
     use crate::mix;
 
     fn round_trip(format: Format, floats: &[f32], noise: u64) -> Vec<f32> {
-        let (mut line, mut decoded) = (Vec::new(), vec![f32::NAN; floats.len()]);
-        format.encode(floats, noise, &mut line);
-        format.decode(&line, &mut decoded);
+        let (mut row, mut decoded) = (Vec::new(), vec![f32::NAN; floats.len()]);
+        format.encode(floats, noise, &mut row);
+        format.decode(&row, &mut decoded);
         decoded
     }
 

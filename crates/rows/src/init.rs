@@ -5,8 +5,9 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::RowId;
-use crate::invalid::{Invalid, require};
-use crate::lanes::{random_bits, unit, vectorised};
+use crate::invalid::Invalid;
+use crate::require;
+use crate::simd::{random_bits, unit, vectorised};
 
 /// How the rows of a table start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ static QUANTILES: LazyLock<Vec<f32>> = LazyLock::new(|| {
         let below = |x: f64| libm::erfc(-x / std::f64::consts::SQRT_2) / 2.0 < share;
         (0..26).fold(0.0, |x, halving| x + if below(x) { 2.0 } else { -2.0 } / f64::from(1 << halving))
     };
-    (0..count).map(|place| quantile((f64::from(place) + 0.5) / f64::from(count)) as f32).collect()
+    (0..count).map(|i| quantile((f64::from(i) + 0.5) / f64::from(count)) as f32).collect()
 });
 
 impl Init {
@@ -46,8 +47,8 @@ impl Init {
             Self::Normal { mean, std, seed } => {
                 let quantiles = QUANTILES.as_slice();
                 draw(id.salted(seed), values, |bits| {
-                    let place = (bits >> (32 - QUANTILE_BITS)) as usize;
-                    let (from, to) = (quantiles[place], quantiles[place + 1]);
+                    let i = (bits >> (32 - QUANTILE_BITS)) as usize;
+                    let (from, to) = (quantiles[i], quantiles[i + 1]);
                     mean + std * (from + (to - from) * unit(bits << QUANTILE_BITS))
                 });
             }

@@ -6,6 +6,7 @@
 pub struct Invalid(pub String);
 
 /// Returns [`Invalid`] unless the condition holds. A comparison with NaN does not hold.
+#[macro_export]
 macro_rules! require {
     ($condition:expr, $($message:tt)+) => {
         let holds: bool = $condition;
@@ -14,4 +15,3 @@ macro_rules! require {
         }
     };
 }
-pub(crate) use require;

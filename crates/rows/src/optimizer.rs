@@ -5,15 +5,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::invalid::{Invalid, require};
-use crate::lanes::{accumulate, largest_magnitude, mean_of, vectorised};
+use crate::invalid::Invalid;
+use crate::require;
+use crate::simd::{accumulate, largest_magnitude, mean_of, vectorised};
 
 /// The largest magnitude allowed in one update's gradient.
 pub const MAX_GRADIENT: f32 = 1e12;
 /// The largest magnitude allowed in a push, which may be a sum of any number of updates.
 pub const MAX_PUSHED_GRADIENT: f32 = 1e20;
 /// The largest learning rate allowed.
-pub const MAX_RATE: f32 = 1e6;
+pub const MAX_LR: f32 = 1e6;
 
 const MAX_SQUARE: f32 = 1e30;
 const MIN_EPS: f32 = 1e-20;
@@ -44,8 +45,8 @@ pub fn check_gradients(gradients: &[f32]) -> Result<(), Invalid> {
 }
 
 /// Refuses a learning rate that is negative, not finite or absurd.
-pub fn check_rate(rate: f32) -> Result<(), Invalid> {
-    require!((0.0..=MAX_RATE).contains(&rate), "lr must be from 0 to {MAX_RATE:e}; got {rate}");
+pub fn check_lr(lr: f32) -> Result<(), Invalid> {
+    require!((0.0..=MAX_LR).contains(&lr), "lr must be from 0 to {MAX_LR:e}; got {lr}");
     Ok(())
 }
 
@@ -83,32 +84,32 @@ impl Optimizer {
 
     /// Takes one step on `row`, which holds as many values as `gradient` and then the state.
     #[inline]
-    pub fn step(&self, row: &mut [f32], gradient: &[f32], rate: f32) {
+    pub fn step(&self, row: &mut [f32], gradient: &[f32], lr: f32) {
         let (values, state) = row.split_at_mut(gradient.len());
         match *self {
-            Self::Sgd { .. } => accumulate(values, gradient, -rate),
+            Self::Sgd { .. } => accumulate(values, gradient, -lr),
             Self::Adagrad { eps, .. } => vectorised!({
                 for ((value, squares), &g) in values.iter_mut().zip(state).zip(gradient) {
                     *squares += square(g);
-                    *value -= rate * (g / (squares.sqrt() + eps));
+                    *value -= lr * (g / (squares.sqrt() + eps));
                 }
             }),
             Self::RowwiseAdagrad { eps, .. } => vectorised!({
                 state[0] += mean_of(gradient, square);
-                let scale = rate / (state[0].sqrt() + eps);
+                let scale = lr / (state[0].sqrt() + eps);
                 values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
             }),
             Self::Adam { beta1, beta2, eps, .. } => vectorised!({
                 let (corrections, moments) = state.split_at_mut(2);
                 corrections[0] += (1.0 - beta1) * (1.0 - corrections[0]);
                 corrections[1] += (1.0 - beta2) * (1.0 - corrections[1]);
-                let scale = rate * corrections[1].sqrt() / corrections[0];
+                let scale = lr * corrections[1].sqrt() / corrections[0];
                 let (means, squares) = moments.split_at_mut(gradient.len());
                 for (((value, mean), squares), &g) in values.iter_mut().zip(means).zip(squares).zip(gradient)
                 {
                     *mean += (1.0 - beta1) * (g - *mean);
                     *squares += (1.0 - beta2) * (square(g) - *squares);
-                    *value -= scale * (*mean / (squares.sqrt() + eps)).clamp(-MAX_RATE, MAX_RATE);
+                    *value -= scale * (*mean / (squares.sqrt() + eps)).clamp(-MAX_LR, MAX_LR);
                 }
             }),
         }
@@ -140,30 +141,30 @@ impl Optimizer {
     /// Moves a copy's `values` about as the shard will when it gets `gradient`.
     ///
     /// Exact under SGD. Otherwise the gradient's own square joins `squares` in the divisor, which
-    /// keeps the move within about `rate` even on a new row.
+    /// keeps the move within about `lr` even on a new row.
     #[inline]
-    pub fn preview(&self, values: &mut [f32], squares: f32, gradient: &[f32], rate: f32) {
-        let mut each_value = |rate: f32, eps: f32| {
+    pub fn preview(&self, values: &mut [f32], squares: f32, gradient: &[f32], lr: f32) {
+        let mut each_value = |lr: f32, eps: f32| {
             vectorised!({
                 for (value, &g) in values.iter_mut().zip(gradient) {
-                    *value -= rate * (g / ((squares + square(g)).sqrt() + eps));
+                    *value -= lr * (g / ((squares + square(g)).sqrt() + eps));
                 }
             })
         };
         match *self {
-            Self::Sgd { .. } => accumulate(values, gradient, -rate),
-            Self::Adagrad { eps, .. } => each_value(rate, eps),
+            Self::Sgd { .. } => accumulate(values, gradient, -lr),
+            Self::Adagrad { eps, .. } => each_value(lr, eps),
             Self::RowwiseAdagrad { eps, .. } => {
                 let squares = squares + vectorised!({ mean_of(gradient, square) });
-                accumulate(values, gradient, -rate / (squares.sqrt() + eps));
+                accumulate(values, gradient, -lr / (squares.sqrt() + eps));
             }
             // Momentum lets only this share of a gradient into the next step.
-            Self::Adam { beta1, eps, .. } => each_value(rate * (1.0 - beta1), eps),
+            Self::Adam { beta1, eps, .. } => each_value(lr * (1.0 - beta1), eps),
         }
     }
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
-        check_rate(self.lr())?;
+        check_lr(self.lr())?;
         if let Self::Adagrad { eps, .. } | Self::RowwiseAdagrad { eps, .. } | Self::Adam { eps, .. } = *self {
             require!((MIN_EPS..=1.0).contains(&eps), "eps must be from {MIN_EPS:e} to 1; got {eps}");
         }
@@ -189,12 +190,12 @@ fn square(x: f32) -> f32 {
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use proptest::prelude::*;
 
     use super::*;
 
-    pub(crate) const ALL: [Optimizer; 4] = [
+    const ALL: [Optimizer; 4] = [
         Optimizer::Sgd { lr: 0.1 },
         Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
         Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
@@ -202,10 +203,10 @@ pub(crate) mod tests {
     ];
 
     /// The textbook formulas, in double precision.
-    fn reference(optimizer: Optimizer, gradients: &[Vec<f32>], place: usize) -> f64 {
+    fn reference(optimizer: Optimizer, gradients: &[Vec<f32>], i: usize) -> f64 {
         let (mut value, mut mean, mut squares) = (0.0, 0.0, 0.0);
         for (gradient, step) in gradients.iter().zip(1..) {
-            let g = f64::from(gradient[place]);
+            let g = f64::from(gradient[i]);
             let direction = match optimizer {
                 Optimizer::Sgd { .. } => g,
                 Optimizer::Adagrad { .. } => {
@@ -235,8 +236,8 @@ pub(crate) mod tests {
             for optimizer in ALL {
                 let mut row = vec![0.0; 11 + optimizer.state_floats(11)];
                 gradients.iter().for_each(|gradient| optimizer.step(&mut row, gradient, 0.1));
-                for (place, &value) in row[..11].iter().enumerate() {
-                    prop_assert!((f64::from(value) - reference(optimizer, &gradients, place)).abs() < 1e-4);
+                for (i, &value) in row[..11].iter().enumerate() {
+                    prop_assert!((f64::from(value) - reference(optimizer, &gradients, i)).abs() < 1e-4);
                 }
             }
         }
@@ -250,7 +251,7 @@ pub(crate) mod tests {
         ) {
             for optimizer in ALL {
                 let mut row = vec![0.0; 2 + optimizer.state_floats(2)];
-                sizes.iter().for_each(|&size| optimizer.step(&mut row, &[size, 0.0], MAX_RATE));
+                sizes.iter().for_each(|&size| optimizer.step(&mut row, &[size, 0.0], MAX_LR));
                 prop_assert!(row.iter().all(|x| x.is_finite()), "{optimizer:?}: {row:?}");
             }
         }

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::RowId;
 use crate::init::Init;
-use crate::invalid::{Invalid, require};
+use crate::invalid::Invalid;
 use crate::optimizer::Optimizer;
+use crate::require;
 
 /// The widest row allowed.
 pub const MAX_DIM: usize = 1 << 16;

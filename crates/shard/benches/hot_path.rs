@@ -6,8 +6,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version, mix};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::{Loader, LogEntry, Shard, ShardConfig};
+use embank_staleness::Staleness;
 use embank_wire::{
     Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, RequestId, Sequence, TableInfo,
     WantedRowsBuilder, WriterId,
@@ -78,7 +79,7 @@ fn pushes(
         for n in (sequence.0 - 1) * BATCH..sequence.0 * BATCH {
             rows.add(PushedRow { id: RowId(mix(row(n))), updates: 1, samples: 1, read_at }, &gradient, n);
         }
-        let push = Push { writer: WriterId(2), sequence, rate: 0.05, rows: rows.finish() };
+        let push = Push { writer: WriterId(2), sequence, lr: 0.05, rows: rows.finish() };
         let entry = LogEntry::Push { table: TABLE, push };
         timed(&mut spent[0], || shard.check(&entry)).expect("the push is sound");
         let payload = timed(&mut spent[1], || entry.encode());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Format, RowId, TableId, Version, check_rate, mix};
+use embank_rows::{Format, RowId, TableId, Version, check_lr, mix};
 use embank_store::{RowStore, Slot};
 use embank_wire::{
     Catalog, Feed, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, Rows, Sequence, WriterId, frame,
@@ -235,7 +235,7 @@ impl Shard {
         if self.snapshots.are_behind() {
             return Err(Refusal::Busy);
         }
-        check_rate(push.rate).map_err(invalid)?;
+        check_lr(push.lr).map_err(invalid)?;
         push.rows.check(table.spec.dim).map_err(invalid)?;
         self.check_ids(table, push.rows.ids())
     }
@@ -283,7 +283,7 @@ impl Shard {
             (writer.applied.max(push.sequence), table.traffic.worker_stats.pushes);
         let applied = writer.applied;
         if applied == Sequence(1) || table.traffic.worker_stats.pushes.is_multiple_of(RECOUNT_EVERY) {
-            self.writers.count(id, &mut table.traffic.worker_stats);
+            self.writers.count(id, table.staleness.tuning.idle_rounds, &mut table.traffic.worker_stats);
         }
         self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
         Ok(Outcome::Acknowledged { writer: push.writer, applied })
@@ -293,7 +293,11 @@ impl Shard {
         if let Some(writer) = self.writers.close(id, self.config.tombstones)
             && let Some(table) = self.tables.get_mut(&writer.table)
         {
-            self.writers.count(writer.table, &mut table.traffic.worker_stats);
+            self.writers.count(
+                writer.table,
+                table.staleness.tuning.idle_rounds,
+                &mut table.traffic.worker_stats,
+            );
         }
         match self.writer(id) {
             WriterState::Closed { applied } => Ok(Outcome::Closed { writer: id, applied }),

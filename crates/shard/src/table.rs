@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use embank_rows::{Budgets, Overlap, RowId, Staleness, TableSpec, Version, WorkerStats, mix};
+use embank_rows::{RowId, TableSpec, Version, mix};
+use embank_staleness::{Budgets, Overlap, Staleness, WorkerStats, join_window, open_window, window_floats};
 use embank_store::{Probe, Row, RowHeader, RowStore, Slot, WindowHeader, WindowSlot, Windows};
 use embank_wire::{FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRows, frame};
 use serde::{Deserialize, Serialize};
@@ -51,7 +52,7 @@ impl Table {
             rows: RowStore::new(spec.row_floats(), config.hash_seed),
             feed: FeedRing::new(config.feed_ids),
             versions: 0,
-            windows: Windows::new(spec.window_floats()),
+            windows: Windows::new(window_floats(&spec)),
         }
     }
 
@@ -76,7 +77,8 @@ impl Table {
         let mut gradient = vec![0.0; self.spec.dim];
         let mut marked = Vec::new();
         let warms_up = self.staleness.adaptive && !self.spec.optimizer.is_linear();
-        let warmth = if warms_up { self.traffic.worker_stats.warm_up() } else { 1.0 };
+        let lr_scale =
+            if warms_up { self.traffic.worker_stats.lr_scale(&self.staleness.tuning) } else { 1.0 };
 
         for (place, (pushed, line)) in push.rows.iter(self.spec.dim).enumerate() {
             self.traffic.carried += 1;
@@ -92,11 +94,15 @@ impl Table {
             if embank_planted::is_on("half-applied-push") && at.index.0.is_multiple_of(64) {
                 gradient.fill(0.0);
             }
-            let (from, header) = self.step(at.index, slot, pushed, &gradient, push.rate, warmth);
-            self.traffic.worker_stats.see(header.version, header.samples as f32);
+            let (from, header) = self.step(at.index, slot, pushed, &gradient, push.lr, lr_scale);
+            self.traffic.worker_stats.observe_row(
+                &self.staleness.tuning,
+                header.version,
+                header.samples as f32,
+            );
             if has_feed {
-                let allowance = budgets.allowance(header.version, header.samples as f32);
-                if budgets.passed_mark(pushed.id, from, header.version, allowance) {
+                let budget = budgets.of_row(header.version, header.samples as f32);
+                if budgets.passed_mark(pushed.id, from, header.version, budget) {
                     marked.push(pushed.id);
                 }
             }
@@ -121,12 +127,12 @@ impl Table {
             };
             let Row { header, floats } = self.rows.row(slot);
             let version = header.version;
-            let allowance = budgets.allowance(version, header.samples as f32);
-            if held.is_some_and(|held| budgets.is_still_good(id, held, version, allowance)) {
-                found.still_good(version, allowance);
+            let budget = budgets.of_row(version, header.samples as f32);
+            if held.is_some_and(|held| budgets.is_still_good(id, held, version, budget)) {
+                found.still_good(version, budget);
             } else {
                 let (values, state) = floats.split_at(self.spec.dim);
-                found.row(version, allowance, self.spec.optimizer.squares(state), values, mix(noise ^ id.0));
+                found.row(version, budget, self.spec.optimizer.squares(state), values, mix(noise ^ id.0));
             }
         }
         found.finish()
@@ -141,7 +147,7 @@ impl Table {
         }
         let probe = self.rows.probe(ids.clone());
         let done = at.map(|at| self.done_already(at, &probe, ids)).unwrap_or_default();
-        let mut windows = block.windows(self.spec.window_floats());
+        let mut windows = block.windows(window_floats(&self.spec));
         for (place, given) in rows.enumerate().filter(|(place, _)| done.get(*place) != Some(&true)) {
             let slot = self.rows.find_or_insert(&probe, place, given.header.id);
             let row = self.rows.row_mut(slot);
@@ -204,8 +210,8 @@ impl Table {
         slot: Slot,
         pushed: PushedRow,
         gradient: &[f32],
-        rate: f32,
-        warmth: f32,
+        lr: f32,
+        lr_scale: f32,
     ) -> (Version, RowHeader) {
         let has_windows = !self.spec.optimizer.is_linear() && self.staleness.window_rows > 0;
         let Self { spec, windows, .. } = self;
@@ -215,34 +221,42 @@ impl Table {
             spec.create(pushed.id, row.floats);
         }
         let open = windows.get(row.header.window, slot, carried);
-        let overlap =
-            if pushed.read_at == from && self.traffic.worker_stats.expects_overlap(from, pushed.samples) {
-                Overlap::Opens
-            } else {
-                Overlap::of(pushed.read_at, rate, from, open.map(Into::into))
-            };
+        let overlap = if pushed.read_at == from
+            && self.traffic.worker_stats.expects_overlap(&self.staleness.tuning, from, pushed.samples)
+        {
+            Overlap::Opens
+        } else {
+            Overlap::of(&self.staleness.tuning, pushed.read_at, lr, from, open.map(Into::into))
+        };
         match (overlap, open) {
             (Overlap::Joins, Some(open)) if has_windows => {
-                spec.join_window(
+                join_window(
+                    &spec.optimizer,
                     row.floats,
                     windows.floats_mut(row.header.window),
                     gradient,
-                    warmth * open.rate,
+                    lr_scale * open.lr,
                 );
             }
             (Overlap::Opens, _) if has_windows => {
                 let header = WindowHeader {
                     opened: from,
                     lapses_at: carried + u64::from(self.staleness.window_rows),
-                    rate,
+                    lr,
                 };
                 row.header.window = windows.open(row.header.window, slot, header, carried);
-                spec.open_window(row.floats, windows.floats_mut(row.header.window), gradient, warmth * rate);
+                open_window(
+                    &spec.optimizer,
+                    row.floats,
+                    windows.floats_mut(row.header.window),
+                    gradient,
+                    lr_scale * lr,
+                );
             }
             _ => {
                 windows.close(row.header.window, slot);
                 row.header.window = WindowSlot::NONE;
-                spec.optimizer.step(row.floats, gradient, warmth * rate);
+                spec.optimizer.step(row.floats, gradient, lr_scale * lr);
             }
         }
         row.header.version = Version(from.0.saturating_add(pushed.updates.into()));

@@ -6,15 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embank_rows::{TableId, WorkerStats};
+use embank_rows::TableId;
+use embank_staleness::WorkerStats;
 use embank_wire::{LogIndex, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// Many times a thousand workers on dozens of tables, and still a few megabytes.
 const MAX_OPEN_WRITERS: usize = 1 << 18;
-
-/// A writer stops counting as a worker once the others have pushed this many times each without it.
-const IDLE_ROUNDS: u64 = 16;
 
 /// What a shard knows of a writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,10 +100,13 @@ impl Writers {
     }
 
     /// Counts the writers of `table` anew, and those of them that have pushed lately.
-    pub fn count(&self, table: TableId, worker_stats: &mut WorkerStats) {
+    pub fn count(&self, table: TableId, idle_rounds: u32, worker_stats: &mut WorkerStats) {
         let writers = || self.open.values().filter(|writer| writer.table == table);
         worker_stats.writers = writers().count() as u32;
-        let lately = worker_stats.pushes.saturating_sub(IDLE_ROUNDS * u64::from(worker_stats.writers)).max(1);
+        let lately = worker_stats
+            .pushes
+            .saturating_sub(u64::from(idle_rounds) * u64::from(worker_stats.writers))
+            .max(1);
         worker_stats.workers = writers().filter(|writer| writer.last_push >= lately).count() as u32;
     }
 }

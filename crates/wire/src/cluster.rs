@@ -1,6 +1,7 @@
 //! The names of a cluster's parts, and the two pieces of its map that travel furthest.
 
-use embank_rows::{Invalid, ShardId, Staleness, TableId, TableSpec, number};
+use embank_rows::{Invalid, ShardId, TableId, TableSpec, number};
+use embank_staleness::Staleness;
 use serde::{Deserialize, Serialize};
 
 number! {
@@ -40,7 +41,7 @@ pub struct TableInfo {
     pub spec: TableSpec,
     /// Its limits on staleness.
     pub staleness: Staleness,
-    /// The [`Catalog::revision`] at which `staleness` were set. Readers name it, so that none relies
+    /// The [`Catalog::revision`] at which `staleness` was set. Readers name it, so that none relies
     /// on marks that the shard no longer makes.
     pub revision: u64,
     /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.

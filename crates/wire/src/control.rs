@@ -2,7 +2,8 @@
 //!
 //! Each call gets one answer, in order, and is safe to repeat.
 
-use embank_rows::{ShardId, Staleness, TableId, TableSpec};
+use embank_rows::{ShardId, TableId, TableSpec};
+use embank_staleness::Staleness;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::WorkerReport;

@@ -21,6 +21,7 @@ mod worker;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::MAX_ROWS_BYTES;
+pub use embank_staleness::{Staleness, Tuning};
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;

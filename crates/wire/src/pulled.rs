@@ -1,7 +1,8 @@
 //! The rows of a read and of its answer, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Allowance, Format, RowId, Version};
+use embank_rows::{Format, RowId, Version};
+use embank_staleness::RowBudget;
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
@@ -88,12 +89,12 @@ pub enum Found<'a> {
     /// The row is at version 0. The worker computes its value from the table's initialiser.
     Unwritten,
     /// The held copy is as good as a new one, though the row is now at `version`.
-    StillGood { version: Version, allowance: Allowance },
-    /// The row. `line` is for [`Format::decode`], and `squares`, to two digits, for previews.
-    Row { version: Version, allowance: Allowance, squares: f32, line: &'a [u8] },
+    StillGood { version: Version, budget: RowBudget },
+    /// The row. `values` is for [`Format::decode`], and `squares`, to two digits, for previews.
+    Row { version: Version, budget: RowBudget, squares: f32, values: &'a [u8] },
 }
 
-const HAS_LINE: u64 = 1;
+const HAS_VALUES: u64 = 1;
 const WATCHED: u64 = 2;
 const LATE: u64 = 4;
 const FLAG_BITS: u32 = 3;
@@ -101,40 +102,40 @@ const FLAG_BITS: u32 = 3;
 /// The answer to [`WantedRows`], in the same order and without the ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundRows {
-    /// For each row its version; unless that is 0, its budget and flags; with a line, its squares.
+    /// For each row its version; unless that is 0, its budget and flags; with a row, its squares.
     counts: Bytes,
     #[serde(with = "crate::shared")]
-    lines: Bytes,
+    values: Bytes,
 }
 
 impl FoundRows {
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.counts.len() + self.lines.len()
+        self.counts.len() + self.values.len()
     }
 
     /// Each row. Stops early where malformed, so count them against the rows wanted.
     #[inline]
     pub fn iter(&self, format: Format, dim: usize) -> impl Iterator<Item = Found<'_>> {
         let mut counts = &self.counts[..];
-        let mut lines = self.lines.chunks_exact(format.row_bytes(dim));
+        let mut values = self.values.chunks_exact(format.row_bytes(dim));
         std::iter::from_fn(move || {
             let version = Version(columns::take(&mut counts)?);
             if version == Version(0) {
                 return Some(Found::Unwritten);
             }
             let flags = columns::take(&mut counts)?;
-            let allowance = Allowance {
-                budget: (flags >> FLAG_BITS) as u32,
+            let budget = RowBudget {
+                updates: (flags >> FLAG_BITS) as u32,
                 watched: flags & WATCHED != 0,
                 late: flags & LATE != 0,
             };
-            if flags & HAS_LINE == 0 {
-                return Some(Found::StillGood { version, allowance });
+            if flags & HAS_VALUES == 0 {
+                return Some(Found::StillGood { version, budget });
             }
             let squares = counts.split_off(..2)?;
             let squares = f32::from_le_bytes([0, 0, squares[0], squares[1]]);
-            Some(Found::Row { version, allowance, squares, line: lines.next()? })
+            Some(Found::Row { version, budget, squares, values: values.next()? })
         })
     }
 }
@@ -144,14 +145,14 @@ impl FoundRows {
 pub struct FoundRowsBuilder {
     format: Format,
     counts: Vec<u8>,
-    lines: Vec<u8>,
+    values: Vec<u8>,
 }
 
 impl FoundRowsBuilder {
     /// Sets aside room for `rows` rows.
     pub fn new(format: Format, dim: usize, rows: usize) -> Self {
-        let lines = Vec::with_capacity(rows * format.row_bytes(dim));
-        Self { format, counts: Vec::with_capacity(rows * 7), lines }
+        let values = Vec::with_capacity(rows * format.row_bytes(dim));
+        Self { format, counts: Vec::with_capacity(rows * 7), values }
     }
 
     /// Adds a [`Found::Unwritten`].
@@ -162,29 +163,29 @@ impl FoundRowsBuilder {
 
     /// Adds a [`Found::StillGood`].
     #[inline]
-    pub fn still_good(&mut self, version: Version, allowance: Allowance) {
-        self.written(version, allowance, 0);
+    pub fn still_good(&mut self, version: Version, budget: RowBudget) {
+        self.written(version, budget, 0);
     }
 
     /// Adds a [`Found::Row`]. `noise` is as for [`Format::encode`].
     #[inline]
-    pub fn row(&mut self, version: Version, allowance: Allowance, squares: f32, values: &[f32], noise: u64) {
-        self.written(version, allowance, HAS_LINE);
+    pub fn row(&mut self, version: Version, budget: RowBudget, squares: f32, values: &[f32], noise: u64) {
+        self.written(version, budget, HAS_VALUES);
         self.counts.extend_from_slice(&squares.to_le_bytes()[2..]);
-        self.format.encode(values, noise, &mut self.lines);
+        self.format.encode(values, noise, &mut self.values);
     }
 
     /// The rows, ready to send.
     pub fn finish(self) -> FoundRows {
-        FoundRows { counts: self.counts.into(), lines: self.lines.into() }
+        FoundRows { counts: self.counts.into(), values: self.values.into() }
     }
 
     #[inline]
-    fn written(&mut self, version: Version, allowance: Allowance, flags: u64) {
+    fn written(&mut self, version: Version, budget: RowBudget, flags: u64) {
         assert!(version > Version(0), "a stored row has had an update, or was imported as if by one");
-        let flags = flags | (WATCHED * u64::from(allowance.watched)) | (LATE * u64::from(allowance.late));
+        let flags = flags | (WATCHED * u64::from(budget.watched)) | (LATE * u64::from(budget.late));
         columns::put(&mut self.counts, version.0);
-        columns::put(&mut self.counts, (u64::from(allowance.budget) << FLAG_BITS) | flags);
+        columns::put(&mut self.counts, (u64::from(budget.updates) << FLAG_BITS) | flags);
     }
 }
 
@@ -202,19 +203,19 @@ mod tests {
 
     #[test]
     fn only_rows_that_are_sent_cost_a_line() {
-        let (version, allowance) = (Version(300), Allowance { budget: u32::MAX, watched: true, late: true });
+        let (version, budget) = (Version(300), RowBudget { updates: u32::MAX, watched: true, late: true });
         let mut builder = FoundRowsBuilder::new(Format::F32, 1, 3);
         builder.unwritten();
-        builder.row(version, allowance, 2.5, &[1.0], 0);
-        builder.still_good(version, allowance);
+        builder.row(version, budget, 2.5, &[1.0], 0);
+        builder.still_good(version, budget);
         let found = builder.finish();
-        assert_eq!(found.lines.len(), 4);
+        assert_eq!(found.values.len(), 4);
         assert_eq!(
             found.iter(Format::F32, 1).collect::<Vec<_>>(),
             [
                 Found::Unwritten,
-                Found::Row { version, allowance, squares: 2.5, line: &1f32.to_le_bytes() },
-                Found::StillGood { version, allowance },
+                Found::Row { version, budget, squares: 2.5, values: &1f32.to_le_bytes() },
+                Found::StillGood { version, budget },
             ]
         );
     }

@@ -46,27 +46,27 @@ impl PushedRows {
         columns::ids(&self.ids)
     }
 
-    /// Each row with its gradient's line, for [`Format::decode`]. Stops early where malformed.
+    /// Each row with its gradient's row, for [`Format::decode`]. Stops early where malformed.
     #[inline]
     pub fn iter(&self, dim: usize) -> impl Iterator<Item = (PushedRow, &[u8])> {
         let mut counts = &self.counts[..];
         self.ids().zip(self.gradients.chunks_exact(self.format.row_bytes(dim))).map_while(
-            move |(id, line)| {
+            move |(id, gradient)| {
                 let updates = columns::take(&mut counts)?.try_into().ok().filter(|&updates| updates > 0)?;
                 let samples = columns::take(&mut counts)?.try_into().ok()?;
                 Some((
                     PushedRow { id, updates, samples, read_at: Version(columns::take(&mut counts)?) },
-                    line,
+                    gradient,
                 ))
             },
         )
     }
 
-    /// The gradient's line of the row at `place`.
+    /// The gradient's row of the row at `i`.
     #[inline]
-    pub fn line(&self, place: usize, dim: usize) -> &[u8] {
+    pub fn gradient(&self, i: usize, dim: usize) -> &[u8] {
         let row_bytes = self.format.row_bytes(dim);
-        &self.gradients[place * row_bytes..][..row_bytes]
+        &self.gradients[i * row_bytes..][..row_bytes]
     }
 
     /// Makes sure that the rows are whole, `dim` wide, and cannot overflow what they are applied to.
@@ -146,9 +146,9 @@ mod tests {
     fn rows_come_back_as_they_were_added() {
         let rows = push(ROW, &[1.0, -2.0]);
         rows.check(2).unwrap();
-        let (row, line) = rows.iter(2).next().unwrap();
+        let (row, encoded) = rows.iter(2).next().unwrap();
         let mut gradient = [0.0; 2];
-        rows.format().decode(line, &mut gradient);
+        rows.format().decode(encoded, &mut gradient);
         assert_eq!((row, gradient), (ROW, [1.0, -2.0]));
     }
 

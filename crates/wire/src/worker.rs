@@ -71,7 +71,7 @@ pub struct Push {
     /// Only the writer's next push is applied. An earlier one is acknowledged again.
     pub sequence: Sequence,
     /// The learning rate.
-    pub rate: f32,
+    pub lr: f32,
     /// Each row at most once.
     pub rows: PushedRows,
 }

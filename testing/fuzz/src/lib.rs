@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, ShardConfig, WriterState};
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
+use embank_wire::{Staleness, Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -54,7 +54,7 @@ pub fn settings() -> ShardConfig {
 }
 
 /// The next push of the writer that [`shard`] opened on `table`, of one row: `(id, updates, samples, read_at)`.
-pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, rate: f32) -> LogEntry {
+pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, lr: f32) -> LogEntry {
     let table = TableId(u32::from(table % 4));
     let writer = WriterId(u64::from(table.0) + 2);
     let sequence =
@@ -62,7 +62,7 @@ pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, r
     let (id, updates, samples, read_at) = (RowId(u64::from(row.0 % 8)), row.1, row.2, Version(row.3));
     let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1);
     rows.add(PushedRow { id, updates, samples, read_at }, &[gradient], 0);
-    LogEntry::Push { table, push: Push { writer, sequence, rate, rows: rows.finish() } }
+    LogEntry::Push { table, push: Push { writer, sequence, lr, rows: rows.finish() } }
 }
 
 /// A folder that now holds these files.

@@ -26,8 +26,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut shard = embank_fuzz::shard();
     for step in values(data) {
         match step {
-            Step::Push(table, row, gradient, rate) => {
-                let entry = push(&shard, table, row, gradient, rate);
+            Step::Push(table, row, gradient, lr) => {
+                let entry = push(&shard, table, row, gradient, lr);
                 write(&mut shard, &entry);
             }
             Step::Load(row) => {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use embank_placement::{Durability, Settings};
 use embank_replica::Config;
-use embank_rows::{Format, Staleness};
+use embank_rows::Format;
+use embank_wire::Staleness;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -68,6 +69,7 @@ impl Plan {
                 adaptive: false,
                 staleness_scale: None,
                 window_rows: 32,
+                ..Staleness::default()
             },
             cache: embank_cache::CacheConfig {
                 max_read_delay: Duration::from_millis(200),

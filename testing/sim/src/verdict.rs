@@ -197,7 +197,8 @@ impl World {
         let state = primary.and_then(|replica| replica.shard()).expect("the cluster is whole");
         let answer = state.read(table.id, &read).expect("the shard has the table");
         let mut cells = vec![0.0; table.spec.dim];
-        let Some(Found::Row { version, line, .. }) = answer.rows.iter(Format::F32, table.spec.dim).next()
+        let Some(Found::Row { version, values: line, .. }) =
+            answer.rows.iter(Format::F32, table.spec.dim).next()
         else {
             return (Version(0), cells);
         };

@@ -184,7 +184,7 @@ impl Worker {
                 Found::StillGood { version, .. } | Found::Row { version, .. } => version,
             };
             env.oracle.check_count(table, id, None, version.0, asked);
-            if let Found::Row { line, .. } = found
+            if let Found::Row { values: line, .. } = found
                 && self.counts()
             {
                 let mut cells = vec![0.0; dim];

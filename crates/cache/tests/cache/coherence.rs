@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use embank_cache::{Cache, CacheConfig, Error};
-use embank_rows::{Optimizer, RowId, ShardId, Staleness, Version};
+use embank_rows::{Optimizer, RowId, ShardId, Version};
+use embank_staleness::Staleness;
 use embank_wire::{Refusal, RequestBody};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};

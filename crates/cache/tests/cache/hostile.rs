@@ -9,7 +9,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Error, ExactRead, Lookup};
-use embank_rows::{Batch, RowId, ShardId, Staleness, Version};
+use embank_rows::{Batch, RowId, ShardId, Version};
+use embank_staleness::Staleness;
 use embank_wire::{Refusal, RequestBody, Time};
 use rand::prelude::*;
 

@@ -8,8 +8,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{Cache, CacheConfig, Error};
-use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Outcome, Shard, WriterState};
+use embank_staleness::Staleness;
 use embank_wire::WantedRowsBuilder;
 use embank_wire::{
     Catalog, Found, Read, Refusal, ReplyBody, RequestBody, RequestId, Sequence, TableInfo, Time,
@@ -252,7 +253,7 @@ impl Rig {
         };
         let found = self.shards[id.shard(SHARDS).0 as usize].read(self.table.id, &read).unwrap().rows;
         let mut values = [0.0; DIM];
-        let Some(Found::Row { version, line, .. }) = found.iter(Format::F32, DIM).next() else {
+        let Some(Found::Row { version, values: line, .. }) = found.iter(Format::F32, DIM).next() else {
             return (values, Version(0));
         };
         Format::F32.decode(line, &mut values);

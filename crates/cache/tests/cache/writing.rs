@@ -151,9 +151,8 @@ fn a_bad_gradient_changes_nothing() {
     let rows = batch(0..2);
     let mut poisoned = tally(0, &rows);
     poisoned[DIM] = f32::NAN;
-    for (gradients, rate) in [(&poisoned[..], None), (&poisoned[..DIM], None), (&[0.0; 2 * DIM], Some(-1.0))]
-    {
-        let result = rig.workers[0].poll_update(rig.now, &rows, gradients, rate);
+    for (gradients, lr) in [(&poisoned[..], None), (&poisoned[..DIM], None), (&[0.0; 2 * DIM], Some(-1.0))] {
+        let result = rig.workers[0].poll_update(rig.now, &rows, gradients, lr);
         assert!(matches!(result, Poll::Ready(Err(Error::Invalid(_)))));
     }
     assert_eq!(rig.workers[0].stats().updates_accepted, 0);
@@ -164,11 +163,9 @@ fn a_bad_gradient_changes_nothing() {
 fn under_sgd_each_buffered_gradient_keeps_its_own_rate() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([1]);
-    for rate in [4.0, 0.0, 0.5] {
+    for lr in [4.0, 0.0, 0.5] {
         rig.lookup(0, &row);
-        rig.drive(0, |cache, now| cache.poll_update(now, &row, &tally(0, &row), Some(rate)))
-            .unwrap()
-            .unwrap();
+        rig.drive(0, |cache, now| cache.poll_update(now, &row, &tally(0, &row), Some(lr))).unwrap().unwrap();
     }
     assert_eq!(rig.lookup(0, &row).values[0], 4.5);
     rig.flush(0);

@@ -4,10 +4,9 @@
 
 use std::ops::Range;
 
-use embank_rows::{
-    Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version, largest_magnitude,
-};
+use embank_rows::{Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, largest_magnitude};
 use embank_shard::{RowBlockBuilder, RowHeader};
+use embank_wire::Staleness;
 use embank_wire::transfer::Progress;
 use zerocopy::IntoBytes;
 

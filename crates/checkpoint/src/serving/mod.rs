@@ -7,7 +7,8 @@ mod export;
 mod import;
 mod safetensors;
 
-use embank_rows::{Staleness, TableSpec};
+use embank_rows::TableSpec;
+use embank_wire::Staleness;
 use serde::{Deserialize, Serialize};
 
 pub use self::import::{ImportOptions, Imported};

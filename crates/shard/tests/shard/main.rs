@@ -3,8 +3,9 @@
 mod pushes;
 mod scans;
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, Staleness, TableId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Outcome, Shard, ShardConfig};
+use embank_staleness::Staleness;
 use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
 
 const TABLE: TableId = TableId(1);
@@ -64,6 +65,6 @@ fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, u64, f32)
     }
     LogEntry::Push {
         table,
-        push: Push { writer, sequence: Sequence(sequence), rate: 1.0, rows: builder.finish() },
+        push: Push { writer, sequence: Sequence(sequence), lr: 1.0, rows: builder.finish() },
     }
 }

@@ -1,7 +1,8 @@
 //! Exactly once, windows, the feed, and what is refused.
 
-use embank_rows::{Format, RowId, ShardId, Staleness, TableId};
+use embank_rows::{Format, RowId, ShardId, TableId};
 use embank_shard::{LogEntry, Outcome, ShardConfig, WriterState};
+use embank_staleness::Staleness;
 use embank_wire::{Feed, Found, History, LogIndex, Read, Refusal, RequestId, Sequence, WantedRowsBuilder};
 
 use crate::{ADAGRAD, Logged, SGD, TABLE, push, settings};
@@ -17,7 +18,9 @@ fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
 fn row(logged: &Logged, id: u64) -> (u64, f32) {
     let rows = logged.shard.read(TABLE, &read(&[id], None)).unwrap().rows;
     match rows.iter(Format::F32, 2).next().unwrap() {
-        Found::Row { version, line, .. } => (version.0, f32::from_le_bytes(*line.first_chunk().unwrap())),
+        Found::Row { version, values: line, .. } => {
+            (version.0, f32::from_le_bytes(*line.first_chunk().unwrap()))
+        }
         _ => (0, 0.0),
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Staleness, TableId};
+use embank_rows::TableId;
 use embank_shard::{Loader, LogEntry, Shard, ShardConfig, Snapshot, SnapshotError, WriterState};
+use embank_staleness::Staleness;
 use embank_wire::{LogIndex, Refusal};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};

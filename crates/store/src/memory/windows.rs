@@ -5,7 +5,8 @@
 //! without their results differing. A sweeping hand reuses lapsed slots, so the table stays within
 //! about 8/7 of the most windows that were open at once.
 
-use embank_rows::{Version, Window, prefetch};
+use embank_rows::{Version, prefetch};
+use embank_staleness::Window;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::slab::Slab;
@@ -40,12 +41,12 @@ pub struct WindowHeader {
     /// It is open until the log has carried this many rows for its table.
     pub lapses_at: u64,
     /// The learning rate of its step.
-    pub rate: f32,
+    pub lr: f32,
 }
 
 impl From<WindowHeader> for Window {
     fn from(header: WindowHeader) -> Self {
-        Self { opened: header.opened, rate: header.rate }
+        Self { opened: header.opened, lr: header.lr }
     }
 }
 
@@ -139,7 +140,7 @@ mod tests {
         let mut windows = Windows::new(1);
         let mut places = Vec::new();
         for carried in 0..200_000u64 {
-            let header = WindowHeader { opened: Version(carried), lapses_at: carried + 1000, rate: 1.0 };
+            let header = WindowHeader { opened: Version(carried), lapses_at: carried + 1000, lr: 1.0 };
             places.push(windows.open(WindowSlot::NONE, Slot(carried as u32), header, carried));
             for (age, is_open) in [(999, true), (1000, false), (5000, false)] {
                 if let Some(row) = carried.checked_sub(age) {

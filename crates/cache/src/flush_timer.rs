@@ -8,13 +8,13 @@ use embank_wire::Time;
 ///
 /// It moves evenly from the start, so workers that begin together cause no wave when `flush_interval`
 /// first runs out, and no row needs a timer of its own.
-pub(crate) struct Sweep {
+pub(crate) struct FlushTimer {
     tick_nanos: u64,
     /// The first tick that the hand has not passed.
     next: u64,
 }
 
-impl Sweep {
+impl FlushTimer {
     pub const TICKS_A_TURN: u64 = 2048;
     /// Updates move the hand. A timer does so only when there has been none for this many ticks.
     const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;

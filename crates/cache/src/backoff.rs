@@ -8,11 +8,11 @@ const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(64);
 /// A broken connection is reported, so this only covers a request that a live server dropped. It
 /// doubles each time, or a slow link would be flooded with copies of what it is still carrying.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The retry timers of one stream of requests.
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct Backoff {
     paused_until: Option<Time>,
     /// Since when answers have been awaited and none has come.
     silent_since: Option<Time>,
@@ -20,7 +20,7 @@ pub(crate) struct Pace {
     silences: u32,
 }
 
-impl Pace {
+impl Backoff {
     pub fn may_send(&mut self, now: Time) -> bool {
         self.paused_until.take_if(|until| *until <= now);
         self.paused_until.is_none()
@@ -60,7 +60,7 @@ impl Pace {
     }
 
     fn overdue_at(&self) -> Option<Time> {
-        self.silent_since.map(|since| since + FIRST_PATIENCE * (1 << self.silences.min(8)))
+        self.silent_since.map(|since| since + FIRST_TIMEOUT * (1 << self.silences.min(8)))
     }
 }
 
@@ -69,19 +69,19 @@ impl Pace {
 /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded
 /// shard would spend its time refusing them. So, as in TCP, the limit falls to one, doubles with each
 /// round trip up to half of what was too much, and then creeps.
-pub(crate) struct Window {
+pub(crate) struct CongestionWindow {
     pushes: f32,
     creeps_from: f32,
 }
 
-impl Default for Window {
+impl Default for CongestionWindow {
     fn default() -> Self {
         Self { pushes: f32::INFINITY, creeps_from: 0.0 }
     }
 }
 
-impl Window {
-    pub fn has_room(&self, on_their_way: usize) -> bool {
+impl CongestionWindow {
+    pub fn can_accept(&self, on_their_way: usize) -> bool {
         on_their_way as f32 + 1.0 <= self.pushes
     }
 

@@ -3,7 +3,7 @@
 //! Once the cache is full, a row gets in only on its second sighting within a short memory of the
 //! rows turned away. A scan shows no row twice, so it displaces nothing. The row to go is found by
 //! a clock hand that wears down each row's count of uses, so a hot set that has moved on is gone
-//! after a few turns. `journal/cache-policy.md` has the other policies that were tried.
+//! after a few turns. `journal/cache-eviction.md` has the other policies that were tried.
 
 use embank_rows::{RowId, mix, prefetch};
 
@@ -12,11 +12,11 @@ use crate::entry::{Entries, Slot};
 /// What the memory of sightings spends for each row of the cache.
 pub(crate) const BYTES_PER_ROW: usize = size_of::<u16>();
 
-const MOST_USES: u8 = 4;
+const MAX_USES: u8 = 4;
 const WAYS: usize = 8;
-const MOST_SIGHTINGS: usize = 1 << 24;
+const MAX_SIGHTINGS: usize = 1 << 24;
 
-pub(crate) struct Policy {
+pub(crate) struct Eviction {
     /// Fingerprints of rows that were turned away. Each replaces any one of its set: with a fixed
     /// victim, rows that come in turn could wipe each other out for ever.
     sightings: Vec<[u16; WAYS]>,
@@ -26,9 +26,9 @@ pub(crate) struct Policy {
     seed: u64,
 }
 
-impl Policy {
+impl Eviction {
     pub fn new(capacity: usize, seed: u64) -> Self {
-        let sightings = vec![[0; WAYS]; capacity.clamp(WAYS, MOST_SIGHTINGS) / WAYS];
+        let sightings = vec![[0; WAYS]; capacity.clamp(WAYS, MAX_SIGHTINGS) / WAYS];
         Self { sightings, turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
     }
 
@@ -45,22 +45,22 @@ impl Policy {
         prefetch(&self.sightings[self.sighting(id).0..][..1]);
     }
 
-    /// Counts a use of the row, which may admit it. A `promising` row needs no earlier sighting while
-    /// fewer than `room` rows are cached. The caller evicts down to `room` afterwards.
+    /// Counts a use of the row, which may admit it. A `admit_at_once` row needs no earlier sighting while
+    /// fewer than `target_rows` rows are cached. The caller evicts down to `target_rows` afterwards.
     #[inline]
-    pub fn record_use(&mut self, entries: &mut Entries, slot: Slot, promising: bool, room: usize) {
+    pub fn record_use(&mut self, entries: &mut Entries, slot: Slot, admit_at_once: bool, target_rows: usize) {
         let entry = &mut entries[slot];
         if entry.is_cached() {
-            entry.uses = MOST_USES.min(entry.uses + 1);
-        } else if (promising && self.cached < room) || self.was_seen(entry.id) {
+            entry.uses = MAX_USES.min(entry.uses + 1);
+        } else if (admit_at_once && self.cached < target_rows) || self.was_seen(entry.id) {
             entry.uses = 1;
             self.cached += 1;
         }
     }
 
-    /// Takes a row out of the cache, if there are more than `room`.
-    pub fn evict(&mut self, entries: &mut Entries, room: usize) -> Option<Slot> {
-        while self.cached > room {
+    /// Takes a row out of the cache, if there are more than `target_rows`.
+    pub fn evict(&mut self, entries: &mut Entries, target_rows: usize) -> Option<Slot> {
+        while self.cached > target_rows {
             self.hand = if self.hand + 1 < entries.slots() { self.hand + 1 } else { 0 };
             let slot = self.hand as Slot;
             let entry = &mut entries[slot];
@@ -77,8 +77,8 @@ impl Policy {
 
     #[inline]
     fn was_seen(&mut self, id: RowId) -> bool {
-        let (place, fingerprint) = self.sighting(id);
-        let set = &mut self.sightings[place];
+        let (i, fingerprint) = self.sighting(id);
+        let set = &mut self.sightings[i];
         let was_seen = set.contains(&fingerprint);
         if !was_seen {
             self.turned_away += 1;

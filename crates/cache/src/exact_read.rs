@@ -6,9 +6,9 @@ use embank_rows::{Batch, Format, RowId, Version};
 use embank_wire::{Found, Time, WantedRows, WantedRowsBuilder};
 
 use crate::cache::Cache;
-use crate::entry::Standing;
+use crate::entry::CopyState;
 use crate::error::Error;
-use crate::reader::{CallId, Gathered, Purpose, Question};
+use crate::reader::{CallId, Gathered, PendingRead, Purpose};
 
 /// An exact read under way, until it is ready or given to [`Cache::cancel_read`].
 #[must_use]
@@ -19,17 +19,18 @@ impl Cache {
     pub fn begin_read(&mut self, now: Time, batch: &Batch) -> ExactRead {
         self.tick(now);
         let (call, ids) = (self.next_call(), batch.distinct());
-        let mut places = vec![Vec::new(); self.shards.len()];
-        for (place, &id) in (0..).zip(ids) {
-            places[self.shard_of(id).0 as usize].push(place);
+        let mut positions = vec![Vec::new(); self.shards.len()];
+        for (i, &id) in (0..).zip(ids) {
+            positions[self.shard_of(id).0 as usize].push(i);
         }
-        for (shard, places) in self.shard_ids().zip(places) {
-            for places in places.chunks(WantedRows::max_rows(Format::F32, self.spec.dim)) {
-                let mut rows = WantedRowsBuilder::new(places.len());
-                places.iter().for_each(|&place: &u32| rows.add(ids[place as usize], None));
-                let (purpose, rows) = (Purpose::Exact { places: places.to_vec() }, rows.finish(Format::F32));
-                self.shards[shard.0 as usize].reader.ask(Question { call, purpose, rows });
-                self.stirred.insert(shard);
+        for (shard, positions) in self.shard_ids().zip(positions) {
+            for positions in positions.chunks(WantedRows::max_rows(Format::F32, self.spec.dim)) {
+                let mut rows = WantedRowsBuilder::new(positions.len());
+                positions.iter().for_each(|&i: &u32| rows.add(ids[i as usize], None));
+                let (purpose, rows) =
+                    (Purpose::Exact { positions: positions.to_vec() }, rows.finish(Format::F32));
+                self.shards[shard.0 as usize].reader.ask(PendingRead { call, purpose, rows });
+                self.ready_shards.insert(shard);
             }
         }
         let (values, versions) = (vec![0.0; ids.len() * self.spec.dim], vec![Version(0); ids.len()]);
@@ -37,7 +38,7 @@ impl Cache {
         ExactRead(call)
     }
 
-    /// Once every row has come, writes a line of `values` and a version for each.
+    /// Once every row has come, writes the `values` and a version for each.
     ///
     /// # Panics
     /// If the outputs are of the wrong size, or the read was ready before.
@@ -73,21 +74,21 @@ impl Cache {
     pub(crate) fn gather<'a>(
         &mut self,
         call: CallId,
-        places: &[u32],
+        positions: &[u32],
         rows: impl Iterator<Item = (RowId, Found<'a>)>,
     ) -> usize {
         let gathered = self.exact_reads.get_mut(&call).expect("a read is cancelled with its questions");
         let missing_before = gathered.missing;
-        for (&place, (id, found)) in places.iter().zip(rows) {
-            let values = &mut gathered.values[place as usize * self.spec.dim..][..self.spec.dim];
+        for (&i, (id, found)) in positions.iter().zip(rows) {
+            let values = &mut gathered.values[i as usize * self.spec.dim..][..self.spec.dim];
             let Some((version, ..)) = Self::decode(&self.spec, Format::F32, id, found, values) else { break };
-            gathered.versions[place as usize] = version;
+            gathered.versions[i as usize] = version;
             gathered.missing -= 1;
             // The worker has now seen this version, so no lookup may show it an older one.
             if let Some(slot) = self.entries.find(id)
                 && self.entries[slot].version < version
             {
-                self.entries[slot].copy = Standing::Missing;
+                self.entries[slot].copy = CopyState::Missing;
             }
         }
         missing_before - gathered.missing

@@ -1,0 +1,51 @@
+//! The staleness settings of a table.
+
+use embank_rows::{Invalid, require};
+use serde::{Deserialize, Serialize};
+
+use crate::tuning::Tuning;
+
+/// A table's limits on staleness. They can be changed between training runs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Staleness {
+    /// R: how many updates a served row may lack.
+    pub read_bound: u32,
+    /// S: how many of one worker's updates to a row may be unacknowledged.
+    pub write_bound: u32,
+    /// Whether rows must earn their staleness, or get R and S from the start.
+    pub adaptive: bool,
+    /// Scales every earned budget. `None` picks a value from the optimizer and its rate.
+    pub staleness_scale: Option<f32>,
+    /// A window closes once its shard has been pushed this many more rows, which bounds the number
+    /// of open windows. 0 turns windows off.
+    pub window_rows: u32,
+    /// The constants of the rules, for experiments.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+impl Default for Staleness {
+    fn default() -> Self {
+        Self {
+            read_bound: 32_000,
+            write_bound: 64,
+            adaptive: true,
+            staleness_scale: None,
+            window_rows: 1 << 20,
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+impl Staleness {
+    /// Refuses bounds that no worker could keep.
+    pub fn check(&self) -> Result<(), Invalid> {
+        require!(self.write_bound >= 1, "write_bound must be at least 1, since an update in flight counts");
+        let staleness_scale = self.staleness_scale.unwrap_or_default();
+        require!(
+            staleness_scale.is_finite() && staleness_scale >= 0.0,
+            "staleness_scale must be finite and not negative; got {staleness_scale}"
+        );
+        self.tuning.check()
+    }
+}

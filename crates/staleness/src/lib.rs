@@ -1,0 +1,21 @@
+//! Every rule that steers model quality: how stale a cached row may get, when a gradient is pushed,
+//! and how pushes that overlap in time are merged. `docs/coherence.md` explains them with an example.
+//!
+//! A user sets [`Staleness`]. The constants of the rules are data too, in [`Tuning`]. Shards run
+//! [`Budgets`] and [`Overlap`], and caches run [`CachePolicy`]. None of it does I/O or reads a clock.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod budget;
+mod cache_policy;
+mod config;
+mod tuning;
+mod window;
+mod worker_stats;
+
+pub use budget::{Budgets, RowBudget};
+pub use cache_policy::CachePolicy;
+pub use config::Staleness;
+pub use tuning::Tuning;
+pub use window::{Overlap, Window, join_window, open_window, window_floats};
+pub use worker_stats::WorkerStats;
