@@ -37,9 +37,9 @@ def capped(workload, steps, peer_steps):
 
 
 COMPARISONS = {
-    "criteo": capped("criteo", steps=1000, peer_steps=60),
+    "clicks": capped("clicks", steps=1000, peer_steps=60),
     "standin": capped("standin", steps=600, peer_steps=40),
-    "marigold": capped("marigold", steps=50, peer_steps=10),
+    "longtail": capped("longtail", steps=50, peer_steps=10),
     "uncapped": Comparison(
         "--workload standin --servers 2 --workers 4 --steps 2000 --warmup 50%",
         {

@@ -12,9 +12,9 @@ NAMES = {"peer": "PyTorch RPC", "no-cache": "embank, no cache", "cache": "embank
 def one_machine():
     rows = load("one_machine")
     panels = {
-        "criteo": "criteo, capped, int8",
+        "clicks": "clicks, capped, int8",
         "standin": "standin, capped, int8",
-        "marigold": "marigold, capped, int8",
+        "longtail": "longtail, capped, int8",
         "uncapped": "standin, 10 cores, f32",
     }
     figure, axes = plt.subplots(1, len(panels), figsize=(10, 2.4), sharey=True, layout="constrained")

@@ -39,7 +39,7 @@ class Trial:
 
 def job(workers, rate=None, *, dim=16, samples="64M"):
     return (
-        f"--workload criteo --workers {workers} --batch 128 --dim {dim} --samples {samples} --warmup 75% "
+        f"--workload clicks --workers {workers} --batch 128 --dim {dim} --samples {samples} --warmup 75% "
         f"--lr {rate or RATES[workers]}"
     )
 

@@ -55,7 +55,7 @@ def storm(workers):
 
 def flushes(workers):
     """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
-    common = f"--workload criteo {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
     common += f" --barrier --per-step --cache-bytes 2MiB --flush-interval {FLUSH_INTERVAL}"
     common += " --steps 220 --warmup 70 --step-ms 110"
 
@@ -84,7 +84,7 @@ def flushes(workers):
 
 def stragglers(workers):
     """A tenth of the workers are paused and a tenth are killed. Do the others notice?"""
-    common = f"--workload criteo {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
     # The sleep leaves cores free, so that waits are for servers and not for the scheduler.
     common += " --step-ms 200 --steps 150 --warmup 75"
     faults = "--pause-workers 0.1 --kill-workers 0.1 --pause-seconds 12 --faults-at 0.5"

@@ -16,7 +16,7 @@ SHARED = "--servers 2 --workers 4 --data /dev/shm --seconds 10 --warmup 30%"
 SETTINGS = {
     "standin": "--workload standin --rows 2M --fill",
     "standin, no cache": "--workload standin --rows 2M --fill --no-cache",
-    "criteo": "--workload criteo --heldout 1k",
+    "clicks": "--workload clicks --heldout 1k",
 }
 
 

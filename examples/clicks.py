@@ -37,8 +37,8 @@ class BadData(ValueError):
 
 
 def generate(size: int, *, seed: int, rank: int | None) -> Iterator[Clicks]:
-    """Endless batches of the `criteo` workload, which has no numbers. Rank `None` is held out."""
-    stream = Stream("criteo", seed=seed, worker=rank)
+    """Endless batches of the `clicks` workload, which has no numbers. Rank `None` is held out."""
+    stream = Stream("clicks", seed=seed, worker=rank)
     numbers = torch.zeros(size, NUMBERS)
     while True:
         ids, labels = stream.take(size)

@@ -4,7 +4,7 @@ The main job first ran whole at **`ac215cc`**: `make demo` trained a click model
 cluster, and `embank bench` ran all its workloads. Nothing had been profiled. Later speed is measured against that
 commit, with these two commands, which work unchanged there and here:
 
-    embank bench --workload criteo --servers 4 --workers 16 --link-mbit 500 --wire int8 \
+    embank bench --workload clicks --servers 4 --workers 16 --link-mbit 500 --wire int8 \
         --steps 1000 --warmup 50% --heldout 1k --data /dev/shm
     taskset -c 0-9 embank bench --workload standin --servers 2 --workers 4 \
         --steps 2000 --warmup 50% --data /dev/shm

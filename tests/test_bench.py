@@ -31,7 +31,7 @@ def report(flags):
 def write_trace(folder, workers, samples):
     for worker in [*range(workers), None]:
         stem = "heldout" if worker is None else f"worker-{worker:05}"
-        ids, labels = Stream("criteo", worker=worker).take(samples)
+        ids, labels = Stream("clicks", worker=worker).take(samples)
         np.save(folder / f"{stem}.ids.npy", ids)
         np.save(folder / f"{stem}.labels.npy", labels)
 
@@ -54,7 +54,7 @@ def test_bytes_include_replication():
 
 
 def test_one_worker_learns_what_the_synchronous_reference_learns():
-    flags = "--workload criteo --workers 1 --batch 256 --dim 8 --steps 200 --heldout 20k"
+    flags = "--workload clicks --workers 1 --batch 256 --dim 8 --steps 200 --heldout 20k"
     real, reference = report(f"{flags} --no-cache --prefetch 0"), report(f"{flags} --peer synchronous")
     assert real["heldout_log_loss"] == pytest.approx(reference["heldout_log_loss"], rel=1e-5)
     assert real["heldout_auc"] > 0.6
@@ -103,7 +103,7 @@ def test_the_torch_rpc_peer_gets_the_same_batches():
 
 
 def test_a_run_that_cannot_fit_in_memory_is_refused_beforehand():
-    result = run("--workload marigold --fill")
+    result = run("--workload longtail --fill")
     assert result.returncode != 0
     assert "of memory" in result.stderr
 

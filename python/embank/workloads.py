@@ -12,11 +12,11 @@ class Stream:
     """An endless, repeatable stream of samples: the ones that `embank bench` gives to a worker.
 
     Args:
-        name: `criteo` or `visits`, which are labelled; or `standin`, `marigold` or `storm`.
+        name: `clicks` or `visits`, which are labelled; or `standin`, `longtail` or `storm`.
         seed: Draws the ids, the hidden model and the samples.
         worker: Whose samples these are. `None` gives the held-out ones.
 
-    >>> ids, labels = Stream("criteo", worker=0).take(512)
+    >>> ids, labels = Stream("clicks", worker=0).take(512)
     >>> ids.shape, labels.shape
     ((512, 26), (512,))
     """

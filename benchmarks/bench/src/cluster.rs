@@ -9,16 +9,16 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, bail};
 use tempfile::TempDir;
 
-use crate::meter;
 use crate::network::Network;
-use crate::options::Servers;
+use crate::options::ServerArgs;
+use crate::usage;
 
 /// The module that holds both sides of the PyTorch RPC peer.
 const PEER_MODULE: &str = "embank._torch_rpc";
 const IS_CHILD: &str = "EMBANK_BENCH_CHILD";
 /// Removes the folder `$0` when its input ends, which it does however the bench dies. It waits a
 /// little first, for the servers to stop writing.
-const JANITOR: &str = r#"trap "" INT TERM HUP; read -r _; sleep 3; rm -rf -- "$0""#;
+const CLEANUP_SCRIPT: &str = r#"trap "" INT TERM HUP; read -r _; sleep 3; rm -rf -- "$0""#;
 
 /// Processes that are killed when this is dropped. If the bench itself is killed, they see their
 /// standard input close.
@@ -58,13 +58,13 @@ pub(crate) struct Cluster {
     servers: Children,
     coordinator: Children,
     folder: TempDir,
-    _janitor: Children,
+    _cleanup: Children,
 }
 
 impl Cluster {
     /// Starts a coordinator and servers, each of which counts as a machine.
     pub(crate) fn of_embank(
-        options: &Servers,
+        options: &ServerArgs,
         network: Network,
         embank: &dyn Fn(&str) -> Command,
     ) -> Result<Self> {
@@ -93,7 +93,7 @@ impl Cluster {
             let mut command = node("server", &name, network.server_host(server));
             command.args(["--coordinator", &cluster.address, "--machine", &name]);
             command.args(["--threads", &threads.to_string()]);
-            cluster.servers.spawn(logged(&mut network.place(server, command), folder, &name)?)?;
+            cluster.servers.spawn(logged(&mut network.behind_link(server, command), folder, &name)?)?;
         }
         cluster.hear_servers("ready")?;
         Ok(cluster)
@@ -101,7 +101,7 @@ impl Cluster {
 
     /// Starts the PyTorch RPC peer's servers, which are ready only once its workers have come too.
     pub(crate) fn of_torch_rpc(
-        options: &Servers,
+        options: &ServerArgs,
         network: Network,
         workers: u32,
         python: &Path,
@@ -112,7 +112,7 @@ impl Cluster {
         for server in 0..options.count {
             let mut command = peer_command(python, network);
             command.args(["server", &cluster.address, &server.to_string()]);
-            let mut command = network.place(server, command);
+            let mut command = network.behind_link(server, command);
             cluster.servers.spawn(logged(
                 &mut command,
                 cluster.folder.path(),
@@ -135,13 +135,13 @@ impl Cluster {
             .0
             .iter()
             .chain(&self.coordinator.0)
-            .filter_map(|child| meter::child_cpu_s(child.id()))
+            .filter_map(|child| usage::child_cpu_s(child.id()))
             .sum()
     }
 
     /// The most memory that any one server has held.
     pub(crate) fn peak_memory_bytes(&self) -> u64 {
-        self.servers.0.iter().map(|server| meter::peak_memory(&server.id().to_string())).max().unwrap_or(0)
+        self.servers.0.iter().map(|server| usage::peak_memory(&server.id().to_string())).max().unwrap_or(0)
     }
 
     /// Kills the last server, and leaves it a zombie so that its processor time still counts.
@@ -162,20 +162,20 @@ impl Cluster {
         deaths
     }
 
-    fn empty(options: &Servers, network: Network) -> Result<Self> {
+    fn empty(options: &ServerArgs, network: Network) -> Result<Self> {
         let parent = options.data.clone().unwrap_or_else(std::env::temp_dir);
         let folder = std::fs::create_dir_all(&parent)
             .and_then(|()| TempDir::with_prefix_in("embank-bench-", &parent))
             .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
-        let [servers, coordinator, mut _janitor] = <[Children; 3]>::default();
-        _janitor.spawn(
+        let [servers, coordinator, mut _cleanup] = <[Children; 3]>::default();
+        _cleanup.spawn(
             Command::new("sh")
-                .args(["-c", JANITOR])
+                .args(["-c", CLEANUP_SCRIPT])
                 .arg(folder.path())
                 .stdout(Stdio::null())
                 .stderr(Stdio::null()),
         )?;
-        Ok(Self { address: String::new(), network, servers, coordinator, folder, _janitor })
+        Ok(Self { address: String::new(), network, servers, coordinator, folder, _cleanup })
     }
 
     fn hear_servers(&mut self, word: &str) -> Result<Vec<String>> {

@@ -8,22 +8,22 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::sync::mpsc;
 
 use crate::cluster::Cluster;
-use crate::job::{Fate, Job};
-use crate::protocol::{Note, Order, Progress};
-use crate::record::{Reading, Record};
+use crate::job::{Job, WorkerFault};
+use crate::protocol::{FromWorker, Progress, ToWorker};
+use crate::record::{Record, Totals};
 
-/// When this many notes wait, workers' sockets fill, and then workers block.
-const NOTES_QUEUED: usize = 4096;
+/// When this many messages wait, workers' sockets fill, and then workers block.
+const MAX_QUEUED_MESSAGES: usize = 4096;
 
 pub(crate) struct Collector<'a> {
     job: &'a Job,
     workers: Vec<Member>,
-    notes: mpsc::Receiver<(usize, Note)>,
+    messages: mpsc::Receiver<(usize, FromWorker)>,
 }
 
 struct Member {
     sender: Sender,
-    fate: Fate,
+    fault: WorkerFault,
     share_done: f64,
     is_warm: bool,
     is_done: bool,
@@ -34,17 +34,17 @@ struct Member {
 impl<'a> Collector<'a> {
     /// Waits until all the job's workers have joined, and gives each its part.
     pub(crate) async fn gather(job: &'a Job, mut listener: Listener) -> Result<Self> {
-        let (forward, notes) = mpsc::channel(NOTES_QUEUED);
+        let (forward, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
         let bar = bar("workers joining", job.training.workers.into());
         let mut workers = Vec::new();
         for index in 0..job.training.workers {
             let mut link = listener.accept().await;
-            link.sender.send(&Order::Assign { job: Box::new(job.clone()), index }).await?;
+            link.sender.send(&ToWorker::Assign { job: Box::new(job.clone()), index }).await?;
             tokio::spawn(listen(index as usize, link.receiver, forward.clone()));
-            let (sender, fate) = (link.sender, job.fate(index));
+            let (sender, fault) = (link.sender, job.fault(index));
             workers.push(Member {
                 sender,
-                fate,
+                fault,
                 share_done: 0.0,
                 is_warm: false,
                 is_done: false,
@@ -52,7 +52,7 @@ impl<'a> Collector<'a> {
             });
             bar.inc(1);
         }
-        Ok(Self { job, workers, notes })
+        Ok(Self { job, workers, messages })
     }
 
     /// Waits until every worker has opened the table and filled its share of it.
@@ -61,8 +61,8 @@ impl<'a> Collector<'a> {
         let bar = filling.map_or_else(ProgressBar::hidden, |rows| bar("filling the table", rows));
         let mut ready = 0;
         while ready < self.workers.len() {
-            match self.next_note().await?.1 {
-                Note::Filled(rows) => bar.inc(rows),
+            match self.next_message().await?.1 {
+                FromWorker::Filled(rows) => bar.inc(rows),
                 _ => ready += 1,
             }
         }
@@ -72,42 +72,42 @@ impl<'a> Collector<'a> {
     /// Runs the job to its end. `cluster` is `None` if the servers are somebody else's.
     pub(crate) async fn train(&mut self, mut cluster: Option<&mut Cluster>) -> Result<Record> {
         let bar = bar("training", 1000);
-        let mut record = Record::new(self.workers.len(), Reading::of(cluster.as_deref())?);
-        let mut has_warmup = !self.job.part(0, None).is_warm(0, 0.0);
-        let mut server_is_doomed = self.job.faults.kill_server;
+        let mut record = Record::new(self.workers.len(), Totals::of(cluster.as_deref())?);
+        let mut has_warmup = !self.job.schedule(0, None).is_warm(0, 0.0);
+        let mut must_kill_server = self.job.faults.kill_server;
         let mut shown = Instant::now();
         for worker in &mut self.workers {
-            worker.sender.send(&Order::Go).await?;
+            worker.sender.send(&ToWorker::Go).await?;
         }
 
         let mut running = self.workers.len();
         while running > 0 {
-            let (index, note) = self.next_note().await?;
+            let (index, message) = self.next_message().await?;
             let worker = &mut self.workers[index];
-            match note {
-                Note::Progress(Progress { steps, share_done, is_warm, cpu }) => {
+            match message {
+                FromWorker::Progress(Progress { steps, share_done, is_warm, cpu }) => {
                     (worker.share_done, worker.is_warm) = (share_done, is_warm);
-                    record.add_steps(index, worker.fate == Fate::Steady, &steps, cpu);
+                    record.add_steps(index, worker.fault == WorkerFault::Healthy, &steps, cpu);
                 }
-                Note::Waiting(share) => worker.waiting = Some(share),
-                Note::Done(outcome) => {
+                FromWorker::Waiting(share) => worker.waiting = Some(share),
+                FromWorker::Done(outcome) => {
                     (worker.is_done, running) = (true, running - 1);
                     record.add_outcome(&outcome);
                 }
-                note => bail!("worker {index} sent {note:?} in the middle of the run"),
+                message => bail!("worker {index} sent {message:?} in the middle of the run"),
             }
 
-            self.let_through().await?;
+            self.release_waiting().await?;
             if has_warmup
                 && 2 * self.workers.iter().filter(|worker| worker.is_warm).count() >= self.workers.len()
             {
-                record.open_window(Reading::of(cluster.as_deref())?);
+                record.open_window(Totals::of(cluster.as_deref())?);
                 has_warmup = false;
             }
-            if server_is_doomed && self.share_done() >= self.job.faults.faults_at {
+            if must_kill_server && self.share_done() >= self.job.faults.faults_at {
                 cluster.as_deref_mut().context("only the bench's own servers can be killed")?.kill_one()?;
-                record.note_server_killed();
-                server_is_doomed = false;
+                record.mark_server_killed();
+                must_kill_server = false;
             }
             if shown.elapsed() > Duration::from_millis(200) {
                 bar.set_position((self.share_done() * 1000.0) as u64);
@@ -115,19 +115,19 @@ impl<'a> Collector<'a> {
                 shown = Instant::now();
             }
         }
-        record.close_window(Reading::of(cluster.as_deref())?);
+        record.close_window(Totals::of(cluster.as_deref())?);
         Ok(record)
     }
 
-    async fn next_note(&mut self) -> Result<(usize, Note)> {
-        match self.notes.recv().await.context("every worker has gone")? {
-            (index, Note::Failed(why)) => bail!("worker {index}: {why}"),
-            note => Ok(note),
+    async fn next_message(&mut self) -> Result<(usize, FromWorker)> {
+        match self.messages.recv().await.context("every worker has gone")? {
+            (index, FromWorker::Failed(why)) => bail!("worker {index}: {why}"),
+            message => Ok(message),
         }
     }
 
     /// Lifts the barrier once all have come, or lets each slow worker go once the others have come as far.
-    async fn let_through(&mut self) -> Result<()> {
+    async fn release_waiting(&mut self) -> Result<()> {
         let allowed = if self.job.training.barrier {
             let all_wait = self.workers.iter().all(|worker| worker.is_done || worker.waiting.is_some());
             all_wait.then_some(f64::INFINITY)
@@ -137,26 +137,26 @@ impl<'a> Collector<'a> {
         let Some(allowed) = allowed else { return Ok(()) };
         for worker in &mut self.workers {
             if worker.waiting.take_if(|share| *share <= allowed).is_some() {
-                worker.sender.send(&Order::Go).await?;
+                worker.sender.send(&ToWorker::Go).await?;
             }
         }
         Ok(())
     }
 
-    /// How far the steady workers have come, on average.
+    /// How far the healthy workers have come, on average.
     fn share_done(&self) -> f64 {
-        let steady = self.workers.iter().filter(|worker| worker.fate == Fate::Steady);
-        steady.clone().map(|worker| worker.share_done).sum::<f64>() / steady.count() as f64
+        let healthy = self.workers.iter().filter(|worker| worker.fault == WorkerFault::Healthy);
+        healthy.clone().map(|worker| worker.share_done).sum::<f64>() / healthy.count() as f64
     }
 }
 
-/// Passes on one worker's notes, up to its last.
-async fn listen(index: usize, mut receiver: Receiver, forward: mpsc::Sender<(usize, Note)>) {
+/// Passes on one worker's messages, up to its last.
+async fn listen(index: usize, mut receiver: Receiver, forward: mpsc::Sender<(usize, FromWorker)>) {
     loop {
-        let note =
-            receiver.receive().await.unwrap_or_else(|error| Note::Failed(format!("it died ({error})")));
-        let is_last = matches!(note, Note::Done(_) | Note::Failed(_));
-        if forward.send((index, note)).await.is_err() || is_last {
+        let message =
+            receiver.receive().await.unwrap_or_else(|error| FromWorker::Failed(format!("it died ({error})")));
+        let is_last = matches!(message, FromWorker::Done(_) | FromWorker::Failed(_));
+        if forward.send((index, message)).await.is_err() || is_last {
             return;
         }
     }

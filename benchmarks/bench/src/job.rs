@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use embank_rows::TableSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::options::{Cache, Faults, Options, Table, Training, Warmup};
+use crate::options::{CacheArgs, FaultArgs, Options, TableArgs, TrainingArgs, Warmup};
 use crate::workload::{Reader, Workload};
 
 const DEFAULT_STEPS: u64 = 300;
@@ -19,30 +19,30 @@ pub struct Job {
     pub address: String,
     pub(crate) table_name: String,
     pub(crate) workload: Workload,
-    pub(crate) training: Training,
-    pub(crate) table: Table,
-    pub(crate) cache: Cache,
-    pub(crate) faults: Faults,
+    pub(crate) training: TrainingArgs,
+    pub(crate) table: TableArgs,
+    pub(crate) cache: CacheArgs,
+    pub(crate) faults: FaultArgs,
 }
 
-/// What befalls a worker. Only steady workers' waits are reported.
+/// The fault that a worker is to suffer. Only healthy workers' waits are reported.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Fate {
-    Steady,
+pub(crate) enum WorkerFault {
+    Healthy,
     Slow,
     Paused,
     Killed,
 }
 
 /// One worker's part in a job.
-pub(crate) struct Part {
-    pub fate: Fate,
+pub(crate) struct Schedule {
+    pub fault: WorkerFault,
     /// `None` if the clock ends the run.
     steps: Option<u64>,
     seconds: Option<Duration>,
     warmup: Warmup,
     /// The samples that the whole job sees during one of this worker's steps.
-    job_samples_a_step: f64,
+    job_samples_per_step: f64,
 }
 
 impl Job {
@@ -60,7 +60,7 @@ impl Job {
         };
         job.spec().check()?;
         job.table.staleness().check()?;
-        ensure!(job.fate(0) == Fate::Steady, "some workers must be neither slow, paused nor killed");
+        ensure!(job.fault(0) == WorkerFault::Healthy, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
         let stream = job.workload.open(Reader::Worker(0))?;
         if let (Warmup::Steps(warmup), Some(steps)) = (job.training.warmup, job.steps(stream.length())) {
@@ -83,28 +83,28 @@ impl Job {
 
     /// A worker's steps if all go at one speed, given the length of its trace. `None` if time decides.
     pub(crate) fn steps(&self, trace_samples: Option<u64>) -> Option<u64> {
-        let Training { workers, batch, steps, samples, seconds, .. } = self.training;
+        let TrainingArgs { workers, batch, steps, samples, seconds, .. } = self.training;
         let own_samples = samples.map(|samples| samples.div_ceil(workers.into())).or(trace_samples);
         let steps = steps.or(own_samples.map(|samples| samples.div_ceil(batch.into())));
         seconds.is_none().then(|| steps.unwrap_or(DEFAULT_STEPS))
     }
 
     /// Slow workers take fewer steps and the others more, so that all end together on as many samples.
-    pub(crate) fn part(&self, index: u32, trace_samples: Option<u64>) -> Part {
-        let fate = self.fate(index);
+    pub(crate) fn schedule(&self, index: u32, trace_samples: Option<u64>) -> Schedule {
+        let fault = self.fault(index);
         let workers = f64::from(self.training.workers);
         let speeds = workers - self.workers_in(self.faults.slow_workers) as f64 * (1.0 - SLOW_SPEED);
-        let pace = if fate == Fate::Slow { SLOW_SPEED } else { 1.0 } * workers / speeds;
+        let pace = if fault == WorkerFault::Slow { SLOW_SPEED } else { 1.0 } * workers / speeds;
         let scaled = |steps: u64| (steps as f64 * pace).round() as u64;
-        Part {
-            fate,
+        Schedule {
+            fault,
             steps: self.steps(trace_samples).map(|steps| scaled(steps).max(1)),
             seconds: self.training.seconds,
             warmup: match self.training.warmup {
                 Warmup::Steps(steps) => Warmup::Steps(scaled(steps)),
                 share => share,
             },
-            job_samples_a_step: workers * f64::from(self.training.batch) / pace,
+            job_samples_per_step: workers * f64::from(self.training.batch) / pace,
         }
     }
 
@@ -116,18 +116,21 @@ impl Job {
     }
 
     /// The last workers are killed, those before them paused, and those before them slow.
-    pub(crate) fn fate(&self, index: u32) -> Fate {
-        let Faults { kill_workers, pause_workers, slow_workers, .. } = self.faults;
+    pub(crate) fn fault(&self, index: u32) -> WorkerFault {
+        let FaultArgs { kill_workers, pause_workers, slow_workers, .. } = self.faults;
         let mut first = self.training.workers;
-        let shares =
-            [(Fate::Killed, kill_workers), (Fate::Paused, pause_workers), (Fate::Slow, slow_workers)];
-        for (fate, share) in shares {
+        let shares = [
+            (WorkerFault::Killed, kill_workers),
+            (WorkerFault::Paused, pause_workers),
+            (WorkerFault::Slow, slow_workers),
+        ];
+        for (fault, share) in shares {
             first = first.saturating_sub(self.workers_in(share));
             if index >= first {
-                return fate;
+                return fault;
             }
         }
-        Fate::Steady
+        WorkerFault::Healthy
     }
 
     fn workers_in(&self, share: f64) -> u32 {
@@ -135,7 +138,7 @@ impl Job {
     }
 }
 
-impl Part {
+impl Schedule {
     /// How much of its part a worker has done: 1 or more at the end.
     pub(crate) fn progress(&self, steps: u64, elapsed: Duration) -> f64 {
         match self.steps {
@@ -158,6 +161,6 @@ impl Part {
 
     /// The workload's clock at this worker's step.
     pub(crate) fn clock(&self, step: u64) -> u64 {
-        (step as f64 * self.job_samples_a_step) as u64
+        (step as f64 * self.job_samples_per_step) as u64
     }
 }

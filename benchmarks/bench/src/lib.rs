@@ -6,29 +6,29 @@
 
 mod cluster;
 mod collector;
-mod dice;
+mod collector_link;
 mod job;
-mod line;
 mod memory;
-mod meter;
 mod model;
 mod network;
 mod options;
 mod protocol;
 mod record;
 mod report;
+mod rng;
 mod run;
 mod score;
 mod store;
 mod synchronous;
-mod tally;
 mod units;
+mod update_counts;
+mod usage;
 mod verify;
 mod worker;
 pub mod workload;
 
 pub use job::Job;
 pub use options::Options;
-pub use protocol::{Counters, Moved};
+pub use protocol::{Counters, RowsMoved};
 pub use run::{Launcher, run};
 pub use worker::{Store, work};

@@ -4,7 +4,7 @@
 //! of a sample's linear weights and of the dot products of all its pairs of rows. The loss is the log
 //! loss *summed* over the batch, so that many workers' gradients add up to the joint batch's.
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// Every logit starts here, at about the rate at which people click.
 pub(crate) const BIAS: f32 = -1.5;
@@ -16,10 +16,10 @@ pub(crate) fn sigmoid(logit: f32) -> f32 {
 /// A batch as the model sees it.
 #[derive(Clone, Copy)]
 pub(crate) struct Input<'a> {
-    /// One line for each distinct row.
+    /// The distinct rows, one after another.
     pub values: &'a [f32],
-    /// For each id of each sample, its line in `values`.
-    pub lines: &'a [u32],
+    /// For each id of each sample, the index of its row in `values`.
+    pub inverse: &'a [u32],
     /// Ids in a sample.
     pub width: usize,
 }
@@ -29,27 +29,27 @@ pub(crate) struct Model {
     dim: usize,
     /// The sum of one sample's rows.
     sum: Vec<f32>,
-    /// For each line, the squared length of its factors.
+    /// For each row, the squared length of its factors.
     lengths: Vec<f32>,
-    /// For each line, the sum of its samples' errors.
+    /// For each row, the sum of its samples' errors.
     errors: Vec<f32>,
     gradients: Vec<f32>,
-    noise: Dice,
+    noise: Rng,
 }
 
 impl Model {
     pub(crate) fn new(dim: usize, seed: u64) -> Self {
-        let (sum, noise) = (vec![0.0; dim], Dice::new(seed));
+        let (sum, noise) = (vec![0.0; dim], Rng::new(seed));
         Self { dim, sum, lengths: Vec::new(), errors: Vec::new(), gradients: Vec::new(), noise }
     }
 
     /// One logit for each sample.
     pub(crate) fn logits(&mut self, input: Input) -> Vec<f32> {
         self.measure_lengths(input.values);
-        input.lines.chunks_exact(input.width).map(|sample| self.forward(input.values, sample)).collect()
+        input.inverse.chunks_exact(input.width).map(|sample| self.forward(input.values, sample)).collect()
     }
 
-    /// The gradient of the summed loss, one line for each line of `input.values`.
+    /// The gradient of the summed loss, for each row of `input.values`.
     pub(crate) fn gradients(&mut self, input: Input, labels: &[f32]) -> &[f32] {
         pulp::Arch::new().dispatch(
             #[inline(always)]
@@ -59,8 +59,8 @@ impl Model {
     }
 
     /// Gradients for a workload without labels: small noise, drawn once, so that they cost nothing.
-    pub(crate) fn noise(&mut self, lines: usize) -> &[f32] {
-        let floats = lines * self.dim;
+    pub(crate) fn noise(&mut self, rows: usize) -> &[f32] {
+        let floats = rows * self.dim;
         if self.gradients.len() < floats {
             self.gradients.resize_with(floats, || (self.noise.unit() - 0.5) * 0.02);
         }
@@ -77,11 +77,11 @@ impl Model {
         self.errors.resize(self.lengths.len(), 0.0);
         self.gradients.clear();
         self.gradients.resize(input.values.len(), 0.0);
-        for (sample, label) in input.lines.chunks_exact(input.width).zip(labels) {
+        for (sample, label) in input.inverse.chunks_exact(input.width).zip(labels) {
             let error = sigmoid(self.forward(input.values, sample)) - label;
-            for &line in sample {
-                self.errors[line as usize] += error;
-                add(&mut self.gradients[line as usize * dim..][..dim], error, &self.sum);
+            for &i in sample {
+                self.errors[i as usize] += error;
+                add(&mut self.gradients[i as usize * dim..][..dim], error, &self.sum);
             }
         }
         let rows = input.values.chunks_exact(dim).zip(&self.errors);
@@ -95,9 +95,9 @@ impl Model {
     fn forward(&mut self, values: &[f32], sample: &[u32]) -> f32 {
         self.sum.fill(0.0);
         let mut lengths = 0.0;
-        for &line in sample {
-            add(&mut self.sum, 1.0, &values[line as usize * self.dim..][..self.dim]);
-            lengths += self.lengths[line as usize];
+        for &i in sample {
+            add(&mut self.sum, 1.0, &values[i as usize * self.dim..][..self.dim]);
+            lengths += self.lengths[i as usize];
         }
         BIAS + self.sum[0] + 0.5 * (factor_length(&self.sum) - lengths)
     }
@@ -137,27 +137,27 @@ mod tests {
     use super::*;
 
     const DIM: usize = 19;
-    const LINES: [u32; 6] = [0, 1, 2, 1, 3, 3];
+    const INVERSE: [u32; 6] = [0, 1, 2, 1, 3, 3];
     const LABELS: [f32; 2] = [1.0, 0.0];
 
     /// The loss from its definition, pair by pair.
     fn plain_loss(values: &[f32]) -> f64 {
-        let at = |line: u32, column: usize| f64::from(values[line as usize * DIM + column]);
+        let at = |i: u32, column: usize| f64::from(values[i as usize * DIM + column]);
         let dot = |a, b| (1..DIM).map(|column| at(a, column) * at(b, column)).sum::<f64>();
         let loss = |(sample, label): (&[u32], f32)| {
             let &[a, b, c] = sample else { unreachable!() };
             let logit = f64::from(BIAS) + at(a, 0) + at(b, 0) + at(c, 0) + dot(a, b) + dot(a, c) + dot(b, c);
             logit.exp().ln_1p() - logit * f64::from(label)
         };
-        LINES.chunks(3).zip(LABELS).map(loss).sum()
+        INVERSE.chunks(3).zip(LABELS).map(loss).sum()
     }
 
     #[test]
     fn gradients_match_finite_differences_of_the_summed_loss() {
-        let mut dice = Dice::new(7);
-        let values: Vec<f32> = (0..4 * DIM).map(|_| dice.unit() - 0.5).collect();
+        let mut rng = Rng::new(7);
+        let values: Vec<f32> = (0..4 * DIM).map(|_| rng.unit() - 0.5).collect();
         let mut model = Model::new(DIM, 0);
-        let gradients = model.gradients(Input { values: &values, lines: &LINES, width: 3 }, &LABELS);
+        let gradients = model.gradients(Input { values: &values, inverse: &INVERSE, width: 3 }, &LABELS);
         for (index, &gradient) in gradients.iter().enumerate() {
             let [up, down] = [0.001, -0.001].map(|nudge| {
                 let mut nudged = values.clone();

@@ -66,7 +66,7 @@ impl Network {
     }
 
     /// Makes `command` run behind the given server's link.
-    pub(crate) fn place(self, server: u32, command: Command) -> Command {
+    pub(crate) fn behind_link(self, server: u32, command: Command) -> Command {
         match self {
             Self::Capped => wrapped("ip", &["netns", "exec", &format!("server{server}")], &command),
             Self::Shared | Self::Private => command,

@@ -15,8 +15,8 @@ use crate::workload::Workload;
 
 const EXAMPLES: &str = "\
 Examples:
-  embank bench --workload criteo --servers 4 --workers 16 --wire int8 --link-mbit 200
-  embank bench --workload criteo --workers 64 --batch 128 --dim 16 --samples 64M --warmup 75%
+  embank bench --workload clicks --servers 4 --workers 16 --wire int8 --link-mbit 200
+  embank bench --workload clicks --workers 64 --batch 128 --dim 16 --samples 64M --warmup 75%
   embank bench --trace clicks/ --workers 8 --no-cache --json
 
 On many machines, against a running cluster:
@@ -33,17 +33,17 @@ pub struct Options {
     #[command(flatten)]
     pub(crate) workload: Workload,
     #[command(flatten)]
-    pub(crate) training: Training,
+    pub(crate) training: TrainingArgs,
     #[command(flatten)]
-    pub(crate) servers: Servers,
+    pub(crate) servers: ServerArgs,
     #[command(flatten)]
-    pub(crate) table: Table,
+    pub(crate) table: TableArgs,
     #[command(flatten)]
-    pub(crate) cache: Cache,
+    pub(crate) cache: CacheArgs,
     #[command(flatten)]
-    pub(crate) faults: Faults,
+    pub(crate) faults: FaultArgs,
     #[command(flatten)]
-    pub(crate) machines: Machines,
+    pub(crate) machines: MachineArgs,
     #[command(flatten)]
     pub(crate) security: SecurityArgs,
 }
@@ -51,7 +51,7 @@ pub struct Options {
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Training")]
 #[command(args_override_self = true)]
-pub(crate) struct Training {
+pub(crate) struct TrainingArgs {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
     pub workers: u32,
@@ -104,7 +104,7 @@ impl Warmup {
 
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Servers")]
-pub(crate) struct Servers {
+pub(crate) struct ServerArgs {
     /// Server processes. Two or more are replicated
     #[arg(long = "servers", value_name = "N", default_value_t = 2, value_parser = value_parser!(u32).range(1..))]
     pub count: u32,
@@ -141,7 +141,7 @@ pub(crate) enum Peer {
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Table")]
-pub(crate) struct Table {
+pub(crate) struct TableArgs {
     /// Floats in a row
     #[arg(long, value_name = "N", default_value_t = 64)]
     pub dim: usize,
@@ -150,7 +150,7 @@ pub(crate) struct Table {
     pub fill: bool,
     /// How the shards apply gradients
     #[arg(long, default_value = "rowwise-adagrad")]
-    pub optimizer: Rule,
+    pub optimizer: OptimizerKind,
     /// The learning rate, on a loss that is summed over the batch
     #[arg(long, default_value_t = 0.05)]
     pub lr: f32,
@@ -175,23 +175,23 @@ pub(crate) struct Table {
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum, Serialize, Deserialize)]
-pub(crate) enum Rule {
+pub(crate) enum OptimizerKind {
     Sgd,
     Adagrad,
     RowwiseAdagrad,
     Adam,
 }
 
-impl Table {
+impl TableArgs {
     pub(crate) fn spec(&self, seed: u64) -> TableSpec {
         /// A standard deviation of 0.01.
         const SPREAD: f32 = 0.0173;
         let (lr, eps, initial_accumulator) = (self.lr, 1e-8, self.initial_accumulator);
         let optimizer = match self.optimizer {
-            Rule::Sgd => Optimizer::Sgd { lr },
-            Rule::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator },
-            Rule::RowwiseAdagrad => Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator },
-            Rule::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps },
+            OptimizerKind::Sgd => Optimizer::Sgd { lr },
+            OptimizerKind::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator },
+            OptimizerKind::RowwiseAdagrad => Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator },
+            OptimizerKind::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps },
         };
         TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }
     }
@@ -209,7 +209,7 @@ impl Table {
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Each worker's client")]
-pub(crate) struct Cache {
+pub(crate) struct CacheArgs {
     /// Cache nothing, with the same deduplication, prefetch and wire format
     #[arg(long, conflicts_with = "cache_bytes")]
     pub no_cache: bool,
@@ -233,7 +233,7 @@ pub(crate) struct Cache {
     pub no_feed: bool,
 }
 
-impl Cache {
+impl CacheArgs {
     pub(crate) fn settings(&self) -> CacheConfig {
         let mut settings = CacheConfig::default();
         settings.bytes = if self.no_cache { 0 } else { self.cache_bytes };
@@ -246,7 +246,7 @@ impl Cache {
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Faults")]
-pub(crate) struct Faults {
+pub(crate) struct FaultArgs {
     /// This share of the workers runs at a tenth of the others' speed
     #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share, conflicts_with_all = ["barrier", "seconds"])]
     pub slow_workers: f64,
@@ -269,7 +269,7 @@ pub(crate) struct Faults {
 
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Many machines")]
-pub(crate) struct Machines {
+pub(crate) struct MachineArgs {
     /// Use a new table in this running cluster, and start no servers
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["count", "shards", "threads", "durability", "data", "link_mbit", "kill_server"])]
     pub cluster: Option<String>,

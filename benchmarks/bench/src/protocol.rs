@@ -7,7 +7,7 @@ use embank_link::Security;
 use serde::{Deserialize, Serialize};
 
 use crate::job::Job;
-use crate::tally::Slice;
+use crate::update_counts::UpdateCounts;
 
 /// A store's counts by name, all of which only rise.
 pub type Counters = BTreeMap<String, u64>;
@@ -24,32 +24,32 @@ pub(crate) fn is_local(address: &str) -> bool {
 
 /// From the collector.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum ToWorker {
     Assign {
         job: Box<Job>,
         index: u32,
     },
-    /// Answers [`Note::Ready`] and [`Note::Waiting`].
+    /// Answers [`FromWorker::Ready`] and [`FromWorker::Waiting`].
     Go,
 }
 
 /// From a worker.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Note {
+pub(crate) enum FromWorker {
     /// So many more rows of the table have been written.
     Filled(u64),
     Ready,
     Progress(Progress),
     /// At a barrier, or slow and ahead of its time. The share of its part done, this step included.
     Waiting(f64),
-    /// The last note of a worker that finished or is about to be killed.
+    /// The last message of a worker that finished or is about to be killed.
     Done(Outcome),
     Failed(String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Progress {
-    /// Those since the last note.
+    /// Those since the last message.
     pub steps: Vec<Step>,
     pub share_done: f64,
     pub is_warm: bool,
@@ -73,19 +73,19 @@ pub(crate) struct Step {
     pub lookup_us: u32,
     pub is_measured: bool,
     /// With `--per-step`.
-    pub moved: Option<Moved>,
+    pub moved: Option<RowsMoved>,
 }
 
 /// Rows that crossed the network.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Moved {
+pub struct RowsMoved {
     /// From all shards.
     pub pulled: u64,
     /// Pulled and pushed, for each shard.
     pub by_shard: Vec<u64>,
 }
 
-impl Moved {
+impl RowsMoved {
     /// Applies `operation` to each pair of figures.
     pub(crate) fn combine(mut self, other: &Self, operation: fn(u64, u64) -> u64) -> Self {
         self.pulled = operation(self.pulled, other.pulled);
@@ -103,6 +103,6 @@ pub(crate) struct Outcome {
     pub updates: u64,
     /// False for a worker that is killed, whose last updates may or may not have been applied.
     pub flushed: bool,
-    pub slice: Slice,
+    pub update_counts: UpdateCounts,
     pub peak_memory_bytes: u64,
 }

@@ -1,4 +1,4 @@
-//! The raw figures of a run, as the workers' notes come in.
+//! The raw figures of a run, as the workers' messages come in.
 //!
 //! There are two measuring windows, which differ only as much as the workers' paces do. Rows and waits
 //! are counted by each worker from the end of its own warm-up. Time, bytes and CPU belong to no one
@@ -11,13 +11,13 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 
 use crate::cluster::Cluster;
-use crate::protocol::{Counters, Cpu, Moved, Outcome, Step};
-use crate::tally::Expected;
+use crate::protocol::{Counters, Cpu, Outcome, RowsMoved, Step};
+use crate::update_counts::ExpectedVersions;
 
 pub(crate) struct Record {
     started: Instant,
-    pub opening: Reading,
-    pub closing: Reading,
+    pub opening: Totals,
+    pub closing: Totals,
     /// In the whole run.
     pub samples: u64,
     cpu: Vec<Cpu>,
@@ -26,19 +26,19 @@ pub(crate) struct Record {
     pub lookups_us: Histogram<u64>,
     pub timeline: Vec<Second>,
     /// With `--per-step`: for each step, the rows that all workers moved.
-    pub rows_by_step: Vec<Moved>,
+    pub rows_by_step: Vec<RowsMoved>,
     pub counters: Counters,
     pub server_killed_at_s: Option<f64>,
     pub worker_peak_memory_bytes: u64,
     pub updates_acknowledged: u64,
     /// Those of killed workers.
     pub updates_in_doubt: u64,
-    pub expected: Expected,
+    pub expected: ExpectedVersions,
 }
 
 /// The running totals at one moment.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Reading {
+pub(crate) struct Totals {
     pub seconds: f64,
     pub samples: u64,
     pub workers: Cpu,
@@ -52,7 +52,7 @@ pub(crate) struct Second {
     pub waits_us: Histogram<u64>,
 }
 
-impl Reading {
+impl Totals {
     /// The part that does not come from the workers.
     pub(crate) fn of(cluster: Option<&Cluster>) -> Result<Self> {
         let bytes = cluster.map(|cluster| cluster.network.bytes_sent()).transpose()?;
@@ -61,7 +61,7 @@ impl Reading {
 }
 
 impl Record {
-    pub(crate) fn new(workers: usize, opening: Reading) -> Self {
+    pub(crate) fn new(workers: usize, opening: Totals) -> Self {
         Self {
             started: Instant::now(),
             opening,
@@ -78,21 +78,21 @@ impl Record {
             worker_peak_memory_bytes: 0,
             updates_acknowledged: 0,
             updates_in_doubt: 0,
-            expected: Expected::default(),
+            expected: ExpectedVersions::default(),
         }
     }
 
-    pub(crate) fn add_steps(&mut self, worker: usize, is_steady: bool, steps: &[Step], cpu: Cpu) {
+    pub(crate) fn add_steps(&mut self, worker: usize, is_healthy: bool, steps: &[Step], cpu: Cpu) {
         self.cpu[worker] = cpu;
         let now = self.started.elapsed().as_secs() as usize;
         self.timeline.resize_with(now + 1, || Second { samples: 0, waits_us: histogram(2) });
         for step in steps {
             self.samples += u64::from(step.samples);
             self.timeline[now].samples += u64::from(step.samples);
-            if is_steady {
+            if is_healthy {
                 self.timeline[now].waits_us += u64::from(step.wait_us);
             }
-            if is_steady && step.is_measured {
+            if is_healthy && step.is_measured {
                 self.waits_us += u64::from(step.wait_us);
                 self.lookups_us += u64::from(step.lookup_us);
             }
@@ -109,19 +109,19 @@ impl Record {
         }
         *(if outcome.flushed { &mut self.updates_acknowledged } else { &mut self.updates_in_doubt }) +=
             outcome.updates;
-        self.expected.add(&outcome.slice, outcome.flushed);
+        self.expected.add(&outcome.update_counts, outcome.flushed);
         self.worker_peak_memory_bytes = self.worker_peak_memory_bytes.max(outcome.peak_memory_bytes);
     }
 
-    pub(crate) fn open_window(&mut self, reading: Reading) {
-        self.opening = self.completed(reading);
+    pub(crate) fn open_window(&mut self, totals: Totals) {
+        self.opening = self.completed(totals);
     }
 
-    pub(crate) fn close_window(&mut self, reading: Reading) {
-        self.closing = self.completed(reading);
+    pub(crate) fn close_window(&mut self, totals: Totals) {
+        self.closing = self.completed(totals);
     }
 
-    pub(crate) fn note_server_killed(&mut self) {
+    pub(crate) fn mark_server_killed(&mut self) {
         self.server_killed_at_s = Some(self.started.elapsed().as_secs_f64());
     }
 
@@ -130,18 +130,18 @@ impl Record {
         self.timeline.iter().nth_back(1).map_or(0, |second| second.samples)
     }
 
-    fn add_moved(&mut self, step: usize, moved: &Moved) {
-        self.rows_by_step.resize(self.rows_by_step.len().max(step + 1), Moved::default());
+    fn add_moved(&mut self, step: usize, moved: &RowsMoved) {
+        self.rows_by_step.resize(self.rows_by_step.len().max(step + 1), RowsMoved::default());
         let total = &mut self.rows_by_step[step];
         *total = std::mem::take(total).combine(moved, u64::saturating_add);
     }
 
-    fn completed(&self, reading: Reading) -> Reading {
+    fn completed(&self, totals: Totals) -> Totals {
         let workers = Cpu {
             process_s: self.cpu.iter().map(|cpu| cpu.process_s).sum(),
             model_s: self.cpu.iter().map(|cpu| cpu.model_s).sum(),
         };
-        Reading { seconds: self.started.elapsed().as_secs_f64(), samples: self.samples, workers, ..reading }
+        Totals { seconds: self.started.elapsed().as_secs_f64(), samples: self.samples, workers, ..totals }
     }
 }
 

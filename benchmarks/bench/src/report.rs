@@ -6,8 +6,8 @@ use hdrhistogram::Histogram;
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 
-use crate::protocol::{Counters, Moved};
-use crate::record::{Reading, Record};
+use crate::protocol::{Counters, RowsMoved};
+use crate::record::{Record, Totals};
 use crate::score::Score;
 use crate::verify::Check;
 
@@ -19,8 +19,8 @@ pub(crate) struct Report {
     pub samples: u64,
     pub seconds: f64,
     pub warmup_s: f64,
-    pub wait_ms: Spread,
-    pub lookup_ms: Spread,
+    pub wait_ms: Percentiles,
+    pub lookup_ms: Percentiles,
     pub lookups: u64,
     pub distinct_rows: u64,
     pub rows_pulled: u64,
@@ -44,7 +44,7 @@ pub(crate) struct Report {
     pub counters: Counters,
     pub timeline: Vec<Second>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub rows_by_step: Vec<Moved>,
+    pub rows_by_step: Vec<RowsMoved>,
 }
 
 /// What was run.
@@ -64,7 +64,7 @@ pub(crate) struct Setting {
 }
 
 #[derive(Default, Serialize)]
-pub(crate) struct Spread {
+pub(crate) struct Percentiles {
     mean: f64,
     p50: f64,
     p99: f64,
@@ -74,10 +74,10 @@ pub(crate) struct Spread {
 #[derive(Serialize)]
 pub(crate) struct Second {
     samples: u64,
-    wait_ms: Spread,
+    wait_ms: Percentiles,
 }
 
-impl Spread {
+impl Percentiles {
     fn of(microseconds: &Histogram<u64>) -> Self {
         let [p50, p99, max] =
             [0.5, 0.99, 1.0].map(|share| microseconds.value_at_quantile(share) as f64 / 1e3);
@@ -88,20 +88,20 @@ impl Spread {
 impl Report {
     pub(crate) fn of(record: Record, check: Check) -> Self {
         let (opening, closing) = (record.opening, record.closing);
-        let rise = |figure: fn(&Reading) -> Option<f64>| Some(figure(&closing)? - figure(&opening)?);
+        let rise = |figure: fn(&Totals) -> Option<f64>| Some(figure(&closing)? - figure(&opening)?);
         let (samples, seconds) = (closing.samples - opening.samples, closing.seconds - opening.seconds);
         let count = |name: &str| record.counters.get(name).copied().unwrap_or_default();
         let second = |second: &crate::record::Second| Second {
             samples: second.samples,
-            wait_ms: Spread::of(&second.waits_us),
+            wait_ms: Percentiles::of(&second.waits_us),
         };
         Self {
             samples_per_s: samples as f64 / seconds,
             samples,
             seconds,
             warmup_s: opening.seconds,
-            wait_ms: Spread::of(&record.waits_us),
-            lookup_ms: Spread::of(&record.lookups_us),
+            wait_ms: Percentiles::of(&record.waits_us),
+            lookup_ms: Percentiles::of(&record.lookups_us),
             lookups: count("lookups"),
             distinct_rows: count("distinct_rows"),
             rows_pulled: count("rows_pulled"),
@@ -130,7 +130,7 @@ impl fmt::Display for Report {
         let mut line = |name: &str, text: fmt::Arguments| writeln!(f, "  {name:<10} {text}");
         let (rate, samples) = (HumanCount(self.samples_per_s as u64), HumanCount(self.samples));
         line("speed", format_args!("{rate} samples/s ({samples} in {:.1} s)", self.seconds))?;
-        let Spread { p50, p99, max, .. } = self.wait_ms;
+        let Percentiles { p50, p99, max, .. } = self.wait_ms;
         line("wait", format_args!("p50 {p50:.2} ms, p99 {p99:.2} ms, longest {max:.2} ms a step"))?;
         let [distinct, pulled, pushed] = [self.distinct_rows, self.rows_pulled, self.rows_pushed]
             .map(|rows| rows as f64 / self.lookups as f64);
@@ -138,8 +138,11 @@ impl fmt::Display for Report {
             "rows",
             format_args!("{distinct:.3} distinct, {pulled:.3} pulled, {pushed:.3} pushed for each id"),
         )?;
-        if let (Some(bytes), Some(place)) = (self.bytes_per_sample, self.bytes_counted_at) {
-            line("network", format_args!("{} bytes a sample, counted at {place}", HumanCount(bytes as u64)))?;
+        if let (Some(bytes), Some(counted_at)) = (self.bytes_per_sample, self.bytes_counted_at) {
+            line(
+                "network",
+                format_args!("{} bytes a sample, counted at {counted_at}", HumanCount(bytes as u64)),
+            )?;
         }
         let microseconds = |cpu_s: f64| cpu_s * 1e6 / self.samples as f64;
         let (workers, model) = (microseconds(self.worker_cpu_s), microseconds(self.model_cpu_s));

@@ -15,7 +15,7 @@ use crate::network::{self, Network};
 use crate::options::{Options, Peer};
 use crate::record::Record;
 use crate::report::{Report, Setting};
-use crate::store::Connection;
+use crate::store::EmbankStore;
 use crate::verify::{self, Check};
 use crate::{memory, protocol, synchronous, units, worker};
 
@@ -60,7 +60,7 @@ pub fn run(options: &Options, launcher: &Launcher) -> Result<()> {
         (Some(Peer::Synchronous), _) => synchronous::run(&job)?,
         (_, Some(address)) => {
             job.address.clone_from(address);
-            let mut table = Connection::open(&job, &security)?;
+            let mut table = EmbankStore::open(&job, &security)?;
             let record =
                 collect(&job, None, options, &security, &|collector| launcher.worker(collector, options));
             let report = record.and_then(|record| examine(&job, record, &mut table));
@@ -85,7 +85,7 @@ pub fn run(options: &Options, launcher: &Launcher) -> Result<()> {
 /// Lends workers to a run that is collected elsewhere.
 fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Security) -> Result<()> {
     if options.training.workers == 1 {
-        return worker::work(collector, security, |job, _| Connection::open(job, security));
+        return worker::work(collector, security, |job, _| EmbankStore::open(job, security));
     }
     let mut workers = Children::default();
     for _ in 0..options.training.workers {
@@ -131,7 +131,7 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
             let check = Check::of_totals(&record, cluster.stop_torch_rpc()?);
             Report::of(record, check)
         } else {
-            examine(&job, record, &mut Connection::open(&job, security)?)?
+            examine(&job, record, &mut EmbankStore::open(&job, security)?)?
         };
         Ok(Report { server_peak_memory_bytes, bytes_counted_at: Some(network.describe()), ..report })
     });
@@ -175,7 +175,7 @@ async fn first_failure(workers: &mut Children) -> anyhow::Error {
     }
 }
 
-fn examine(job: &Job, record: Record, table: &mut Connection) -> Result<Report> {
+fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report> {
     let check = Check::of_table(&record, table).context("cannot check the versions")?;
     let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)?.0))?;
     Ok(Report { score, ..Report::of(record, check) })

@@ -9,14 +9,14 @@ use embank_rows::{Batch, Version};
 use serde_json::Value;
 
 use crate::job::Job;
-use crate::protocol::{Counters, Moved};
+use crate::protocol::{Counters, RowsMoved};
 use crate::worker::Store;
 
 /// The client's figures that are not counts of events, and so cannot be subtracted or added up.
 const GAUGES: [&str; 3] = ["cached_rows", "dirty_rows", "bytes"];
 
 /// A client with the job's table open.
-pub(crate) struct Connection {
+pub(crate) struct EmbankStore {
     table: Table,
     client: Client,
     operator: Operator,
@@ -25,7 +25,7 @@ pub(crate) struct Connection {
     values: Vec<f32>,
 }
 
-impl Connection {
+impl EmbankStore {
     pub(crate) fn open(job: &Job, security: &Security) -> Result<Self> {
         let options = Options { security: security.clone(), ..Options::default() };
         let client = Client::connect(&job.address, options.clone())?;
@@ -66,7 +66,7 @@ impl Connection {
     }
 }
 
-impl Store for Connection {
+impl Store for EmbankStore {
     fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()> {
         Ok(self.table.prefetch(batch)?)
     }
@@ -93,9 +93,9 @@ impl Store for Connection {
         Ok(counters)
     }
 
-    fn moved(&self) -> Moved {
+    fn moved(&self) -> RowsMoved {
         let stats = self.table.stats();
-        Moved { pulled: stats.rows_pulled, by_shard: stats.rows_moved }
+        RowsMoved { pulled: stats.rows_pulled, by_shard: stats.rows_moved }
     }
 }
 

@@ -9,12 +9,12 @@ use embank_rows::{Batch, RowId, TableSpec};
 use hashbrown::HashMap;
 
 use crate::collector::bar;
-use crate::job::{Fate, Job};
-use crate::meter;
+use crate::job::{Job, WorkerFault};
 use crate::model::{Input, Model};
 use crate::protocol::{Cpu, Step};
-use crate::record::{Reading, Record};
+use crate::record::{Record, Totals};
 use crate::report::Report;
+use crate::usage;
 use crate::verify::{self, Check};
 use crate::workload::{Reader, Samples};
 
@@ -22,17 +22,20 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
     let Job { training, workload, .. } = job;
     ensure!(workload.open(Reader::Worker(0))?.is_labelled(), "--peer synchronous needs a labelled workload");
     ensure!(training.seconds.is_none(), "--peer synchronous needs --steps or --samples, not --seconds");
-    ensure!(job.fate(training.workers - 1) == Fate::Steady, "--peer synchronous has no workers to fail");
+    ensure!(
+        job.fault(training.workers - 1) == WorkerFault::Healthy,
+        "--peer synchronous has no workers to fail"
+    );
 
-    let mut table = Table { spec: job.spec(), places: HashMap::new(), rows: Vec::new(), updates: 0 };
-    let mut record = Record::new(1, Reading::default());
+    let mut table = LocalTable { spec: job.spec(), offsets: HashMap::new(), rows: Vec::new(), updates: 0 };
+    let mut record = Record::new(1, Totals::default());
     let mut model = Model::new(job.table.dim, 0);
     std::thread::scope(|scope| {
         let (sender, rounds) = mpsc::sync_channel(1);
         let drawing = scope.spawn(|| draw_rounds(job, sender));
         for (samples, batch) in rounds {
             let Samples { labels, width, .. } = &samples;
-            let input = Input { values: &table.read(&batch), lines: batch.inverse(), width: *width };
+            let input = Input { values: &table.read(&batch), inverse: batch.inverse(), width: *width };
             table.step(&batch, model.gradients(input, labels));
 
             let distinct = batch.distinct().len() as u64;
@@ -44,8 +47,8 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
         }
         drawing.join().expect("drawing samples does not panic")
     })?;
-    record.close_window(Reading::default());
-    record.worker_peak_memory_bytes = meter::peak_memory("self");
+    record.close_window(Totals::default());
+    record.worker_peak_memory_bytes = usage::peak_memory("self");
 
     let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)))?;
     let check = Check::of_totals(&record, table.updates);
@@ -54,14 +57,14 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
 
 fn draw_rounds(job: &Job, rounds: mpsc::SyncSender<(Samples, Batch)>) -> Result<()> {
     let open = |index| {
-        job.workload.open(Reader::Worker(index)).map(|stream| (job.part(index, stream.length()), stream))
+        job.workload.open(Reader::Worker(index)).map(|stream| (job.schedule(index, stream.length()), stream))
     };
     let mut workers = (0..job.training.workers).map(open).collect::<Result<Vec<_>>>()?;
     let bar = bar("training", job.steps(workers[0].1.length()).unwrap_or_default());
     for step in 0.. {
         let mut joint = Samples::default();
-        for (part, stream) in workers.iter_mut().filter(|(part, _)| part.has_step(step)) {
-            let samples = stream.take(job.training.batch as usize, part.clock(step))?;
+        for (schedule, stream) in workers.iter_mut().filter(|(schedule, _)| schedule.has_step(step)) {
+            let samples = stream.take(job.training.batch as usize, schedule.clock(step))?;
             ensure!(
                 joint.ids.is_empty() || joint.width == samples.width,
                 "the workers' samples differ in width"
@@ -79,23 +82,23 @@ fn draw_rounds(job: &Job, rounds: mpsc::SyncSender<(Samples, Batch)>) -> Result<
     Ok(())
 }
 
-struct Table {
+struct LocalTable {
     spec: TableSpec,
     /// Where each row starts in `rows`.
-    places: HashMap<RowId, usize>,
+    offsets: HashMap<RowId, usize>,
     rows: Vec<f32>,
     updates: u64,
 }
 
-impl Table {
+impl LocalTable {
     fn read(&self, batch: &Batch) -> Vec<f32> {
         let dim = self.spec.dim;
-        let places: Vec<_> = batch.distinct().iter().map(|id| self.places.get(id)).collect();
-        let mut values = vec![0.0; places.len() * dim];
-        for ((line, place), &id) in values.chunks_exact_mut(dim).zip(places).zip(batch.distinct()) {
-            match place {
-                Some(&place) => line.copy_from_slice(&self.rows[place..][..dim]),
-                None => self.spec.init.fill(id, line),
+        let offsets: Vec<_> = batch.distinct().iter().map(|id| self.offsets.get(id)).collect();
+        let mut values = vec![0.0; offsets.len() * dim];
+        for ((row, offset), &id) in values.chunks_exact_mut(dim).zip(offsets).zip(batch.distinct()) {
+            match offset {
+                Some(&offset) => row.copy_from_slice(&self.rows[offset..][..dim]),
+                None => self.spec.init.fill(id, row),
             }
         }
         values
@@ -104,13 +107,13 @@ impl Table {
     fn step(&mut self, batch: &Batch, gradients: &[f32]) {
         let (floats, optimizer) = (self.spec.row_floats(), self.spec.optimizer);
         for (&id, gradient) in batch.distinct().iter().zip(gradients.chunks_exact(self.spec.dim)) {
-            let place = *self.places.entry(id).or_insert_with(|| {
-                let place = self.rows.len();
-                self.rows.resize(place + floats, 0.0);
-                self.spec.create(id, &mut self.rows[place..]);
-                place
+            let offset = *self.offsets.entry(id).or_insert_with(|| {
+                let offset = self.rows.len();
+                self.rows.resize(offset + floats, 0.0);
+                self.spec.create(id, &mut self.rows[offset..]);
+                offset
             });
-            optimizer.step(&mut self.rows[place..][..floats], gradient, optimizer.lr());
+            optimizer.step(&mut self.rows[offset..][..floats], gradient, optimizer.lr());
             self.updates += 1;
         }
     }

@@ -13,12 +13,12 @@ use crate::job::Job;
 use crate::model::{Input, Model};
 use crate::record::Record;
 use crate::score::Score;
-use crate::store::Connection;
+use crate::store::EmbankStore;
 use crate::workload::Reader;
 
 const DEFAULT_HELDOUT: u64 = 1_000_000;
 /// Large, so that the hot rows are read only a few times.
-const IDS_IN_A_READ: usize = 1 << 20;
+const IDS_PER_READ: usize = 1 << 20;
 
 /// What the workers counted, beside what the servers hold.
 #[derive(Default, Serialize)]
@@ -40,11 +40,11 @@ impl Check {
         Self { updates_acknowledged, updates_in_doubt, sum_of_versions, ..Self::default() }
     }
 
-    /// Compares the totals, and the tallied rows one by one.
-    pub(crate) fn of_table(record: &Record, table: &mut Connection) -> Result<Self> {
+    /// Compares the totals, and the counted rows one by one.
+    pub(crate) fn of_table(record: &Record, table: &mut EmbankStore) -> Result<Self> {
         let (rows, sum_of_versions) = table.table_stats()?;
         let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, sum_of_versions) };
-        for ids in record.expected.ids().chunks(IDS_IN_A_READ / 16) {
+        for ids in record.expected.ids().chunks(IDS_PER_READ / 16) {
             let versions = table.read(&Arc::new(Batch::new(ids)))?.1;
             let wrong =
                 ids.iter().zip(versions).filter(|&(&id, version)| !record.expected.allows(id, version.0));
@@ -92,14 +92,14 @@ pub(crate) fn score(
     let mut stream = job.workload.open(Reader::HeldOut)?;
     let wanted = job.training.heldout.or(stream.length()).unwrap_or(DEFAULT_HELDOUT);
     let wanted = wanted.min(stream.length().unwrap_or(u64::MAX)) as usize;
-    let chunk = IDS_IN_A_READ.div_ceil(stream.take(0, clock)?.width);
+    let chunk = IDS_PER_READ.div_ceil(stream.take(0, clock)?.width);
     let (mut model, bar) = (Model::new(job.table.dim, 0), bar("scoring", wanted as u64));
     let mut predictions = Vec::with_capacity(wanted);
     while predictions.len() < wanted {
         let samples = stream.take(chunk.min(wanted - predictions.len()), clock)?;
         let batch = Arc::new(samples.batch());
         let logits =
-            model.logits(Input { values: &read(&batch)?, lines: batch.inverse(), width: samples.width });
+            model.logits(Input { values: &read(&batch)?, inverse: batch.inverse(), width: samples.width });
         predictions.extend(logits.into_iter().zip(samples.labels));
         bar.set_position(predictions.len() as u64);
     }

@@ -11,18 +11,18 @@ use embank_node::host;
 use embank_rows::{Batch, RowId};
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::job::{Fate, Job, Part};
-use crate::line::Line;
-use crate::meter;
+use crate::collector_link::CollectorLink;
+use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
-use crate::protocol::{Counters, Cpu, Moved, Note, Order, Outcome, Progress, Step};
-use crate::tally::Tally;
+use crate::protocol::{Counters, Cpu, FromWorker, Outcome, Progress, RowsMoved, Step, ToWorker};
+use crate::update_counts::UpdateCounter;
+use crate::usage;
 use crate::workload::{Reader, Samples, Stream};
 
-const NOTE_PERIOD: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 const FILL_BATCH_ROWS: usize = 16_384;
 
-/// A parameter server as a worker uses it. Values and gradients have one line for each distinct row.
+/// A parameter server as a worker uses it. Values and gradients hold the distinct rows, in order.
 pub trait Store {
     /// Starts fetching a later step's rows.
     fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()>;
@@ -35,8 +35,8 @@ pub trait Store {
     /// At least `rows_pulled` and `rows_pushed`.
     fn counters(&self) -> Result<Counters>;
     /// The rows moved so far.
-    fn moved(&self) -> Moved {
-        Moved::default()
+    fn moved(&self) -> RowsMoved {
+        RowsMoved::default()
     }
 }
 
@@ -48,9 +48,9 @@ pub fn work<S: Store>(
     open: impl Fn(&Job, u32) -> Result<S>,
 ) -> Result<()> {
     crate::cluster::end_with_parent();
-    let mut line = Line::connect(address, security)?;
-    let Order::Assign { job, index } = line.receive()? else { bail!("the collector assigned no job") };
-    let result = Worker::new(&job, index, &mut line).and_then(|mut worker| {
+    let mut link = CollectorLink::connect(address, security)?;
+    let ToWorker::Assign { job, index } = link.receive()? else { bail!("the collector assigned no job") };
+    let result = Worker::new(&job, index, &mut link).and_then(|mut worker| {
         if job.table.fill {
             let mut uncached = Job::clone(&job);
             uncached.cache.no_cache = true;
@@ -59,19 +59,19 @@ pub fn work<S: Store>(
         worker.train(&mut open(&job, index)?)
     });
     // The collector says it once. It is only this worker's to say if the collector cannot hear it.
-    result.or_else(|error| line.send(&Note::Failed(format!("{error:#}"))).map_err(|_| error))
+    result.or_else(|error| link.send(&FromWorker::Failed(format!("{error:#}"))).map_err(|_| error))
 }
 
 struct Worker<'a> {
     job: &'a Job,
-    part: Part,
-    line: &'a mut Line,
+    schedule: Schedule,
+    link: &'a mut CollectorLink,
     stream: Box<dyn Stream>,
     model: Model,
     /// The step under way, and those that have been prefetched.
     queue: VecDeque<(Samples, Arc<Batch>)>,
     drawn: u64,
-    tally: Tally,
+    update_counter: UpdateCounter,
     updates: u64,
     /// What the worker counts itself, so that it means the same for every store.
     counters: Counters,
@@ -79,17 +79,17 @@ struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    fn new(job: &'a Job, index: u32, line: &'a mut Line) -> Result<Self> {
+    fn new(job: &'a Job, index: u32, link: &'a mut CollectorLink) -> Result<Self> {
         let stream = job.workload.open(Reader::Worker(index))?;
         Ok(Self {
             job,
-            part: job.part(index, stream.length()),
-            line,
+            schedule: job.schedule(index, stream.length()),
+            link,
             stream,
             model: Model::new(job.table.dim, index.into()),
             queue: VecDeque::new(),
             drawn: 0,
-            tally: Tally::new(job.training.workers),
+            update_counter: UpdateCounter::new(job.training.workers),
             updates: 0,
             counters: Counters::new(),
             model_cpu_s: 0.0,
@@ -104,39 +104,43 @@ impl<'a> Worker<'a> {
             store.update(&batch, self.model.noise(batch.distinct().len()))?;
             store.flush()?;
             self.count_updates(&batch);
-            self.line.send(&Note::Filled(batch.distinct().len() as u64))?;
+            self.link.send(&FromWorker::Filled(batch.distinct().len() as u64))?;
         }
         Ok(())
     }
 
     fn train(&mut self, store: &mut impl Store) -> Result<()> {
-        self.line.ask(&Note::Ready)?;
+        self.link.ask(&FromWorker::Ready)?;
         let (started, first_cpu_s) = (Instant::now(), host::cpu_seconds());
         self.start_queue(store)?;
-        let (mut done, mut share_done, mut steps, mut noted) = (0, 0.0, Vec::new(), started);
-        let mut at_warmup = self.part.is_warm(0, 0.0).then(Counters::new);
-        let mut is_due = matches!(self.part.fate, Fate::Paused | Fate::Killed);
+        let (mut done, mut share_done, mut steps, mut last_reported) = (0, 0.0, Vec::new(), started);
+        let mut at_warmup = self.schedule.is_warm(0, 0.0).then(Counters::new);
+        let mut is_due = matches!(self.schedule.fault, WorkerFault::Paused | WorkerFault::Killed);
         while share_done < 1.0 {
             let is_measured = at_warmup.is_some();
-            let share_after = self.part.progress(done + 1, started.elapsed());
+            let share_after = self.schedule.progress(done + 1, started.elapsed());
             steps.push(Step { is_measured, ..self.step(store, share_after)? });
             (done, share_done) = (done + 1, share_after);
 
-            let is_warm = self.part.is_warm(done, share_done);
+            let is_warm = self.schedule.is_warm(done, share_done);
             if is_warm && !is_measured {
                 at_warmup = Some(self.counters(store)?);
             }
-            let strikes = is_due && share_done >= self.job.faults.faults_at;
-            if noted.elapsed() >= NOTE_PERIOD || is_warm != is_measured || strikes || share_done >= 1.0 {
+            let fault_now = is_due && share_done >= self.job.faults.faults_at;
+            if last_reported.elapsed() >= PROGRESS_INTERVAL
+                || is_warm != is_measured
+                || fault_now
+                || share_done >= 1.0
+            {
                 let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
                 let steps = std::mem::take(&mut steps);
-                self.line.send(&Note::Progress(Progress { steps, share_done, is_warm, cpu }))?;
-                noted = Instant::now();
+                self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm, cpu }))?;
+                last_reported = Instant::now();
             }
-            if strikes && self.part.fate == Fate::Killed {
+            if fault_now && self.schedule.fault == WorkerFault::Killed {
                 self.report(store, at_warmup.as_ref(), false)?;
                 kill_process(getpid(), Signal::KILL)?;
-            } else if strikes {
+            } else if fault_now {
                 stop_for(self.job.faults.pause_seconds)?;
                 is_due = false;
             }
@@ -147,7 +151,7 @@ impl<'a> Worker<'a> {
         store.flush()?;
         self.counters.insert("rows_flushed".to_owned(), pushed(store.counters()?) - before);
         let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
-        self.line.send(&Note::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
+        self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
         self.report(store, at_warmup.as_ref(), true)
     }
 
@@ -171,22 +175,22 @@ impl<'a> Worker<'a> {
             timed(&mut wait, || store.prefetch(ahead))?;
         }
         let (samples, batch) = self.queue.pop_front().context("a step has no batch")?;
-        self.note_lookup(&samples, &batch);
+        self.count_lookup(&samples, &batch);
         let mut lookup = Duration::ZERO;
         let values = timed(&mut lookup, || store.lookup(&batch))?;
         self.draw()?;
 
-        let cpu_before = meter::thread_cpu_s();
+        let cpu_before = usage::thread_cpu_s();
         let gradients = if self.stream.is_labelled() {
-            let input = Input { values, lines: batch.inverse(), width: samples.width };
+            let input = Input { values, inverse: batch.inverse(), width: samples.width };
             self.model.gradients(input, &samples.labels)
         } else {
             self.model.noise(batch.distinct().len())
         };
-        self.model_cpu_s += meter::thread_cpu_s() - cpu_before;
+        self.model_cpu_s += usage::thread_cpu_s() - cpu_before;
         std::thread::sleep(training.step_ms);
-        if training.barrier || self.part.fate == Fate::Slow {
-            timed(&mut wait, || self.line.ask(&Note::Waiting(share_after)))?;
+        if training.barrier || self.schedule.fault == WorkerFault::Slow {
+            timed(&mut wait, || self.link.ask(&FromWorker::Waiting(share_after)))?;
         }
         timed(&mut wait, || store.update(&batch, gradients))?;
         self.count_updates(&batch);
@@ -203,19 +207,19 @@ impl<'a> Worker<'a> {
 
     /// Adds a batch to the queue, unless the run ends before it.
     fn draw(&mut self) -> Result<Option<Arc<Batch>>> {
-        if !self.part.has_step(self.drawn) {
+        if !self.schedule.has_step(self.drawn) {
             return Ok(None);
         }
-        let cpu_before = meter::thread_cpu_s();
-        let samples = self.stream.take(self.job.training.batch as usize, self.part.clock(self.drawn))?;
-        self.model_cpu_s += meter::thread_cpu_s() - cpu_before;
+        let cpu_before = usage::thread_cpu_s();
+        let samples = self.stream.take(self.job.training.batch as usize, self.schedule.clock(self.drawn))?;
+        self.model_cpu_s += usage::thread_cpu_s() - cpu_before;
         let batch = Arc::new(samples.batch());
         self.queue.push_back((samples, batch.clone()));
         self.drawn += 1;
         Ok(Some(batch))
     }
 
-    fn note_lookup(&mut self, samples: &Samples, batch: &Batch) {
+    fn count_lookup(&mut self, samples: &Samples, batch: &Batch) {
         for (name, count) in
             [("steps", 1), ("lookups", samples.ids.len()), ("distinct_rows", batch.distinct().len())]
         {
@@ -224,7 +228,7 @@ impl<'a> Worker<'a> {
     }
 
     fn count_updates(&mut self, batch: &Batch) {
-        self.tally.count(batch.distinct());
+        self.update_counter.count(batch.distinct());
         self.updates += batch.distinct().len() as u64;
     }
 
@@ -237,9 +241,15 @@ impl<'a> Worker<'a> {
         for (name, count) in &mut counters {
             *count = at_warmup.map_or(0, |before| count.saturating_sub(*before.get(name).unwrap_or(&0)));
         }
-        let (updates, slice, peak_memory_bytes) =
-            (self.updates, self.tally.slice(), meter::peak_memory("self"));
-        self.line.send(&Note::Done(Outcome { counters, updates, flushed, slice, peak_memory_bytes }))
+        let (updates, update_counts, peak_memory_bytes) =
+            (self.updates, self.update_counter.counts(), usage::peak_memory("self"));
+        self.link.send(&FromWorker::Done(Outcome {
+            counters,
+            updates,
+            flushed,
+            update_counts,
+            peak_memory_bytes,
+        }))
     }
 }
 

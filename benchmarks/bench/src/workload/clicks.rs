@@ -1,4 +1,4 @@
-//! `criteo` and `visits`: one id from each of Criteo's fields, and a click drawn from a hidden
+//! `clicks` and `visits`: one id from each of Criteo's fields, and a click drawn from a hidden
 //! factorisation machine whose weights are hashes of the ids.
 
 use std::f64::consts::FRAC_PI_2;
@@ -8,9 +8,9 @@ use anyhow::Result;
 use super::fields::{FIELD_ROWS, FIELDS};
 use super::visits::{self, Visits};
 use super::zipf::Zipf;
-use super::{Kind, Places, Samples, Stream, Workload, mix};
-use crate::dice::Dice;
+use super::{IdsByRank, Kind, Samples, Stream, Workload, mix};
 use crate::model::{BIAS, sigmoid};
+use crate::rng::Rng;
 
 const EXPONENT: f64 = 1.1;
 
@@ -18,7 +18,7 @@ const EXPONENT: f64 = 1.1;
 const SPREAD: [f32; 8] = [0.2, 0.125, 0.125, 0.125, 0.125, 0.125, 0.125, 0.125];
 
 pub(super) struct Clicks {
-    dice: Dice,
+    rng: Rng,
     fields: [Zipf; FIELDS],
     visits: Option<Visits>,
     seed: u64,
@@ -27,11 +27,11 @@ pub(super) struct Clicks {
 }
 
 impl Clicks {
-    pub(super) fn new(workload: &Workload, dice: Dice) -> Self {
+    pub(super) fn new(workload: &Workload, rng: Rng) -> Self {
         let in_visits = workload.kind == Some(Kind::Visits);
         let drift = in_visits.then_some(visits::DRIFT_SAMPLES);
         Self {
-            dice,
+            rng,
             fields: FIELD_ROWS.map(|rows| Zipf::new(rows, EXPONENT)),
             visits: in_visits.then(|| Visits::new(workload.seed)),
             seed: workload.seed,
@@ -43,7 +43,7 @@ impl Clicks {
 
 impl Stream for Clicks {
     fn take(&mut self, count: usize, clock: u64) -> Result<Samples> {
-        let places = Places::at(clock, self.seed, self.id_lifetime);
+        let ids_by_rank = IdsByRank::at(clock, self.seed, self.id_lifetime);
         let turn = self.quarter_turn.map(|samples| (FRAC_PI_2 * clock as f64 / samples as f64).sin_cos());
         let mut samples = Samples {
             ids: Vec::with_capacity(count * FIELDS),
@@ -51,17 +51,17 @@ impl Stream for Clicks {
             width: FIELDS,
         };
         for _ in 0..count {
-            let mut ranks = std::array::from_fn(|field| self.fields[field].rank(self.dice.bits()));
+            let mut ranks = std::array::from_fn(|field| self.fields[field].rank(self.rng.bits()));
             if let Some(visits) = &mut self.visits {
-                visits.reshape(&mut ranks, clock, &mut self.dice);
+                visits.reshape(&mut ranks, clock, &mut self.rng);
             }
             let mut first_key = 0;
             let ids: [u64; FIELDS] = std::array::from_fn(|field| {
                 let key = first_key + ranks[field];
                 first_key += FIELD_ROWS[field];
-                places.id(key)
+                ids_by_rank.id(key)
             });
-            samples.labels.push(f32::from(self.dice.unit() < sigmoid(hidden_logit(&ids, turn))));
+            samples.labels.push(f32::from(self.rng.unit() < sigmoid(hidden_logit(&ids, turn))));
             samples.ids.extend(ids);
         }
         Ok(samples)

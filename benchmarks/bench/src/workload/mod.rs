@@ -20,21 +20,23 @@ use serde::{Deserialize, Serialize};
 use self::clicks::Clicks;
 use self::trace::Trace;
 use self::unlabelled::Unlabelled;
-use crate::dice::Dice;
+use crate::rng::Rng;
 
-/// The generated workloads.
+/// The generated workloads. The aliases keep the commands in old journal entries working.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Kind {
     /// 26 ids a sample from one Zipf(1.02) over 200 million rows
     Standin,
     /// 200 ids a sample from one Zipf(0.993) over 30 billion keys
-    Marigold,
+    #[value(alias = "marigold")]
+    Longtail,
     /// Criteo's 26 fields, each Zipf(1.1), labelled by a hidden model
-    Criteo,
+    #[value(alias = "criteo")]
+    Clicks,
     /// standin, plus the same 10,000 rows in every batch of 512
     Storm,
-    /// criteo with users who come in visits, items that burst, and drift
+    /// clicks with users who come in visits, items that burst, and drift
     Visits,
 }
 
@@ -51,7 +53,7 @@ pub struct Workload {
     /// Draws the ids, the samples and the rows' first values
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub seed: u64,
-    /// Another number of rows for standin, storm or marigold
+    /// Another number of rows for standin, storm or longtail
     #[arg(long, value_name = "N", value_parser = crate::units::count)]
     pub rows: Option<u64>,
     /// Every id gives way to a new one once in this many of the job's samples
@@ -121,13 +123,13 @@ impl Workload {
         if let Some(folder) = &self.trace {
             return Ok(Box::new(Trace::open(folder, reader)?));
         }
-        let dice = Dice::new(match reader {
+        let rng = Rng::new(match reader {
             Reader::Worker(index) => mix(self.seed) ^ mix(u64::from(index) + 1).rotate_left(17),
             Reader::HeldOut => !mix(self.seed),
         });
         Ok(match self.checked_kind()? {
-            Kind::Criteo | Kind::Visits => Box::new(Clicks::new(self, dice)),
-            kind => Box::new(Unlabelled::new(kind, self, dice)),
+            Kind::Clicks | Kind::Visits => Box::new(Clicks::new(self, rng)),
+            kind => Box::new(Unlabelled::new(kind, self, rng)),
         })
     }
 
@@ -142,7 +144,7 @@ impl Workload {
     /// How many different ids the workload starts with.
     pub(crate) fn row_count(&self) -> Result<u64> {
         Ok(match self.checked_kind()? {
-            Kind::Criteo | Kind::Visits => fields::FIELD_ROWS.iter().sum(),
+            Kind::Clicks | Kind::Visits => fields::FIELD_ROWS.iter().sum(),
             kind => unlabelled::row_count(kind, self.rows),
         })
     }
@@ -157,7 +159,7 @@ impl Workload {
 
     fn checked_kind(&self) -> Result<Kind> {
         let Some(kind) = self.kind else { bail!("this needs a generated workload: pass --workload") };
-        if matches!(kind, Kind::Criteo | Kind::Visits) {
+        if matches!(kind, Kind::Clicks | Kind::Visits) {
             ensure!(self.rows.is_none(), "--rows does not apply to {}: its fields are fixed", self.name());
         } else {
             ensure!(self.drift_weights.is_none(), "--drift-weights needs labels: {} has none", self.name());
@@ -171,16 +173,16 @@ fn scatter(key: u64, seed: u64) -> u64 {
     mix(key.wrapping_add(mix(seed)))
 }
 
-/// Which id holds each place in the order of popularity.
+/// Which id holds each rank of popularity.
 #[derive(Clone, Copy)]
-struct Places {
+struct IdsByRank {
     seed: u64,
-    /// How often every place has changed hands, with a 32-bit fraction.
+    /// How often every rank has passed to a new id, with a 32-bit fraction.
     turnovers: u64,
 }
 
-impl Places {
-    /// Above every key, so that no successor collides with another place's id.
+impl IdsByRank {
+    /// Above every key, so that no successor collides with another rank's id.
     const GENERATION_SHIFT: u32 = 40;
 
     fn at(clock: u64, seed: u64, lifetime: Option<u64>) -> Self {
@@ -188,7 +190,7 @@ impl Places {
         Self { seed, turnovers }
     }
 
-    /// Places change hands at scattered moments, so the hot set moves a little all the time.
+    /// Ranks pass to new ids at scattered moments, so the hot set moves a little all the time.
     fn id(self, key: u64) -> u64 {
         let generation = if self.turnovers == 0 { 0 } else { (self.turnovers + (mix(!key) >> 32)) >> 32 };
         scatter(key | generation << Self::GENERATION_SHIFT, self.seed)

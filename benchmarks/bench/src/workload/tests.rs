@@ -21,9 +21,9 @@ fn distinct(samples: &Samples) -> HashSet<u64> {
 #[test]
 fn zipf_ranks_have_the_law_s_frequencies() {
     const DRAWS: usize = 4_000_000;
-    let (zipf, mut dice) = (Zipf::new(10_000, 1.1), Dice::new(1));
+    let (zipf, mut rng) = (Zipf::new(10_000, 1.1), Rng::new(1));
     let mut seen = vec![0.0; 10_000];
-    (0..DRAWS).for_each(|_| seen[zipf.rank(dice.bits()) as usize] += 1.0 / DRAWS as f64);
+    (0..DRAWS).for_each(|_| seen[zipf.rank(rng.bits()) as usize] += 1.0 / DRAWS as f64);
     let mass = |ranks: std::ops::Range<usize>| ranks.map(|rank| (rank as f64 + 1.0).powf(-1.1)).sum::<f64>();
     for ranks in [0..1, 1..2, 2..10, 10..100, 100..1000, 1000..10_000] {
         let ratio = seen[ranks.clone()].iter().sum::<f64>() / (mass(ranks.clone()) / mass(0..10_000));
@@ -33,7 +33,7 @@ fn zipf_ranks_have_the_law_s_frequencies() {
 
 #[test]
 fn a_batch_has_the_share_of_distinct_rows_that_the_closed_form_gives() {
-    for (kind, share) in [(Kind::Standin, 0.62), (Kind::Criteo, 0.34)] {
+    for (kind, share) in [(Kind::Standin, 0.62), (Kind::Clicks, 0.34)] {
         let samples = first(&workload(kind), 0, 512, 0);
         let found = distinct(&samples).len() as f64 / samples.ids.len() as f64;
         assert!((found - share).abs() < 0.015, "{kind:?}: {found}");
@@ -44,11 +44,11 @@ fn a_batch_has_the_share_of_distinct_rows_that_the_closed_form_gives() {
 
 #[test]
 fn streams_repeat_with_the_seed_and_differ_between_workers_and_seeds() {
-    let criteo = workload(Kind::Criteo);
-    assert_eq!(first(&criteo, 3, 100, 0), first(&criteo, 3, 100, 0));
-    assert_ne!(first(&criteo, 3, 100, 0), first(&criteo, 4, 100, 0));
-    let reseeded = Workload { seed: 1, ..criteo.clone() };
-    assert!(distinct(&first(&criteo, 3, 100, 0)).is_disjoint(&distinct(&first(&reseeded, 3, 100, 0))));
+    let clicks = workload(Kind::Clicks);
+    assert_eq!(first(&clicks, 3, 100, 0), first(&clicks, 3, 100, 0));
+    assert_ne!(first(&clicks, 3, 100, 0), first(&clicks, 4, 100, 0));
+    let reseeded = Workload { seed: 1, ..clicks.clone() };
+    assert!(distinct(&first(&clicks, 3, 100, 0)).is_disjoint(&distinct(&first(&reseeded, 3, 100, 0))));
 }
 
 #[test]

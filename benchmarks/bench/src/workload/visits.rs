@@ -5,7 +5,7 @@
 
 use super::fields::{FIELD_ROWS, FIELDS};
 use super::mix;
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// The default period of both kinds of drift.
 pub(super) const DRIFT_SAMPLES: u64 = 100_000_000;
@@ -30,10 +30,10 @@ impl Visits {
     }
 
     /// Turns an independent draw of each field's rank into the next sample of some visit.
-    pub(super) fn reshape(&mut self, ranks: &mut [u64; FIELDS], clock: u64, dice: &mut Dice) {
-        let visit = &mut self.open[dice.bits() as usize % OPEN_VISITS];
+    pub(super) fn reshape(&mut self, ranks: &mut [u64; FIELDS], clock: u64, rng: &mut Rng) {
+        let visit = &mut self.open[rng.bits() as usize % OPEN_VISITS];
         let user = *visit.get_or_insert_with(|| USER_FIELDS.map(|field| ranks[field]));
-        if dice.unit() * MEAN_VISIT_SAMPLES < 1.0 {
+        if rng.unit() * MEAN_VISIT_SAMPLES < 1.0 {
             *visit = None;
         }
         for (field, rank) in USER_FIELDS.into_iter().zip(user) {
@@ -44,7 +44,7 @@ impl Visits {
             let salt = mix(self.seed ^ mix(field as u64));
             let time = clock + salt % BURST_SAMPLES;
             let faded = (time % BURST_SAMPLES) as f32 / BURST_SAMPLES as f32;
-            if dice.unit() < BURST_SHARE * (1.0 - faded) {
+            if rng.unit() < BURST_SHARE * (1.0 - faded) {
                 ranks[field] = mix(salt ^ (time / BURST_SAMPLES)) % FIELD_ROWS[field];
             }
         }

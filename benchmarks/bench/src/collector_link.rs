@@ -8,17 +8,17 @@ use embank_link::{Error, Link, Security};
 use embank_wire::Role;
 use tokio::runtime::Runtime;
 
-use crate::protocol::{self, Note, Order};
+use crate::protocol::{self, FromWorker, ToWorker};
 
 /// Workers on other machines may start before their collector.
-const JOIN_PATIENCE: Duration = Duration::from_secs(60);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub(crate) struct Line {
+pub(crate) struct CollectorLink {
     link: Link,
     runtime: Runtime,
 }
 
-impl Line {
+impl CollectorLink {
     pub(crate) fn connect(address: &str, security: &Security) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (security, started) = (protocol::security_for(address, security), Instant::now());
@@ -34,24 +34,24 @@ impl Line {
                 }
                 error => matches!(error, Error::Denied(_) | Error::Settings(_)),
             };
-            if is_final || started.elapsed() > JOIN_PATIENCE {
+            if is_final || started.elapsed() > JOIN_TIMEOUT {
                 return Err(error).with_context(|| format!("cannot join the run at {address}"));
             }
             std::thread::sleep(Duration::from_millis(250));
         }
     }
 
-    pub(crate) fn send(&mut self, note: &Note) -> Result<()> {
-        self.runtime.block_on(self.link.sender.send(note)).context("the collector has gone")
+    pub(crate) fn send(&mut self, message: &FromWorker) -> Result<()> {
+        self.runtime.block_on(self.link.sender.send(message)).context("the collector has gone")
     }
 
-    pub(crate) fn receive(&mut self) -> Result<Order> {
+    pub(crate) fn receive(&mut self) -> Result<ToWorker> {
         self.runtime.block_on(self.link.receiver.receive()).context("the collector has gone")
     }
 
-    /// Sends a note, and waits until the collector says to go on.
-    pub(crate) fn ask(&mut self, note: &Note) -> Result<()> {
-        self.send(note)?;
+    /// Sends a message, and waits until the collector says to go on.
+    pub(crate) fn ask(&mut self, message: &FromWorker) -> Result<()> {
+        self.send(message)?;
         self.receive().map(drop)
     }
 }

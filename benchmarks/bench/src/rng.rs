@@ -6,9 +6,9 @@ use embank_rows::mix;
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A seeded sequence of random numbers.
-pub(crate) struct Dice(u64);
+pub(crate) struct Rng(u64);
 
-impl Dice {
+impl Rng {
     pub(crate) fn new(seed: u64) -> Self {
         Self(mix(seed))
     }
