@@ -22,7 +22,7 @@ setup: .venv/setup.installed ## Build the package and the `embank` command into 
 demo: setup ## Train a click model for a minute on a cluster that loses a server halfway
 	$(PY) examples/demo.py
 
-test: lint test-rust test-python ## Lint, then run every test
+test: lint unplanted test-rust test-python ## Lint, then run every test
 
 test-rust: .venv/setup.installed
 	cargo test --workspace --exclude embank-python
@@ -53,6 +53,10 @@ planted: .venv/setup.installed ## Build a copy of the package with deliberate bu
 	rm -rf target/planted target/planted-wheel
 	$(PY) -m maturin build --quiet --profile dev --features planted --compatibility linux --out target/planted-wheel
 	$(PY) -m zipfile -e target/planted-wheel/*.whl target/planted
+
+.PHONY: unplanted
+unplanted: .venv/setup.installed ## Delete every planted bug's line in a copy, and compile what is left
+	scripts/check-unplanted
 
 # For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 10". See testing/audit/README.md.
 chaos: setup .tools/bin/etcd .tools/bin/nft ## Inject faults under load, and judge every promise

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use embank_planted::planted;
 use embank_rows::{ShardId, TableId};
 use embank_wire::transfer::{RestorePlan, RestoredTable, Transfer};
 
@@ -63,9 +64,8 @@ impl Cluster {
     /// The proof from end to end that no row went missing between the old shards and the new.
     fn check_counts(&self, checkpoint: &Checkpoint, ids: &[TableId]) -> Result<()> {
         for (saved, found) in checkpoint.tables.iter().zip(self.table_stats(ids)?) {
-            if (saved.rows, saved.versions) != (found.rows, found.versions)
-                && !embank_planted::is_on("checkpoint-misses-rows")
-            {
+            planted!(Bug::CheckpointMissesRows, continue);
+            if (saved.rows, saved.versions) != (found.rows, found.versions) {
                 return Err(Error::Refused(format!(
                     "table {:?} came to {} rows and {} updates, but checkpoint {} recorded {} and {}",
                     saved.name, found.rows, found.versions, checkpoint.id, saved.rows, saved.versions

@@ -11,6 +11,7 @@ pub mod host;
 mod http;
 mod messages;
 mod metrics;
+mod planted_bugs;
 pub mod server;
 
 pub use doors::Addresses;

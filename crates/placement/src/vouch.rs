@@ -4,7 +4,7 @@
 //! more once that primary has joined a later one. A disk alone proves neither, for it may be an old
 //! copy. Each rule below stays true as time passes, so it does not matter how stale a witness is.
 
-use embank_planted::is_on;
+use embank_planted::planted;
 
 use crate::map::{Durability, Member, Placement, Position};
 
@@ -56,9 +56,8 @@ pub fn eligible(
     let best = restarted.iter().map(|witness| witness.tip).fold(floor, Position::max);
 
     let may_lead = |witness: &&Witness| {
-        let never_stopped = active.members().any(|holder| {
-            holder == witness.member || (holder.server == witness.member.server && is_on("trusts-own-disk"))
-        });
+        let never_stopped = active.members().any(|holder| holder == witness.member);
+        planted!(Bug::TrustsOwnDisk if active.members().any(|it| it.server == witness.member.server), return true);
         let already_chosen = placement.forming.is_some_and(|pair| pair.primary == witness.member);
         // A later epoch's first entry was logged by an eligible primary, after all that is committed.
         let outlived_the_epoch = witness.tip.epoch > active.epoch;

@@ -24,6 +24,14 @@ fn run_command(py: Python<'_>, args: Vec<OsString>, program: PathBuf, leading: V
 
 #[pymodule]
 mod _native {
+    /// A misspelt bug must not pass for one that the checkers missed.
+    #[pymodule_init]
+    fn check_planted_bug(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        #[cfg(feature = "planted")]
+        embank_planted::from_environment().map_err(pyo3::exceptions::PyImportError::new_err)?;
+        Ok(())
+    }
+
     #[pymodule_export]
     #[allow(non_upper_case_globals, reason = "Python's name for it")]
     const __version__: &str = env!("CARGO_PKG_VERSION");

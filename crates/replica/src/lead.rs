@@ -5,7 +5,7 @@
 //! makes the epoch active. Only then is anything committed, or any worker answered.
 
 use embank_placement::{Follower, Learner, Member, Pair, RowsHeld};
-use embank_planted::is_on;
+use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Refusal, ServerId};
@@ -74,14 +74,17 @@ impl Lead {
     /// Opens the epoch if it is time, and commits what both holders have saved.
     pub fn commit(&mut self, core: &mut Core) {
         if self.start.is_none() {
-            match core.grant.filter(|&(_, until)| core.now < until && !is_on("no-lease-wait")) {
+            let grant = core.grant.filter(|&(_, until)| core.now < until);
+            planted!(Bug::NoLeaseWait, let grant = None);
+            match grant {
                 Some((_, until)) => core.wake_by(until),
                 // So whoever finds this entry in a log knows that all earlier leases are over.
                 None => self.start = Some(self.log(&LogEntry::Epoch, core)),
             }
         }
         if self.is_active && self.is_level(core) {
-            let backup = self.backup.as_ref().filter(|_| !is_on("no-wait-for-backup"));
+            let backup = self.backup.as_ref();
+            planted!(Bug::NoWaitForBackup, let backup = None);
             core.log.commit(backup.map_or(core.log.saved, |backup| backup.saved.min(core.log.saved)));
             if self.backup.as_ref().is_none_or(|backup| backup.rows != RowsHeld::Missing) {
                 core.log.anchor = core.log.committed;

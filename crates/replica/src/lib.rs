@@ -17,6 +17,7 @@ mod lag;
 mod lead;
 mod log;
 mod message;
+mod planted_bugs;
 mod progress;
 mod queue;
 mod reads;
@@ -26,7 +27,7 @@ mod state;
 mod writes;
 
 use embank_placement::{ClusterMap, Member, Position, ReplicaReport, RowsHeld, Settings};
-use embank_planted::is_on;
+use embank_planted::planted;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
 use embank_wire::{Epoch, Refusal, Request, ServerId, Time};
@@ -37,7 +38,7 @@ use crate::interface::Outbox;
 pub use crate::interface::{Config, ConnectionId, Output, Stats};
 use crate::lead::Lead;
 use crate::log::Log;
-use crate::message::{Ack, Message};
+use crate::message::Message;
 pub use crate::message::{PeerMessage, Room};
 use crate::serve::Service;
 use crate::state::State;
@@ -186,6 +187,7 @@ impl Replica {
         from: ServerId,
         PeerMessage { epoch, message, .. }: PeerMessage,
     ) {
+        planted!(Bug::NoFencing, planted_bugs::skip_fence(self, from, epoch, &message));
         let core = &mut self.core;
         core.now = now;
         match (&mut self.role, message) {
@@ -193,9 +195,6 @@ impl Replica {
             (Role::Lead(lead, _), message) if lead.epoch == epoch => lead.handle(from, message, core),
             (Role::Follow(follow), message) if (follow.epoch, follow.primary) == (epoch, from) => {
                 follow.handle(message, core);
-            }
-            (_, Message::Append(append)) if epoch < self.epoch && is_on("no-fencing") => {
-                core.out.send(from, epoch, Message::Ack(Ack::unfenced(&append)));
             }
             _ => {}
         }

@@ -113,25 +113,6 @@ pub(crate) struct Ack {
     pub chunks: Option<u64>,
 }
 
-impl Ack {
-    /// The planted bug `no-fencing`: what a replica would tell a deposed primary if it did not check epochs.
-    pub fn unfenced(append: &Append) -> Self {
-        let saved = append.records.last().map_or(append.after, |record| record.index);
-        let (session, stamp) = (append.session, Some(append.stamp));
-        Self {
-            session,
-            stamp,
-            received: saved,
-            reached: saved,
-            saved,
-            rows: RowsHeld::Ready,
-            room: Room::AMPLE,
-            copy: 0,
-            chunks: None,
-        }
-    }
-}
-
 /// Whether the server can take more. A shard refuses writes while either holder lacks room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use embank_planted::is_on;
+use embank_planted::planted;
 use embank_shard::{Shard, WriterState};
 use embank_wire::{Read, Refusal, ReplyBody, Sequence, Time};
 
@@ -41,7 +41,8 @@ impl Reads {
 
     /// Answers every read that need not wait. None waits behind another.
     pub fn answer(&mut self, lead: &Lead, core: &mut Core) {
-        let has_lease = lead.has_lease(core) || is_on("no-lease");
+        let has_lease = lead.has_lease(core);
+        planted!(Bug::NoLease, let has_lease = true);
         let Some(shard) = core.state.shard() else { return };
         self.held.retain(|Held { number, caller, read, bytes, .. }| {
             let Caller::Worker { target, history, .. } = *caller else { return false };

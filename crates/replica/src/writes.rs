@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embank_planted::is_on;
+use embank_planted::planted;
 use embank_shard::{LogEntry, Shard, WriterState};
 use embank_wire::{LogIndex, Refusal, ReplyBody, Sequence, Subject, Time, WriterId};
 
@@ -117,11 +117,13 @@ impl Writes {
                 let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
                     return Ok(Verdict::ReplyBody);
                 };
+                let is_repeat = push.sequence <= writer.logged;
+                planted!(Bug::NoDedup, let is_repeat = false);
                 if writer.is_closing {
                     return Ok(Verdict::Wait);
                 } else if push.sequence > writer.logged.next() {
                     return Err(Refusal::Gap);
-                } else if push.sequence <= writer.logged && !is_on("no-dedup") {
+                } else if is_repeat {
                     core.out.stats.duplicates += 1;
                     return Ok(if push.sequence <= applied { Verdict::ReplyBody } else { Verdict::Wait });
                 }

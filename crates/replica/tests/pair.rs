@@ -5,6 +5,7 @@ use std::time::Duration;
 use embank_placement::{
     ClusterMap, Contact, Follower, Incarnation, Member, RowsHeld, ServerEntry, ServerState, Settings,
 };
+use embank_planted::Bug;
 use embank_replica::{Config, ConnectionId, Output, Replica};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_store::{Disk, DiskSettings, SimFs};
@@ -21,7 +22,7 @@ struct Pair {
     now: Time,
     answers: Vec<ReplyBody>,
     is_cut: bool,
-    backup_bug: &'static str,
+    backup_bug: Option<Bug>,
 }
 
 fn member(server: u32) -> Member {
@@ -51,7 +52,7 @@ impl Pair {
             now: Time(0),
             answers: Vec::new(),
             is_cut: false,
-            backup_bug: "",
+            backup_bug: None,
         };
 
         let mut map = ClusterMap::new(ClusterId(1), Settings::new(1, 2));
@@ -225,12 +226,12 @@ fn without_its_backup_a_primary_commits_nothing_and_reads_only_on_its_lease() {
 fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
     let mut pair = Pair::new();
     let writer = pair.open();
-    pair.backup_bug = "half-applied-push";
+    pair.backup_bug = Some(Bug::HalfAppliedPush);
     let mut sequences = 1..1000;
     while pair.replicas[1].0.stats().digests_mismatched == 0 {
         pair.push(writer, sequences.next().expect("it noticed"), 1.0);
     }
-    pair.backup_bug = "";
+    pair.backup_bug = None;
     pair.wait(Duration::from_secs(3));
     let [(primary, _), (backup, _)] = &pair.replicas;
     assert_eq!(backup.report().rows, RowsHeld::Ready);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Weak;
 
+use embank_planted::planted;
 use embank_rows::TableId;
 use embank_store::{Row, Slot};
 use embank_wire::LogIndex;
@@ -65,9 +66,10 @@ impl State {
 
     fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
         let Some(sweep) = self.sweeps.get_mut(&table) else { return };
-        if !sweep.slots.contains(&slot.0) || !sweep.wants(slot, row) {
+        if !sweep.slots.contains(&slot.0) || !sweep.wants(row) {
             return;
         }
+        planted!(Bug::CheckpointMissesRows if slot.0 % 16 == 15, return);
         let row_bytes = RowBlock::row_bytes(row.floats.len());
         if sweep.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
             sweep.saved.push_back(new_block(row_bytes));
@@ -90,10 +92,9 @@ pub(crate) struct Sweep {
 impl Sweep {
     /// A row that changed after `until` is not wanted as it is: it was saved before that change.
     #[inline]
-    pub fn wants(&self, slot: Slot, row: Row<'_>) -> bool {
+    pub fn wants(&self, row: Row<'_>) -> bool {
         let changed_at = row.header.changed_at;
-        let is_missed = embank_planted::is_on("checkpoint-misses-rows") && slot.0 % 16 == 15;
-        self.since < changed_at && changed_at <= self.until && !is_missed
+        self.since < changed_at && changed_at <= self.until
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use embank_planted::planted;
 use embank_rows::{Format, RowId, TableId, Version, check_lr, mix};
 use embank_store::{RowStore, Slot};
 use embank_wire::{
@@ -271,7 +272,8 @@ impl Shard {
     fn push(&mut self, at: At, id: TableId, push: &Push) -> Result<Outcome, Refusal> {
         let Some(writer) = self.writers.get_mut(push.writer) else { return self.close(push.writer) };
         let table = self.tables.get_mut(&id).ok_or(Refusal::Dropped)?;
-        let is_repeat = push.sequence <= writer.applied && !embank_planted::is_on("no-dedup");
+        let is_repeat = push.sequence <= writer.applied;
+        planted!(Bug::NoDedup, let is_repeat = false);
         if is_repeat {
             return Ok(Outcome::Acknowledged { writer: push.writer, applied: writer.applied });
         }

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_rows::TableId;
 use embank_store::Slot;
 use embank_wire::LogIndex;
@@ -102,7 +103,8 @@ impl Shard {
         for _ in 0..SWEEP_ROWS {
             let Some(slot) = sweep.slots.next().map(Slot) else { break };
             let row = table.rows.row(slot);
-            if sweep.wants(slot, row) {
+            planted!(Bug::CheckpointMissesRows if slot.0 % 16 == 15, continue);
+            if sweep.wants(row) {
                 block.add(row.header, row.floats.as_bytes());
                 if block.bytes() >= BLOCK_BYTES {
                     break;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableSpec, Version, mix};
 use embank_staleness::{Budgets, Overlap, Staleness, WorkerStats, join_window, open_window, window_floats};
 use embank_store::{Probe, Row, RowHeader, RowStore, Slot, WindowHeader, WindowSlot, Windows};
@@ -69,9 +70,7 @@ impl Table {
         let budgets = self.budgets();
         // A replay skips rows, so it cannot tell which marks they passed.
         let has_feed = budgets.has_feed() && !at.is_replay;
-        if embank_planted::is_on("acknowledged-but-dropped") && at.index.0.is_multiple_of(64) {
-            return Default::default();
-        }
+        planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
         let probe = self.rows.probe(push.rows.ids());
         let done = self.done_already(at, &probe, push.rows.ids());
         let mut gradient = vec![0.0; self.spec.dim];
@@ -91,9 +90,7 @@ impl Table {
             }
             before_change(slot, self.rows.row(slot));
             push.rows.format().decode(line, &mut gradient);
-            if embank_planted::is_on("half-applied-push") && at.index.0.is_multiple_of(64) {
-                gradient.fill(0.0);
-            }
+            planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), gradient.fill(0.0));
             let (from, header) = self.step(at.index, slot, pushed, &gradient, push.lr, lr_scale);
             self.traffic.worker_stats.observe_row(
                 &self.staleness.tuning,

@@ -1,8 +1,90 @@
-//! Bugs that can be switched on, because a checker is trusted only once it has caught one.
+//! Deliberate bugs that can be switched on, because a checker is trusted only once it has caught one.
 //!
-//! Without the `enabled` feature, which no shipped build has, [`is_on`] is a constant `false` and
-//! the bugs compile to nothing. With it, a test switches one on for its own thread with `with`,
-//! or for whole processes with `EMBANK_PLANTED=name`.
+//! Each bug is one [`planted!`] line beside the correct code, and deleting every such line leaves the correct
+//! program, which `make unplanted` proves. A bug that needs more code keeps it in its crate's `planted_bugs.rs`.
+//!
+//! Without the `enabled` feature, which no shipped build has, the bugs compile to nothing. With it, a test
+//! switches one on for its own thread with `with`, or for whole processes with `EMBANK_PLANTED=name`.
+
+#[cfg(feature = "enabled")]
+mod switch;
+
+#[cfg(feature = "enabled")]
+pub use switch::{from_environment, is_on, with};
+
+/// Plants a bug. The line does nothing unless that [`Bug`] is switched on.
+///
+/// ```
+/// # use embank_planted::planted;
+/// fn may_read(has_lease: bool, is_deposed: bool) -> bool {
+///     planted!(Bug::NoFencing if has_lease, return true); // Runs a statement. The `if` is optional.
+///     planted!(Bug::NoLease, let has_lease = true); // Replaces a variable, which need not be `mut`.
+///     has_lease && !is_deposed
+/// }
+/// assert!(!may_read(false, false));
+/// ```
+#[macro_export]
+macro_rules! planted {
+    (Bug::$bug:ident, let $name:ident = $value:expr) => {
+        let $name = if $crate::Bug::$bug.is_on() { $value } else { $name };
+    };
+    (Bug::$bug:ident $(if $condition:expr)?, $action:expr) => {
+        if $crate::Bug::$bug.is_on() $(&& $condition)? {
+            $action;
+        }
+    };
+}
+
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $bug:ident = $name:literal,)*) => {
+        /// Every bug that is planted somewhere.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug {
+            $($(#[$doc])* $bug,)*
+        }
+
+        const NAMES: &[(Bug, &str)] = &[$((Bug::$bug, $name),)*];
+    };
+}
+
+bugs! {
+    /// A shard acknowledges some pushes without applying them.
+    AcknowledgedButDropped = "acknowledged-but-dropped",
+    /// A checkpoint leaves some rows out, and a restore does not notice.
+    CheckpointMissesRows = "checkpoint-misses-rows",
+    /// A lookup that has waited for a while returns a row's initial value.
+    DefaultRowOnTimeout = "default-row-on-timeout",
+    /// A failover empties the workers' caches, so that they all read everything again.
+    FailoverForgetsCopies = "failover-forgets-copies",
+    /// A cache sends all its old gradients at one moment, instead of spreading them out.
+    FlushesInLockstep = "flushes-in-lockstep",
+    /// Some pushes raise their rows' versions and leave the values as they were.
+    HalfAppliedPush = "half-applied-push",
+    /// Updates in flight do not count towards the write bound.
+    InFlightUncounted = "in-flight-uncounted",
+    /// A push that is sent again is applied again.
+    NoDedup = "no-dedup",
+    /// A replica acknowledges the log of a primary that has been deposed.
+    NoFencing = "no-fencing",
+    /// A primary answers reads without a lease.
+    NoLease = "no-lease",
+    /// A promoted backup does not wait for the lease that it granted to run out.
+    NoLeaseWait = "no-lease-wait",
+    /// A primary commits what only it has saved.
+    NoWaitForBackup = "no-wait-for-backup",
+    /// A cache applies its own pending gradients twice to a row that it has read again.
+    OwnGradientTwice = "own-gradient-twice",
+    /// A cache ignores some of the feed's invalidations.
+    SkippedAnnouncement = "skipped-announcement",
+    /// A cache serves rows although their shard has not answered within `max_read_delay`.
+    StaleAfterReadDelay = "stale-after-read-delay",
+    /// A restarted server is trusted to hold all that it acknowledged before.
+    TrustsOwnDisk = "trusts-own-disk",
+    /// A cache serves an older version of a row than it has served before.
+    VersionFalls = "version-falls",
+    /// A server makes all workers wait for one that has fallen silent.
+    WaitsForSlowWorker = "waits-for-slow-worker",
+}
 
 /// Whether the bug called `name` is switched on.
 #[cfg(not(feature = "enabled"))]
@@ -11,34 +93,33 @@ pub fn is_on(_name: &str) -> bool {
     false
 }
 
-#[cfg(feature = "enabled")]
-pub use switch::{is_on, with};
-
-#[cfg(feature = "enabled")]
-mod switch {
-    use std::cell::Cell;
-    use std::sync::LazyLock;
-
-    static IN_PROCESS: LazyLock<Option<String>> = LazyLock::new(|| std::env::var("EMBANK_PLANTED").ok());
-
-    thread_local! {
-        static IN_THREAD: Cell<Option<&'static str>> = const { Cell::new(None) };
+impl Bug {
+    /// Whether this bug is switched on: never, in this build.
+    #[cfg(not(feature = "enabled"))]
+    #[inline(always)]
+    pub fn is_on(self) -> bool {
+        false
     }
+}
 
-    /// Whether the bug called `name` is switched on.
-    pub fn is_on(name: &str) -> bool {
-        IN_THREAD.get().or(IN_PROCESS.as_deref()) == Some(name)
+impl std::str::FromStr for Bug {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        NAMES.iter().find(|(_, known)| *known == name).map(|&(bug, _)| bug).ok_or_else(|| {
+            let known: Vec<_> = NAMES.iter().map(|&(_, name)| name).collect();
+            format!("no planted bug is called {name:?}; choose from {}", known.join(", "))
+        })
     }
+}
 
-    /// Runs `body` with the bug called `name` switched on in this thread.
-    pub fn with<T>(name: &'static str, body: impl FnOnce() -> T) -> T {
-        struct Restore(Option<&'static str>);
-        impl Drop for Restore {
-            fn drop(&mut self) {
-                IN_THREAD.set(self.0);
-            }
-        }
-        let _restore = Restore(IN_THREAD.replace(Some(name)));
-        body()
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_misspelt_name_is_an_error_that_lists_the_right_ones() {
+        assert_eq!("no-dedup".parse(), Ok(Bug::NoDedup));
+        assert!("no-dedupe".parse::<Bug>().unwrap_err().contains("no-dedup, no-fencing"));
     }
 }

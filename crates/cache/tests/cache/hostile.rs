@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Error, ExactRead, Lookup};
+use embank_planted::Bug;
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_staleness::Staleness;
 use embank_wire::{Refusal, RequestBody, Time};
@@ -32,15 +33,15 @@ fn every_call_keeps_the_promises() {
 #[test]
 fn each_planted_bug_breaks_its_promise() {
     for (bug, promise) in [
-        ("skipped-announcement", "read bound"),
-        ("stale-after-read-delay", "read bound"),
-        ("in-flight-uncounted", "write bound"),
-        ("own-gradient-twice", "own updates"),
-        ("version-falls", "version"),
+        (Bug::SkippedAnnouncement, "read bound"),
+        (Bug::StaleAfterReadDelay, "read bound"),
+        (Bug::InFlightUncounted, "write bound"),
+        (Bug::OwnGradientTwice, "own updates"),
+        (Bug::VersionFalls, "version"),
     ] {
         let mut broken =
             (0..150).filter_map(|seed| embank_planted::with(bug, || World::new(seed).run().err()));
-        assert!(broken.any(|broken| broken.starts_with(promise)), "{bug} was not caught");
+        assert!(broken.any(|broken| broken.starts_with(promise)), "{bug:?} was not caught");
     }
 }
 

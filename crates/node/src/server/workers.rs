@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use embank_link::{Error, Link, Receiver, Sender};
+use embank_planted::planted;
 use embank_replica::ConnectionId;
 use embank_wire::{Feed, Refusal, Reply, ReplyBody, Request, RequestBody};
 use parking_lot::RwLock;
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 use super::Server;
 use super::mailbox::Mailbox;
+use crate::planted_bugs::stall_all;
 
 /// Replies wait for each other only with this many workers connected, and only while they are small.
 const CROWD: usize = 64;
@@ -79,9 +81,13 @@ impl Connection<'_> {
                     None => self.replies.filled().await,
                 }
             };
+            let next_frame = async {
+                planted!(Bug::WaitsForSlowWorker, return stall_all(&mut receiver, last_push).await);
+                receiver.receive::<Vec<Request>>().await
+            };
             owed = tokio::select! {
                 biased;
-                requests = next_frame(&mut receiver, last_push.is_some()) => {
+                requests = next_frame => {
                     let (requests, bytes) = (requests?, receiver.bytes_received());
                     self.server.meters.workers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
                     let has_push = requests.iter().any(|request| matches!(request.body, RequestBody::Push(_)));
@@ -142,23 +148,4 @@ impl Connection<'_> {
         }
         Ok(())
     }
-}
-
-async fn next_frame(receiver: &mut Receiver, has_pushed: bool) -> Result<Vec<Request>, Error> {
-    if !embank_planted::is_on("waits-for-slow-worker") {
-        return receiver.receive().await;
-    }
-    // The planted bug: everyone waits, for up to five seconds, for a worker that has fallen silent.
-    static TURN: tokio::sync::RwLock<()> = tokio::sync::RwLock::const_new(());
-    let mut frame = timeout(Duration::from_millis(500), receiver.receive()).await;
-    if frame.is_err() && has_pushed {
-        let _everyone_waits = TURN.write().await;
-        frame = timeout(Duration::from_secs(5), receiver.receive()).await;
-    }
-    let frame = match frame {
-        Ok(frame) => frame,
-        Err(_) => receiver.receive().await,
-    };
-    drop(TURN.read().await);
-    frame
 }

@@ -1,0 +1,28 @@
+//! Code that only deliberate bugs run. See the `planted` crate.
+
+use embank_placement::RowsHeld;
+use embank_wire::{Epoch, ServerId};
+
+use crate::Replica;
+use crate::message::{Ack, Message, Room};
+
+/// Tells a deposed primary that its entries are saved, as a replica would if it did not check epochs.
+pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, message: &Message) {
+    if let Message::Append(append) = message
+        && epoch < replica.epoch
+    {
+        let saved = append.records.last().map_or(append.after, |record| record.index);
+        let ack = Ack {
+            session: append.session,
+            stamp: Some(append.stamp),
+            received: saved,
+            reached: saved,
+            saved,
+            rows: RowsHeld::Ready,
+            room: Room::AMPLE,
+            copy: 0,
+            chunks: None,
+        };
+        replica.core.out.send(from, epoch, Message::Ack(ack));
+    }
+}
