@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use embank_client::{Client, Operator, Options, Table};
+use embank_admin::Operator;
+use embank_client::{Client, Options, Table};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
 use serde_json::Value;

@@ -1,6 +1,7 @@
 //! Why a call failed. A call that merely cannot finish yet is pending, not failed.
 
 use embank_rows::Invalid;
+pub use embank_wire::Lost;
 use embank_wire::Refusal;
 
 /// What went wrong, sorted by what the caller should do.
@@ -20,14 +21,17 @@ pub enum Error {
     Closed,
 }
 
-/// Updates that were accepted and will never be acknowledged. Each is reported once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]
-#[error("{refused} updates were refused and {unknown} are of unknown outcome: {reason}")]
-pub struct Lost {
-    /// How many were certainly not applied.
-    pub refused: u64,
-    /// How many were applied once or not at all.
-    pub unknown: u64,
-    /// The first cause.
-    pub reason: String,
+impl From<Error> for embank_wire::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Invalid(invalid) => invalid.into(),
+            Error::Lost(lost) => lost.into(),
+            Error::Refused(Refusal::HistoryChanged) => Self::HistoryChanged,
+            Error::Refused(refusal @ Refusal::BoundsChanged) => {
+                Self::Refused(format!("{refusal}: open it again"))
+            }
+            Error::Refused(refusal) => Self::Refused(refusal.to_string()),
+            Error::Closed => Self::Closed,
+        }
+    }
 }

@@ -11,18 +11,18 @@ use embank_wire::{ClusterId, History, LogIndex, Staleness, frame};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::place::Place;
+use crate::location::Location;
 use crate::{Error, Result, row_file};
 
 /// The folder that holds all row files.
-pub(crate) const ROWS: &str = "rows";
+pub const ROWS: &str = "rows";
 
 const FORMAT: u32 = 1;
 
 /// What one checkpoint holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Its number in its place, from 1.
+    /// Its number in its location, from 1.
     pub id: u64,
     /// When it began, in seconds since 1970.
     pub created: u64,
@@ -66,7 +66,7 @@ pub struct SavedShard {
 
 /// A [`Checkpoint`] without its list of files, as commands print it and Python gets it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Summary {
+pub struct CheckpointSummary {
     id: u64,
     created: u64,
     /// The rows of each table.
@@ -87,17 +87,17 @@ struct Envelope<'a> {
 
 impl Checkpoint {
     /// Reads the manifest of checkpoint `id`, or with none that of the latest.
-    pub fn load(place: &Place, id: Option<u64>) -> Result<Self> {
-        let ids = ids(place)?;
+    pub fn load(location: &Location, id: Option<u64>) -> Result<Self> {
+        let ids = ids(location)?;
         let Some(&id) = ids.iter().rfind(|&&found| id.is_none_or(|id| id == found)) else {
             return Err(Error::Refused(match (id, ids.last()) {
                 (Some(id), Some(latest)) => {
-                    format!("there is no checkpoint {id} in {place}; the latest is {latest}")
+                    format!("there is no checkpoint {id} in {location}; the latest is {latest}")
                 }
-                _ => format!("there is no checkpoint in {place}"),
+                _ => format!("there is no checkpoint in {location}"),
             }));
         };
-        Self::read(place, id)
+        Self::read(location, id)
     }
 
     /// Checks and reads the text of a manifest.
@@ -127,8 +127,8 @@ impl Checkpoint {
     }
 
     /// The little about it that people want to know.
-    pub fn summary(&self) -> Summary {
-        Summary {
+    pub fn summary(&self) -> CheckpointSummary {
+        CheckpointSummary {
             id: self.id,
             created: self.created,
             tables: self.tables.iter().map(|table| (table.name.clone(), table.rows)).collect(),
@@ -138,32 +138,35 @@ impl Checkpoint {
         }
     }
 
-    pub(crate) fn read(place: &Place, id: u64) -> Result<Self> {
+    /// Reads the manifest of checkpoint `id`.
+    pub fn read(location: &Location, id: u64) -> Result<Self> {
         let name = name(id);
-        let checkpoint = Self::parse(&place.read_small(&name)?).map_err(|why| place.damaged(&name, why))?;
+        let checkpoint =
+            Self::parse(&location.read_small(&name)?).map_err(|why| location.damaged(&name, why))?;
         Ok(Self { id, ..checkpoint })
     }
 
-    pub(crate) fn files(&self) -> impl Iterator<Item = &RowFile> {
+    /// All the row files that it needs.
+    pub fn files(&self) -> impl Iterator<Item = &RowFile> {
         self.shards.iter().flat_map(|shard| &shard.files)
     }
 
     /// Makes sure, without reading them, that all its files are there and of the right length.
-    pub(crate) fn check_present(&self, place: &Place) -> Result<()> {
+    pub fn check_present(&self, location: &Location) -> Result<()> {
         let sizes: BTreeMap<_, _> =
-            place.list(ROWS)?.into_iter().map(|file| (file.name, file.bytes)).collect();
+            location.list(ROWS)?.into_iter().map(|file| (file.name, file.bytes)).collect();
         self.files().try_for_each(|file| {
-            let found = sizes.get(&file.name).map_or_else(|| place.size(&file.name), |&size| Ok(size))?;
-            row_file::check_size(place, file, found)
+            let found = sizes.get(&file.name).map_or_else(|| location.size(&file.name), |&size| Ok(size))?;
+            row_file::check_size(location, file, found)
         })
     }
 
     /// Makes the checkpoint exist, under the next number that nobody else has taken.
-    pub(crate) fn publish(&mut self, place: &Place) -> Result<()> {
-        self.id = ids(place)?.last().copied().unwrap_or_default();
+    pub fn publish(&mut self, location: &Location) -> Result<()> {
+        self.id = ids(location)?.last().copied().unwrap_or_default();
         loop {
             self.id += 1;
-            if place.publish(&name(self.id), self.text().into())? {
+            if location.publish(&name(self.id), self.text().into())? {
                 return Ok(());
             }
         }
@@ -176,17 +179,18 @@ impl Checkpoint {
     }
 }
 
-/// The numbers of the checkpoints in `place`, oldest first.
-pub(crate) fn ids(place: &Place) -> Result<Vec<u64>> {
+/// The numbers of the checkpoints in `location`, oldest first.
+pub fn ids(location: &Location) -> Result<Vec<u64>> {
     let id_of = |found: &str| {
         let id: u32 = found.strip_prefix("checkpoint-")?.strip_suffix(".json")?.parse().ok()?;
         (found == name(id.into())).then_some(id.into())
     };
-    let mut ids: Vec<u64> = place.list("")?.iter().filter_map(|file| id_of(&file.name)).collect();
+    let mut ids: Vec<u64> = location.list("")?.iter().filter_map(|file| id_of(&file.name)).collect();
     ids.sort_unstable();
     Ok(ids)
 }
 
-pub(crate) fn name(id: u64) -> String {
+/// The file name of checkpoint `id`'s manifest.
+pub fn name(id: u64) -> String {
     format!("checkpoint-{id:06}.json")
 }

@@ -12,19 +12,19 @@ use std::sync::mpsc::sync_channel;
 use bytes::Bytes;
 use embank_rows::{ShardId, TableId};
 use embank_shard::{RowBlock, RowBlockBuilder};
-use embank_wire::transfer::{Progress, RestorePlan, RowFile, Taken};
+use embank_wire::transfer::{Progress, RestorePlan, RowChunk, RowFile};
 use embank_wire::{MAX_ROWS_BYTES, frame};
 use parking_lot::Mutex;
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::place::{Download, Place};
+use crate::location::{Download, Location};
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"embank rows 1\n";
 
 /// The size of the log entries that a restore or an import makes.
-pub(crate) const LOAD_BYTES: usize = 1 << 20;
+pub const LOAD_BYTES: usize = 1 << 20;
 
 /// A load waits for two disks, so several must be on their way to keep those busy.
 const LOADS_IN_FLIGHT: usize = 8;
@@ -38,20 +38,20 @@ struct BlockHeader {
 }
 
 /// Hears how far some work has come, and may stop it with an error.
-pub(crate) type Report<'a> = &'a dyn Fn(Progress) -> Result<()>;
+pub type OnProgress<'a> = &'a dyn Fn(Progress) -> Result<()>;
 
 /// Writes all that `take` gives to a new file.
-pub(crate) fn write(
-    place: &Place,
+pub fn write(
+    location: &Location,
     name: &str,
-    mut take: impl FnMut() -> Result<Taken>,
-    report: Report<'_>,
+    mut take: impl FnMut() -> Result<RowChunk>,
+    on_progress: OnProgress<'_>,
 ) -> Result<RowFile> {
-    let mut upload = place.create(name)?;
+    let mut upload = location.create(name)?;
     upload.write(MAGIC)?;
     let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
     loop {
-        let Taken { blocks, share, is_last } = take()?;
+        let RowChunk { blocks, share, is_last } = take()?;
         for (table, rows) in blocks {
             file.checksum = chain(file.checksum, table, &rows);
             file.bytes += (size_of::<BlockHeader>() + rows.len()) as u64;
@@ -60,7 +60,7 @@ pub(crate) fn write(
             upload.write(header.as_bytes().to_vec())?;
             upload.write(rows)?;
         }
-        report(Progress { share, bytes: file.bytes })?;
+        on_progress(Progress { share, bytes: file.bytes })?;
         if is_last {
             return upload.finish().map(|()| file);
         }
@@ -68,20 +68,20 @@ pub(crate) fn write(
 }
 
 /// Hands each block of `files` to `visit`, once it has passed its checks.
-pub(crate) fn read(
-    place: &Place,
+pub fn read(
+    location: &Location,
     files: &[RowFile],
     mut visit: impl FnMut(&RowFile, TableId, RowBlock) -> Result<()>,
-    report: Report<'_>,
+    on_progress: OnProgress<'_>,
 ) -> Result<()> {
     let total: f32 = files.iter().map(|file| file.bytes as f32).sum();
     let mut bytes_before = 0;
     for file in files {
-        let mut reader = Reader::open(place, file)?;
+        let mut reader = Reader::open(location, file)?;
         while let Some((table, rows)) = reader.next_block()? {
             visit(file, table, RowBlock::from_bytes(rows))?;
             let bytes = bytes_before + reader.offset();
-            report(Progress { share: bytes as f32 / total, bytes })?;
+            on_progress(Progress { share: bytes as f32 / total, bytes })?;
         }
         bytes_before += file.bytes;
     }
@@ -91,18 +91,18 @@ pub(crate) fn read(
 /// Passes the rows in the plan's files that belong to `shard` to `load`, from several threads.
 ///
 /// Their order is of no account, because a shard keeps whichever copy of a row has the highest version.
-pub(crate) fn restore(
-    place: &Place,
+pub fn restore(
+    location: &Location,
     plan: &RestorePlan,
     shard: ShardId,
     load: &(dyn Fn(TableId, RowBlock) -> Result<()> + Sync),
-    report: Report<'_>,
+    on_progress: OnProgress<'_>,
 ) -> Result<()> {
     let (queue, queued) = sync_channel(1);
     let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
     let visit = |file: &RowFile, table, block: RowBlock| {
         let Some(table) = plan.tables.iter().find(|restored| restored.from == table) else { return Ok(()) };
-        let rows = block.rows(table.floats as usize).map_err(|why| place.damaged(&file.name, why))?;
+        let rows = block.rows(table.floats as usize).map_err(|why| location.damaged(&file.name, why))?;
         let ours = rows.filter(|row| row.header.id.shard(plan.shards) == shard);
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
@@ -129,7 +129,7 @@ pub(crate) fn restore(
                 }
             });
         }
-        let outcome = read(place, &plan.files, visit, report);
+        let outcome = read(location, &plan.files, visit, on_progress);
         (0..LOADS_IN_FLIGHT).for_each(|_| drop(queue.send(None)));
         outcome
     });
@@ -137,20 +137,20 @@ pub(crate) fn restore(
 }
 
 struct Reader<'a> {
-    place: &'a Place,
+    location: &'a Location,
     file: &'a RowFile,
     download: Download<'a>,
     checksum: u32,
 }
 
 impl<'a> Reader<'a> {
-    fn open(place: &'a Place, file: &'a RowFile) -> Result<Self> {
-        check_size(place, file, place.size(&file.name)?)?;
-        let mut download = place.download(&file.name, 0..file.bytes);
+    fn open(location: &'a Location, file: &'a RowFile) -> Result<Self> {
+        check_size(location, file, location.size(&file.name)?)?;
+        let mut download = location.download(&file.name, 0..file.bytes);
         if download.take(MAGIC.len())? != MAGIC {
-            return Err(place.damaged(&file.name, "it does not start as a row file does"));
+            return Err(location.damaged(&file.name, "it does not start as a row file does"));
         }
-        Ok(Self { place, file, download, checksum: 0 })
+        Ok(Self { location, file, download, checksum: 0 })
     }
 
     fn offset(&self) -> u64 {
@@ -158,14 +158,15 @@ impl<'a> Reader<'a> {
     }
 
     fn next_block(&mut self) -> Result<Option<(TableId, Bytes)>> {
-        let (place, name, offset) = (self.place, &self.file.name, self.offset());
+        let (location, name, offset) = (self.location, &self.file.name, self.offset());
         let corrupt = || {
-            place.damaged(name, format_args!("it is corrupt: the block at byte {offset} fails its checksum"))
+            location
+                .damaged(name, format_args!("it is corrupt: the block at byte {offset} fails its checksum"))
         };
         if offset == self.file.bytes {
             return match self.checksum == self.file.checksum {
                 true => Ok(None),
-                false => Err(place.damaged(name, "its checksum is not the one in the manifest")),
+                false => Err(location.damaged(name, "its checksum is not the one in the manifest")),
             };
         }
         let header = self.download.take(size_of::<BlockHeader>())?;
@@ -180,14 +181,12 @@ impl<'a> Reader<'a> {
 }
 
 /// Refuses a file that was `found` to have another length than its manifest says.
-pub(crate) fn check_size(place: &Place, file: &RowFile, found: u64) -> Result<(), Error> {
+pub fn check_size(location: &Location, file: &RowFile, found: u64) -> Result<(), Error> {
     let fault = if found < file.bytes { "truncated" } else { "too long" };
     match found == file.bytes {
         true => Ok(()),
-        false => {
-            Err(place
-                .damaged(&file.name, format_args!("it is {fault}, with {found} bytes for {}", file.bytes)))
-        }
+        false => Err(location
+            .damaged(&file.name, format_args!("it is {fault}, with {found} bytes for {}", file.bytes))),
     }
 }
 

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use embank_admin::{ImportOptions, Location, Operator, RestoreOptions, SaveOptions, Transfers};
 use embank_bench::workload::{Kind, Reader, Workload};
-use embank_checkpoint::{Cluster, ImportOptions, Place, RestoreOptions, SaveOptions};
-use embank_client::{CacheConfig, Client, Operator, Options, Table};
+use embank_client::{CacheConfig, Client, Options, Table};
 use embank_rows::{Batch, Optimizer, RowId};
 
 const TABLE: &str = "ads";
@@ -57,7 +57,7 @@ struct Bench {
     args: Args,
     address: String,
     operator: Operator,
-    cluster: Cluster,
+    cluster: Transfers,
     folder: PathBuf,
     workload: Workload,
 }
@@ -69,7 +69,7 @@ fn main() -> Result<()> {
     let (mut up, address) = start_cluster(&args, data.path(), to.path())?;
     let operator = Operator::new(&address, Options::default())?;
     let workload = Workload { kind: Some(Kind::Standin), rows: Some(args.rows), ..Workload::default() };
-    let (cluster, folder) = (Cluster::new(&operator, true)?, to.path().join("checkpoints"));
+    let (cluster, folder) = (operator.transfers(true)?, to.path().join("checkpoints"));
     let bench = Bench { args, address, operator, cluster, folder, workload };
     let outcome = bench.idle().and_then(|()| bench.under_load());
     // The cluster stops when its input closes.
@@ -120,7 +120,7 @@ impl Bench {
         self.operator.drop_table(TABLE)?;
         forget_cached(&self.folder.join("rows"))?;
         let options = RestoreOptions { checkpoint: None, overwrite: false, relay: self.args.relay };
-        let (_, restoring) = timed(|| Ok(self.cluster.restore(&self.place()?, options)?))?;
+        let (_, restoring) = timed(|| Ok(self.cluster.restore(&self.location()?, options)?))?;
         let speed = |seconds| format!("{:.0} ({:.2})", bytes as f64 / MIB / seconds, copying / seconds);
         let [copy, save, restore] = [copying, saving, restoring].map(speed);
         println!("idle, in MiB/s     copy {copy}, checkpoint {save}, restore {restore}");
@@ -201,14 +201,14 @@ impl Bench {
         Ok((client, table))
     }
 
-    fn place(&self) -> Result<Place> {
-        Ok(Place::open(&self.folder.to_string_lossy())?)
+    fn location(&self) -> Result<Location> {
+        Ok(Location::open(&self.folder.to_string_lossy())?)
     }
 
     fn checkpoint(&self, full: bool) -> Result<u64> {
         Ok(self
             .cluster
-            .checkpoint(&self.place()?, SaveOptions { full, relay: self.args.relay })?
+            .checkpoint(&self.location()?, SaveOptions { full, relay: self.args.relay })?
             .bytes_written)
     }
 

@@ -2,10 +2,9 @@
 
 use anyhow::Result;
 use embank_rows::ShardId;
-use embank_wire::control::Call;
 
 use crate::flags::ClusterArgs;
-use crate::say;
+use crate::print_line;
 
 /// Restart a lost shard from its best remaining copy, giving up acknowledged updates
 ///
@@ -30,8 +29,8 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let operator = args.cluster.operator()?;
     for shard in args.shards {
-        operator.call(Call::AcceptLoss { shard: ShardId(shard) })?;
-        say(format_args!("shard {shard} starts again, in a new history"));
+        operator.accept_loss(ShardId(shard))?;
+        print_line(format_args!("shard {shard} starts again, in a new history"));
     }
     Ok(())
 }

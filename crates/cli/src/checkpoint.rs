@@ -3,12 +3,12 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use embank_checkpoint::{Checkpoint, Cluster, Place, SaveOptions};
+use embank_admin::{Checkpoint, Location, SaveOptions, Transfers};
 use serde_json::{Value, json};
 
 use crate::flags::ClusterArgs;
-use crate::lifetime::catch_interrupts;
-use crate::{bytes, say};
+use crate::shutdown::catch_interrupts;
+use crate::{bytes, print_line};
 
 /// Save all tables to a folder or to S3, while training goes on
 ///
@@ -49,26 +49,26 @@ pub(crate) struct TransferArgs {
 
 impl TransferArgs {
     /// Runs `transfer`, which Ctrl-C ends cleanly, and prints the sentence or the JSON that it returns.
-    pub(crate) fn run(&self, transfer: impl FnOnce(&Cluster) -> Result<(String, Value)>) -> Result<()> {
-        let cluster = Cluster::new(&self.cluster.operator()?.interrupted_by(catch_interrupts()?)?, true)?;
+    pub(crate) fn run(&self, transfer: impl FnOnce(&Transfers) -> Result<(String, Value)>) -> Result<()> {
+        let transfers = self.cluster.operator()?.interrupted_by(catch_interrupts()?)?.transfers(true)?;
         let began = Instant::now();
-        let (sentence, mut json) = transfer(&cluster)?;
+        let (sentence, mut json) = transfer(&transfers)?;
         let seconds = began.elapsed().as_secs_f64();
         json["seconds"] = seconds.into();
-        say(if self.json { format!("{json:#}") } else { format!("{sentence}, in {seconds:.1} s") });
+        print_line(if self.json { format!("{json:#}") } else { format!("{sentence}, in {seconds:.1} s") });
         Ok(())
     }
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let place = Place::open(&args.url)?;
-    args.transfer.run(|cluster| {
-        let saved = cluster.checkpoint(&place, SaveOptions { full: args.full, relay: args.relay })?;
+    let location = Location::open(&args.url)?;
+    args.transfer.run(|transfers| {
+        let saved = transfers.checkpoint(&location, SaveOptions { full: args.full, relay: args.relay })?;
         if let Some(keep) = args.keep {
-            embank_checkpoint::prune(&place, keep as usize)?;
+            embank_admin::prune(&location, keep as usize)?;
         }
         let written = bytes::show(saved.bytes_written);
-        Ok((format!("saved {} to {place}, writing {written}", describe(&saved)), json!(saved.summary())))
+        Ok((format!("saved {} to {location}, writing {written}", describe(&saved)), json!(saved.summary())))
     })
 }
 

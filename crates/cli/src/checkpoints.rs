@@ -3,13 +3,13 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use embank_checkpoint::{Audience, Checkpoint, Place};
+use embank_admin::{Checkpoint, Location, TaskPool};
 use indicatif::{HumanCount, HumanDuration};
 use serde_json::json;
 
 use crate::checkpoint::describe;
 use crate::columns::columns;
-use crate::{bytes, say};
+use crate::{bytes, print_line};
 
 /// List, verify or prune the checkpoints in a folder or on S3. No cluster is needed
 #[derive(clap::Args)]
@@ -55,28 +55,28 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let (text, json) = match args.action {
         Action::List { url } => {
             let mut sound = Vec::new();
-            for (id, checkpoint) in embank_checkpoint::list(&Place::open(&url)?)? {
+            for (id, checkpoint) in embank_admin::list(&Location::open(&url)?)? {
                 sound.extend(checkpoint.inspect_err(|error| tracing::warn!("checkpoint {id}: {error}")));
             }
             let titles = ["CHECKPOINT", "AGE", "SHARDS", "ROWS", "WRITTEN", "NEEDS", "TABLES"];
             (columns(titles, sound.iter().map(row)), sound.iter().map(|it| json!(it.summary())).collect())
         }
         Action::Verify { url, checkpoint } => {
-            let audience = Audience { wants_progress: true, interrupted: || false };
-            let checkpoint = embank_checkpoint::verify(&Place::open(&url)?, checkpoint, audience)?;
+            let pool = TaskPool { show_progress: true, interrupted: || false };
+            let checkpoint = embank_admin::verify(&Location::open(&url)?, checkpoint, pool)?;
             let text =
                 format!("{} is whole: read {}", describe(&checkpoint), bytes::show(checkpoint.bytes()));
             (text, json!(checkpoint.summary()))
         }
         Action::Prune { url, keep } => {
-            let pruned = embank_checkpoint::prune(&Place::open(&url)?, keep)?;
+            let pruned = embank_admin::prune(&Location::open(&url)?, keep)?;
             (
                 format!("removed checkpoints {:?}, and {}", pruned.checkpoints, bytes::show(pruned.bytes)),
                 json!(pruned),
             )
         }
     };
-    say(if args.json { format!("{json:#}") } else { text });
+    print_line(if args.json { format!("{json:#}") } else { text });
     Ok(())
 }
 

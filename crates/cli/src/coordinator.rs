@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use embank_link::SecurityArgs;
 use embank_node::coordinator::{CoordinatorSettings, Home};
 
-use crate::flags::{EtcdArgs, FoundingArgs, ListenArgs};
-use crate::lifetime::{LifetimeArgs, announce};
+use crate::flags::{EtcdArgs, ListenArgs, NewClusterArgs};
+use crate::shutdown::{ShutdownArgs, print_ready};
 
 /// Run a coordinator, which watches the servers and keeps the cluster's map
 ///
@@ -24,7 +24,7 @@ pub(crate) struct Args {
     #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
     #[command(flatten)]
-    founding: FoundingArgs,
+    founding: NewClusterArgs,
     #[command(flatten)]
     listen: ListenArgs,
     #[command(flatten)]
@@ -32,7 +32,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
-    lifetime: LifetimeArgs,
+    shutdown: ShutdownArgs,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -42,5 +42,5 @@ pub(crate) fn run(args: Args) -> Result<()> {
     };
     let (founding, addresses) = ((&args.founding).into(), args.listen.into());
     let settings = CoordinatorSettings { home, founding, addresses, security: args.security.load()? };
-    args.lifetime.run(async |wishes| embank_node::coordinator::run(settings, wishes, announce).await)
+    args.shutdown.run(async |wishes| embank_node::coordinator::run(settings, wishes, print_ready).await)
 }

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use embank_client::Operator;
+use embank_admin::Operator;
 use embank_wire::ServerId;
-use embank_wire::control::Call;
 use embank_wire::status::ServerCondition;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::flags::ClusterArgs;
-use crate::say;
+use crate::print_line;
 
 /// Move all shards off a server while training goes on, so that it can be removed
 ///
@@ -37,13 +36,13 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let (operator, server) = (args.cluster.operator()?, ServerId(args.server));
-    operator.call(Call::Drain { server, drained: !args.undo })?;
+    operator.drain(server, !args.undo)?;
     let outcome = match (args.undo, args.no_wait) {
         (true, _) => "is back in service",
         (false, true) => "is being drained",
         (false, false) => wait_until_drained(&operator, server).map(|()| "is drained, and may be stopped")?,
     };
-    say(format_args!("server {server} {outcome}"));
+    print_line(format_args!("server {server} {outcome}"));
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! `embank export`.
 
 use anyhow::Result;
-use embank_checkpoint::Place;
+use embank_admin::Location;
 use indicatif::HumanCount;
 use serde_json::json;
 
@@ -28,10 +28,10 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { transfer, table, url }: Args) -> Result<()> {
-    let place = Place::open(&url)?;
-    transfer.run(|cluster| {
-        let exported = cluster.export(&table, &place)?;
+    let location = Location::open(&url)?;
+    transfer.run(|transfers| {
+        let exported = transfers.export(&table, &location)?;
         let (rows, files) = (HumanCount(exported.rows), exported.parts.len());
-        Ok((format!("exported {rows} rows of {table} to {files} files in {place}"), json!(exported)))
+        Ok((format!("exported {rows} rows of {table} to {files} files in {location}"), json!(exported)))
     })
 }

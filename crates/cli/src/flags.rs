@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use embank_client::{Operator, Options};
+use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
 use embank_node::Addresses;
 use embank_node::coordinator::{EtcdSettings, Founding};
@@ -54,7 +54,7 @@ impl From<ListenArgs> for Addresses {
 /// What is fixed when a cluster is founded.
 #[derive(clap::Args)]
 #[command(next_help_heading = "A new cluster")]
-pub(crate) struct FoundingArgs {
+pub(crate) struct NewClusterArgs {
     /// How many servers it starts with; more can join later. With 1, it keeps a single copy of each shard
     #[arg(long, env = "EMBANK_SERVERS", default_value_t = 2, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=2048))]
@@ -72,8 +72,8 @@ pub(crate) struct FoundingArgs {
     pub failure_timeout: Option<Duration>,
 }
 
-impl From<&FoundingArgs> for Founding {
-    fn from(args: &FoundingArgs) -> Founding {
+impl From<&NewClusterArgs> for Founding {
+    fn from(args: &NewClusterArgs) -> Founding {
         let durability = |name| if name == "memory" { Durability::Memory } else { Durability::Disk };
         Founding {
             servers: args.servers,

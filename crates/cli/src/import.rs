@@ -1,7 +1,7 @@
 //! `embank import`.
 
 use anyhow::Result;
-use embank_checkpoint::ImportOptions;
+use embank_admin::ImportOptions;
 use embank_rows::Optimizer;
 use indicatif::HumanCount;
 use serde_json::json;
@@ -23,7 +23,7 @@ pub(crate) struct Args {
     tensor: Option<String>,
     /// How the table will be trained [default: as the exported one was]
     #[arg(long, value_name = "KIND", requires = "lr")]
-    optimizer: Option<Kind>,
+    optimizer: Option<OptimizerKind>,
     /// That optimizer's learning rate
     #[arg(long, value_name = "RATE", requires = "optimizer")]
     lr: Option<f32>,
@@ -41,7 +41,7 @@ pub(crate) struct Args {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Kind {
+enum OptimizerKind {
     Sgd,
     Adagrad,
     RowwiseAdagrad,
@@ -51,8 +51,8 @@ enum Kind {
 pub(crate) fn run(args: Args) -> Result<()> {
     let optimizer = args.optimizer.zip(args.lr).map(|(kind, lr)| kind.with_rate(lr));
     let options = ImportOptions { optimizer, init: None, tensor: args.tensor, overwrite: args.overwrite };
-    args.transfer.run(|cluster| {
-        let imported = cluster.import(&args.table, &args.url, &options)?;
+    args.transfer.run(|transfers| {
+        let imported = transfers.import(&args.table, &args.url, &options)?;
         let sentence = format!(
             "imported {} rows of {} values as {}",
             HumanCount(imported.rows),
@@ -63,7 +63,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     })
 }
 
-impl Kind {
+impl OptimizerKind {
     /// The other settings are the defaults of the Python classes, which are PyTorch's.
     fn with_rate(self, lr: f32) -> Optimizer {
         match self {

@@ -12,11 +12,11 @@ mod drain;
 mod export;
 mod flags;
 mod import;
-mod lifetime;
 mod logs;
 mod restore;
 mod rewrite_map;
 mod server;
+mod shutdown;
 mod status;
 mod tables;
 mod top;
@@ -105,7 +105,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
 }
 
 /// Prints a line. A reader that has gone, as `head` does, is no failure of ours.
-fn say(line: impl std::fmt::Display) {
+fn print_line(line: impl std::fmt::Display) {
     let mut out = std::io::stdout().lock();
     let _ = writeln!(out, "{line}").and_then(|()| out.flush());
 }

@@ -1,7 +1,7 @@
 //! `embank restore`.
 
 use anyhow::Result;
-use embank_checkpoint::{Place, RestoreOptions};
+use embank_admin::{Location, RestoreOptions};
 use serde_json::json;
 
 use crate::checkpoint::{TransferArgs, describe};
@@ -33,9 +33,9 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { transfer, url, checkpoint, overwrite, relay }: Args) -> Result<()> {
-    let place = Place::open(&url)?;
-    transfer.run(|cluster| {
-        let restored = cluster.restore(&place, RestoreOptions { checkpoint, overwrite, relay })?;
+    let location = Location::open(&url)?;
+    transfer.run(|transfers| {
+        let restored = transfers.restore(&location, RestoreOptions { checkpoint, overwrite, relay })?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })
 }

@@ -1,10 +1,9 @@
 //! `embank rewrite-map`.
 
 use anyhow::Result;
-use embank_wire::control::Call;
 
 use crate::flags::ClusterArgs;
-use crate::say;
+use crate::print_line;
 
 /// Write the running servers' map back into an etcd that was emptied or restored from a backup
 ///
@@ -23,7 +22,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    args.cluster.operator()?.call(Call::RewriteMap)?;
-    say("the store holds the newest map");
+    args.cluster.operator()?.rewrite_map()?;
+    print_line("the store holds the newest map");
     Ok(())
 }

@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use embank_checkpoint::Roots;
+use embank_checkpoint::CheckpointRoots;
 use embank_link::SecurityArgs;
 use embank_node::host;
 use embank_node::server::ServerSettings;
 
 use crate::bytes;
 use crate::flags::{ListenArgs, seconds};
-use crate::lifetime::{LifetimeArgs, announce};
+use crate::shutdown::{ShutdownArgs, print_ready};
 
 /// Run a server, which holds shards
 ///
@@ -46,7 +46,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
-    lifetime: LifetimeArgs,
+    shutdown: ShutdownArgs,
 }
 
 /// What a server may use.
@@ -91,12 +91,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
         machine: args.machine,
         memory_budget_bytes: args.resources.memory(1),
         disk_reserve_bytes: args.resources.disk_reserve,
-        checkpoint_roots: Roots::new(&args.resources.checkpoint_root)?,
+        checkpoint_roots: CheckpointRoots::new(&args.resources.checkpoint_root)?,
         copy_bytes_per_s: args.resources.copy_rate,
         threads: args.resources.threads(1),
         handover_timeout: args.handover_timeout,
         addresses: args.listen.into(),
         security: args.security.load()?,
     };
-    args.lifetime.run(async |wishes| embank_node::server::run(settings, wishes, announce).await)
+    args.shutdown.run(async |wishes| embank_node::server::run(settings, wishes, print_ready).await)
 }

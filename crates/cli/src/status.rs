@@ -7,7 +7,7 @@ use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardSt
 
 use crate::columns::columns;
 use crate::flags::ClusterArgs;
-use crate::{bytes, say};
+use crate::{bytes, print_line};
 
 /// Beyond this many shards, the healthy ones are left out of the table.
 const MAX_SHARDS_LISTED: usize = 32;
@@ -28,7 +28,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let status = args.cluster.operator()?.status()?;
-    say(if args.json {
+    print_line(if args.json {
         serde_json::to_string_pretty(&status)?
     } else {
         describe(&status, &args.cluster.address)

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::columns::columns;
 use crate::flags::ClusterArgs;
-use crate::{bytes, say};
+use crate::{bytes, print_line};
 
 /// List, describe or drop tables
 #[derive(clap::Args)]
@@ -72,7 +72,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             (format!("dropped {name}"), json!(cluster.operator()?.drop_table(&name)?))
         }
     };
-    say(if args.json { format!("{json:#}") } else { text });
+    print_line(if args.json { format!("{json:#}") } else { text });
     Ok(())
 }
 

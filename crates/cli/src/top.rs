@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use console::{Term, style};
-use embank_client::{Operator, Options};
+use embank_admin::{Operator, Options};
 use embank_wire::activity::{Activity, Holdings};
 use embank_wire::status::{ServerCondition, ShardCondition, ShardStatus, Status};
 
 use crate::columns::columns;
 use crate::flags::{ClusterArgs, seconds};
-use crate::{bytes, say};
+use crate::{bytes, print_line};
 
 const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 const TREND_LENGTH: usize = 30;
@@ -63,7 +63,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             Err(error) => error.to_string(),
         };
         if args.once {
-            say(text);
+            print_line(text);
             return Ok(());
         }
         terminal.clear_screen()?;
@@ -115,8 +115,8 @@ impl Screen<'_> {
         lines.push(String::new());
         lines.extend(self.shard_map(width));
         lines.push(String::new());
-        let room = height.saturating_sub(lines.len() + 2).max(1);
-        lines.push(self.worst_shards(room));
+        let max_rows = height.saturating_sub(lines.len() + 2).max(1);
+        lines.push(self.worst_shards(max_rows));
         lines.join("\n")
     }
 
@@ -218,7 +218,7 @@ impl Screen<'_> {
     }
 
     /// Those in trouble, and then the busiest.
-    fn worst_shards(&self, room: usize) -> String {
+    fn worst_shards(&self, max_rows: usize) -> String {
         let mut shards: Vec<_> = self.status.shards.iter().collect();
         shards.sort_by_key(|shard| Reverse((shard.state, self.moved(shard))));
         let row = |shard: &ShardStatus| {
@@ -231,7 +231,7 @@ impl Screen<'_> {
                 primary.map_or("-".into(), |server| format!("{} on {}", server.id, server.machine)),
             ]
         };
-        columns(["SHARD", "STATE", "ROWS", "LAG", "PRIMARY"], shards.into_iter().take(room).map(row))
+        columns(["SHARD", "STATE", "ROWS", "LAG", "PRIMARY"], shards.into_iter().take(max_rows).map(row))
     }
 
     fn moved(&self, shard: &ShardStatus) -> u64 {

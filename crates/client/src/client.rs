@@ -12,8 +12,8 @@ use embank_wire::Staleness;
 use parking_lot::Mutex;
 
 use crate::connection::Traffic;
+use crate::control::{ControlClient, new_runtime};
 use crate::error::{Error, Result};
-use crate::operator::{Operator, new_runtime};
 use crate::options::Options;
 use crate::router;
 use crate::shared::Shared;
@@ -30,17 +30,17 @@ const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Dropping it closes it, but only [`Self::close`] can return what was lost.
 pub struct Client {
     shared: Arc<Shared>,
-    operator: Operator,
+    control: Arc<ControlClient>,
     router: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Client {
     /// Connects through `address`: a coordinator's `host:port`, or several with commas.
     pub fn connect(address: &str, options: Options) -> Result<Self> {
-        let operator = Operator::new(address, options.clone())?;
-        let routes = operator.routes()?;
+        let control = Arc::new(ControlClient::new(address, options.clone())?);
+        let routes = control.routes()?;
         let shared = Arc::new(Shared::new(options, &routes));
-        let (runtime, coordinators, routers) = (new_runtime()?, operator.coordinators(), shared.clone());
+        let (runtime, coordinators, routers) = (new_runtime()?, control.coordinators(), shared.clone());
         let thread = std::thread::Builder::new().name("embank-router".into()).spawn(move || {
             let route = || runtime.block_on(router::run(routers.clone(), coordinators, routes));
             let has_panicked = catch_unwind(AssertUnwindSafe(route)).is_err();
@@ -49,7 +49,7 @@ impl Client {
             runtime.shutdown_background();
         });
         let thread = thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
-        Ok(Self { shared, operator, router: Mutex::new(Some(thread)) })
+        Ok(Self { shared, control, router: Mutex::new(Some(thread)) })
     }
 
     /// Opens the table called `name`, creating it if need be, and sets its bounds.
@@ -64,7 +64,7 @@ impl Client {
     ) -> Result<Table> {
         spec.check()?;
         config.check(spec.dim)?;
-        let (description, routes) = self.operator.open_table(name, spec, staleness)?;
+        let (description, routes) = self.control.open_table(name, spec, staleness)?;
         let mut state = self.shared.state.lock();
         let handle = state.open(&description, &routes, config)?;
         // Within the timeout, so that a caller hears the reason rather than that time ran out.
@@ -74,15 +74,15 @@ impl Client {
 
     /// Deletes a table from the cluster, and with it any updates to it that this worker still holds.
     pub fn drop_table(&self, name: &str) -> Result<()> {
-        let dropped = self.operator.drop_table(name)?;
+        let dropped = self.control.drop_table(name)?;
         let mut state = self.shared.state.lock();
         state.handles_of(dropped.id).into_iter().for_each(|handle| drop(state.abandon(handle)));
         Ok(())
     }
 
     /// Calls that are off the data path, made with this client's address and token.
-    pub fn operator(&self) -> &Operator {
-        &self.operator
+    pub fn control(&self) -> &Arc<ControlClient> {
+        &self.control
     }
 
     /// What has crossed the connections to servers.

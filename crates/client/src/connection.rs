@@ -65,7 +65,7 @@ impl Connection {
         let task = tokio::spawn(async move {
             sleep(pause).await;
             let Err(error) = task.run(&address, requests).await;
-            task.report(Event::Disconnected(id, crate::Error::at(&address, error).to_string())).await;
+            task.report(Event::Disconnected(id, crate::error::link_error(&address, error).to_string())).await;
         });
         Self { outbox: Outbox { id, queue }, task: task.abort_handle() }
     }

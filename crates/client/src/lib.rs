@@ -1,4 +1,4 @@
-//! What a worker or an operator uses to talk to a cluster. Every call blocks.
+//! What a worker uses to talk to a cluster. Every call blocks.
 //!
 //! A [`Client`] keeps one cache for each open [`Table`], behind one lock. Callers run the cache on
 //! their own thread, so a lookup that the cache can serve wakes nobody. One background thread, the
@@ -22,9 +22,9 @@
 
 mod client;
 mod connection;
+mod control;
 mod error;
 mod event;
-mod operator;
 mod options;
 mod report;
 mod router;
@@ -35,8 +35,8 @@ mod watch;
 
 pub use client::Client;
 pub use connection::Traffic;
+pub use control::ControlClient;
 pub use embank_cache::{CacheConfig, Histogram, Lost, Stats};
 pub use error::{Error, Result};
-pub use operator::Operator;
 pub use options::Options;
 pub use table::{Lookup, Table, lookup_many, prefetch_many};

@@ -4,20 +4,20 @@ use std::time::Duration;
 
 use embank_link::Security;
 
-use crate::error::{Error, Result};
+use crate::error::{Result, link_error};
 
 /// How often a blocked call asks [`Options::interrupted`].
 pub(crate) const BETWEEN_INTERRUPT_CHECKS: Duration = Duration::from_millis(50);
 
-/// What a [`crate::Client`] or an [`crate::Operator`] needs besides an address.
+/// What a [`crate::Client`] or an [`crate::ControlClient`] needs besides an address.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// How long any one call waits before it fails with [`Error::Unavailable`].
+    /// How long any one call waits before it fails with [`crate::Error::Unavailable`].
     pub timeout: Duration,
     /// The token and the authority to trust.
     pub security: Security,
     /// Called now and then by a blocked call, on its own thread and with no lock held. If it
-    /// returns true the call gives up with [`Error::Interrupted`].
+    /// returns true the call gives up with [`crate::Error::Interrupted`].
     pub interrupted: fn() -> bool,
 }
 
@@ -29,7 +29,7 @@ impl Default for Options {
 
 /// Splits `host:port,host:port`, and starts the list at random so that workers spread out over it.
 pub(crate) fn coordinators(address: &str) -> Result<Vec<String>> {
-    let parse = |one| embank_link::parse_address(one).map_err(|error| Error::at(one, error));
+    let parse = |one| embank_link::parse_address(one).map_err(|error| link_error(one, error));
     let mut all = address.split(',').map(parse).collect::<Result<Vec<_>>>()?;
     let first = rand::random_range(0..all.len());
     all.rotate_left(first);

@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::connection::Traffic;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, timed_out};
 use crate::options::{BETWEEN_INTERRUPT_CHECKS, Options};
 use crate::state::State;
 
@@ -72,7 +72,7 @@ impl Shared {
             self.send(state);
             let needed = state.needed.take();
             if now >= deadline {
-                return Err(Error::timed_out(timeout, &state.blame()));
+                return Err(timed_out(timeout, &state.blame()));
             } else if now < next_check {
                 state.sleepers.push(needed);
                 self.wake_callers.wait_for(state, next_check.min(deadline) - now);

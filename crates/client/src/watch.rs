@@ -11,7 +11,7 @@ use embank_wire::{ClusterId, Role};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, link_error};
 use crate::event::Event;
 use crate::options::backoff;
 use crate::report::Reporter;
@@ -84,7 +84,7 @@ struct Patience<'a> {
 impl Patience<'_> {
     async fn wait<T>(&self, step: impl Future<Output = Result<T, embank_link::Error>>) -> Result<T> {
         let ended = timeout(self.limit, step).await.map_err(|_| self.trouble("it is silent"))?;
-        ended.map_err(|error| Error::at(self.address, error))
+        ended.map_err(|error| link_error(self.address, error))
     }
 
     fn trouble(&self, why: &str) -> Error {

@@ -1,6 +1,6 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
-use embank_checkpoint::{Audience, Cluster, ImportOptions, Place, RestoreOptions, SaveOptions};
+use embank_admin::{ImportOptions, Location, Operator, RestoreOptions, SaveOptions, TaskPool};
 use embank_client::Error;
 use embank_rows::RowId;
 use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
@@ -15,19 +15,22 @@ type Any<'py> = Bound<'py, PyAny>;
 
 /// Moves rows out of a client's cluster and into it.
 #[pyclass(frozen, module = "embank._native")]
-pub(crate) struct Transfers(Unforked<Cluster>);
+pub(crate) struct Transfers(Unforked<embank_admin::Transfers>);
 
 #[pymethods]
 impl Transfers {
     #[new]
     fn new(py: Python<'_>, client: &Client, progress: bool) -> PyResult<Self> {
         let client = client.0.get()?;
-        Ok(Self(Unforked::new(detached(py, || Cluster::new(client.operator(), progress))?)))
+        Ok(Self(Unforked::new(detached(py, || Operator::of(client).transfers(progress))?)))
     }
 
     fn checkpoint(&self, py: Python<'_>, url: &str, full: bool) -> PyResult<String> {
-        let (cluster, options) = (self.0.get()?, SaveOptions { full, relay: false });
-        detached(py, || Ok(json!(cluster.checkpoint(&Place::open(url)?, options)?.summary()).to_string()))
+        let (transfers, options) = (self.0.get()?, SaveOptions { full, relay: false });
+        detached(
+            py,
+            || Ok(json!(transfers.checkpoint(&Location::open(url)?, options)?.summary()).to_string()),
+        )
     }
 
     fn restore(
@@ -37,13 +40,13 @@ impl Transfers {
         checkpoint: Option<u64>,
         overwrite: bool,
     ) -> PyResult<String> {
-        let (cluster, options) = (self.0.get()?, RestoreOptions { checkpoint, overwrite, relay: false });
-        detached(py, || Ok(json!(cluster.restore(&Place::open(url)?, options)?.summary()).to_string()))
+        let (transfers, options) = (self.0.get()?, RestoreOptions { checkpoint, overwrite, relay: false });
+        detached(py, || Ok(json!(transfers.restore(&Location::open(url)?, options)?.summary()).to_string()))
     }
 
     fn export(&self, py: Python<'_>, name: &str, url: &str) -> PyResult<u64> {
-        let cluster = self.0.get()?;
-        detached(py, || Ok(cluster.export(name, &Place::open(url)?)?.rows))
+        let transfers = self.0.get()?;
+        detached(py, || Ok(transfers.export(name, &Location::open(url)?)?.rows))
     }
 
     fn import_file(
@@ -53,8 +56,8 @@ impl Transfers {
         url: &str,
         options: ImportArguments<'_>,
     ) -> PyResult<u64> {
-        let (cluster, options) = (self.0.get()?, import_options(options)?);
-        detached(py, || Ok(cluster.import(name, url, &options)?.rows))
+        let (transfers, options) = (self.0.get()?, import_options(options)?);
+        detached(py, || Ok(transfers.import(name, url, &options)?.rows))
     }
 
     fn import_rows(
@@ -65,11 +68,11 @@ impl Transfers {
         weights: PyReadonlyArray2<'_, f32>,
         options: ImportArguments<'_>,
     ) -> PyResult<u64> {
-        let (cluster, options) = (self.0.get()?, import_options(options)?);
+        let (transfers, options) = (self.0.get()?, import_options(options)?);
         let ids = ids.as_ref().map(|ids| ids.as_slice()).transpose()?;
         let ids: Option<&[RowId]> = ids.map(|ids| zerocopy::transmute_ref!(ids));
         let (dim, weights) = (weights.shape()[1], weights.as_slice()?);
-        detached(py, || Ok(cluster.import_rows(name, ids, weights, dim, &options)?.rows))
+        detached(py, || Ok(transfers.import_rows(name, ids, weights, dim, &options)?.rows))
     }
 }
 
@@ -84,7 +87,7 @@ fn import_options((optimizer, init, tensor, overwrite): ImportArguments<'_>) -> 
 #[pyfunction]
 pub(crate) fn list_checkpoints(py: Python<'_>, url: &str) -> PyResult<Vec<String>> {
     detached(py, || {
-        let listed = embank_checkpoint::list(&Place::open(url)?)?.into_iter();
+        let listed = embank_admin::list(&Location::open(url)?)?.into_iter();
         listed
             .map(|(_, checkpoint)| Ok(json!(checkpoint?.summary()).to_string()))
             .collect::<Result<_, Error>>()
@@ -98,13 +101,13 @@ pub(crate) fn verify_checkpoint(
     checkpoint: Option<u64>,
     progress: bool,
 ) -> PyResult<String> {
-    let audience = Audience { wants_progress: progress, interrupted };
+    let pool = TaskPool { show_progress: progress, interrupted };
     detached(py, || {
-        Ok(json!(embank_checkpoint::verify(&Place::open(url)?, checkpoint, audience)?.summary()).to_string())
+        Ok(json!(embank_admin::verify(&Location::open(url)?, checkpoint, pool)?.summary()).to_string())
     })
 }
 
 #[pyfunction]
 pub(crate) fn prune_checkpoints(py: Python<'_>, url: &str, keep: usize) -> PyResult<Vec<u64>> {
-    detached(py, || Ok(embank_checkpoint::prune(&Place::open(url)?, keep)?.checkpoints))
+    detached(py, || Ok(embank_admin::prune(&Location::open(url)?, keep)?.checkpoints))
 }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use embank_admin::Operator;
 use embank_client::Options;
 use embank_link::SecurityArgs;
 use pyo3::exceptions::PyValueError;
@@ -55,20 +56,20 @@ impl Client {
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let client = self.0.get()?;
-        let tables = detached(py, || client.operator().status())?.tables;
+        let tables = detached(py, || Operator::of(client).status())?.tables;
         tables.iter().filter(|table| !table.loading).map(|table| settings::info(py, table)).collect()
     }
 
     /// As JSON.
     fn status(&self, py: Python<'_>) -> PyResult<String> {
         let client = self.0.get()?;
-        let status = detached(py, || client.operator().status())?;
+        let status = detached(py, || Operator::of(client).status())?;
         Ok(serde_json::to_string(&status).expect("a status is plain data"))
     }
 
     fn table_stats(&self, py: Python<'_>, name: &str) -> PyResult<(u64, u64)> {
         let client = self.0.get()?;
-        detached(py, || client.operator().table_stats(name)).map(|stats| (stats.rows, stats.versions))
+        detached(py, || Operator::of(client).table_stats(name)).map(|stats| (stats.rows, stats.versions))
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

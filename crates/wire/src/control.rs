@@ -10,7 +10,7 @@ use crate::activity::WorkerReport;
 use crate::cluster::{Catalog, ClusterId, Routes, ServerId, TableInfo};
 use crate::status::Status;
 pub use crate::transfer::TableStats;
-use crate::transfer::{Transfer, Transferred};
+use crate::transfer::{TransferReply, TransferRequest};
 
 /// To a coordinator, from a worker or an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,8 +78,8 @@ pub enum Answer {
 pub enum ServerCall {
     /// Counts a table's rows on one shard: [`ServerAnswer::TableStats`].
     TableStats { cluster: ClusterId, shard: ShardId, table: TableId },
-    /// Moves rows out of one shard or into it: [`ServerAnswer::Transferred`].
-    Transfer { cluster: ClusterId, shard: ShardId, transfer: Transfer },
+    /// Moves rows out of one shard or into it: [`ServerAnswer::Transfer`].
+    Transfer { cluster: ClusterId, shard: ShardId, transfer: TransferRequest },
 }
 
 /// From a server to an operator.
@@ -88,7 +88,7 @@ pub enum ServerAnswer {
     /// What was counted.
     TableStats(TableStats),
     /// How the transfer stands.
-    Transferred(Transferred),
+    Transfer(TransferReply),
     /// The call cannot succeed as it stands.
     Refused(String),
     /// Try again, wherever the routes then point.

@@ -17,33 +17,33 @@ number! {
 /// To a shard's primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Transfer {
-    /// Whether the server would use this place itself: [`Transferred::Direct`].
-    Reach { url: String },
+pub enum TransferRequest {
+    /// Whether the server would use this location itself: [`TransferReply::Direct`].
+    CheckLocation { url: String },
     /// Starts a snapshot of each table's rows that changed after the position given with it:
-    /// [`Transferred::Begun`].
+    /// [`TransferReply::Begun`].
     Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)> },
-    /// For the snapshot's next rows, counting calls from 0: [`Transferred::Rows`].
+    /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`].
     Take { job: JobId, call: u64 },
-    /// Writes the snapshot to a file: [`Transferred::Working`] until [`Transferred::Saved`].
+    /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`].
     Save { job: JobId, url: String, name: String },
-    /// Loads the shard's rows from files: [`Transferred::Working`] until [`Transferred::Done`].
+    /// Loads the shard's rows from files: [`TransferReply::Working`] until [`TransferReply::Done`].
     Restore { job: JobId, url: String, plan: RestorePlan },
-    /// Sets rows of a table that is being loaded: [`Transferred::Done`] once they are committed.
+    /// Sets rows of a table that is being loaded: [`TransferReply::Done`] once they are committed.
     Load { table: TableId, rows: Bytes },
-    /// Ends a job, finished or not: [`Transferred::Done`].
+    /// Ends a job, finished or not: [`TransferReply::Done`].
     End { job: JobId },
 }
 
 /// From a shard's primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Transferred {
+pub enum TransferReply {
     /// Whether the server reads and writes there itself. If not, rows go through the caller.
     Direct(bool),
     /// The snapshot holds all that was acknowledged before the call.
-    Begun(Cut),
+    Begun(SnapshotInfo),
     /// More of the snapshot.
-    Rows(Taken),
+    Rows(RowChunk),
     /// Ask again.
     Working(Progress),
     /// The file is whole and durable.
@@ -56,7 +56,7 @@ pub enum Transferred {
 
 /// Where a snapshot cuts its shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cut {
+pub struct SnapshotInfo {
     /// The last entry that it contains.
     pub position: LogIndex,
     /// What each whole table held there, in the order asked for.
@@ -65,7 +65,7 @@ pub struct Cut {
 
 /// Some of a snapshot's rows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Taken {
+pub struct RowChunk {
     /// Blocks of rows; perhaps none this time.
     pub blocks: Vec<(TableId, Bytes)>,
     /// The share of the shard that has been swept.

@@ -1,7 +1,7 @@
 //! A checkpoint's row file, under a manifest that is right about its length.
 #![no_main]
 
-use embank_checkpoint::{Audience, Checkpoint, Place, verify};
+use embank_admin::{TaskPool, Checkpoint, Location, verify};
 use embank_fuzz::folder_with;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -9,6 +9,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let manifest = include_str!("../seeds/manifest/checkpoint.json").replace("66", &file.len().to_string());
     Checkpoint::parse(manifest.as_bytes()).expect("the seed is a sound manifest");
     let folder = folder_with(&[("checkpoint-000001.json", manifest.as_bytes()), ("rows/only.rows", &file)]);
-    let place = Place::open(folder.to_str().unwrap()).unwrap();
-    let _ = verify(&place, None, Audience { wants_progress: false, interrupted: || false });
+    let location = Location::open(folder.to_str().unwrap()).unwrap();
+    let _ = verify(&location, None, TaskPool { show_progress: false, interrupted: || false });
 });

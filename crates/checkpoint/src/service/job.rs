@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use embank_shard::{Shard, Snapshot};
 use embank_wire::LogIndex;
-use embank_wire::transfer::{Progress, Taken, Transferred};
+use embank_wire::transfer::{Progress, RowChunk, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
-use super::{Primary, explain, visit};
-use crate::row_file::Report;
+use super::{PrimaryReplica, snapshot_error, visit};
+use crate::row_file::OnProgress;
 use crate::{Error, Result};
 
-const BLOCKS_A_VISIT: usize = 4;
+const BLOCKS_PER_CHUNK: usize = 4;
 
 /// While its shard is being trained, a job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
@@ -22,26 +22,26 @@ const TRAINED_FOR: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_millis(500);
 /// A job stops resting once its snapshot's saved rows fill this share of their bound. It looks this often.
 const URGENT_BACKLOG: f32 = 0.5;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(5);
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 /// How long a call waits for its job to finish before it reports progress instead.
 const LONG_POLL: Duration = Duration::from_millis(100);
 /// A job ends when its caller has been silent for this long.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A snapshot that holds up pushes is dropped when no rows have been taken from it for this long.
-const STALLED_AFTER: Duration = Duration::from_secs(2);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Job {
     /// Gone once the job has ended, or if it never had one.
-    sweep: Mutex<Option<Sweep>>,
+    reader: Mutex<Option<SnapshotReader>>,
     /// The latest call for rows and its answer, in case that is lost.
-    last_taken: Mutex<Option<(u64, Taken)>>,
-    state: Mutex<State>,
+    last_chunk: Mutex<Option<(u64, RowChunk)>>,
+    state: Mutex<JobState>,
     finished: Condvar,
 }
 
 /// A snapshot that is being read.
-pub(super) struct Sweep {
+pub(super) struct SnapshotReader {
     snapshot: Snapshot,
     rows: u64,
     /// When rows were last taken, and where the log stood then.
@@ -50,37 +50,37 @@ pub(super) struct Sweep {
     trained_until: Instant,
 }
 
-struct State {
+struct JobState {
     heard_at: Instant,
     has_thread: bool,
     is_ended: bool,
     progress: Progress,
-    outcome: Option<Result<Transferred>>,
+    outcome: Option<Result<TransferReply>>,
 }
 
 impl Job {
-    pub fn new(sweep: Option<Sweep>) -> Self {
+    pub fn new(reader: Option<SnapshotReader>) -> Self {
         let (heard_at, progress) = (Instant::now(), Progress::default());
         let state =
-            Mutex::new(State { heard_at, has_thread: false, is_ended: false, progress, outcome: None });
-        Self { sweep: Mutex::new(sweep), last_taken: Mutex::default(), state, finished: Condvar::new() }
+            Mutex::new(JobState { heard_at, has_thread: false, is_ended: false, progress, outcome: None });
+        Self { reader: Mutex::new(reader), last_chunk: Mutex::default(), state, finished: Condvar::new() }
     }
 
     /// The snapshot's next rows.
-    pub fn take(&self, primary: &dyn Primary) -> Result<Taken> {
+    pub fn take(&self, primary: &dyn PrimaryReplica) -> Result<RowChunk> {
         self.rest();
         let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
         visit(primary, |shard| {
-            self.sweep.lock().as_mut().ok_or_else(|| Error::Unavailable(dropped.into()))?.take(shard)
+            self.reader.lock().as_mut().ok_or_else(|| Error::Unavailable(dropped.into()))?.take(shard)
         })
     }
 
     /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.
-    pub fn take_once(&self, primary: &dyn Primary, call: u64) -> Result<Taken> {
+    pub fn take_once(&self, primary: &dyn PrimaryReplica, call: u64) -> Result<RowChunk> {
         self.state.lock().heard_at = Instant::now();
-        let mut last = self.last_taken.lock();
+        let mut last = self.last_chunk.lock();
         match &*last {
-            Some((answered, taken)) if *answered == call => Ok(taken.clone()),
+            Some((answered, chunk)) if *answered == call => Ok(chunk.clone()),
             _ if call == last.as_ref().map_or(0, |(answered, _)| answered + 1) => {
                 Ok(last.insert((call, self.take(primary)?)).1.clone())
             }
@@ -91,8 +91,8 @@ impl Job {
     /// Starts `work` unless an earlier call has, and says how it stands.
     pub fn in_background(
         self: Arc<Self>,
-        work: impl FnOnce(Report<'_>) -> Result<Transferred> + Send + 'static,
-    ) -> Result<Transferred> {
+        work: impl FnOnce(OnProgress<'_>) -> Result<TransferReply> + Send + 'static,
+    ) -> Result<TransferReply> {
         let mut state = self.state.lock();
         state.heard_at = Instant::now();
         if !state.has_thread {
@@ -103,7 +103,7 @@ impl Job {
                     state.progress = progress;
                     if state.is_ended { Err(Error::Interrupted) } else { Ok(()) }
                 });
-                *job.sweep.lock() = None;
+                *job.reader.lock() = None;
                 job.state.lock().outcome = Some(outcome);
                 job.finished.notify_all();
             });
@@ -111,62 +111,63 @@ impl Job {
             state.has_thread = true;
         }
         self.finished.wait_while_for(&mut state, |state| state.outcome.is_none(), LONG_POLL);
-        state.outcome.clone().unwrap_or(Ok(Transferred::Working(state.progress)))
+        state.outcome.clone().unwrap_or(Ok(TransferReply::Working(state.progress)))
     }
 
     pub fn is_abandoned(&self) -> bool {
-        self.state.lock().heard_at.elapsed() > ABANDONED_AFTER
+        self.state.lock().heard_at.elapsed() > CALLER_TIMEOUT
     }
 
     /// Keeps a caller or a destination that has gone quiet from holding up training.
     pub fn drop_snapshot_if_stalled(&self) {
-        let is_stalled =
-            |sweep: &mut Sweep| sweep.taken_at.elapsed() > STALLED_AFTER && sweep.snapshot.backlog() > 1.0;
-        if self.sweep.lock().take_if(is_stalled).is_some() {
+        let is_stalled = |reader: &mut SnapshotReader| {
+            reader.taken_at.elapsed() > STALL_TIMEOUT && reader.snapshot.backlog() > 1.0
+        };
+        if self.reader.lock().take_if(is_stalled).is_some() {
             tracing::warn!("dropped a snapshot whose reader had stalled");
         }
     }
 
     pub fn end(&self) {
         self.state.lock().is_ended = true;
-        *self.sweep.lock() = None;
+        *self.reader.lock() = None;
     }
 
     fn rest(&self) {
         let began = Instant::now();
-        let rest_left = |sweep: &Sweep| {
-            let may_rest = began < sweep.trained_until && sweep.snapshot.backlog() < URGENT_BACKLOG;
-            let rest = ((began - sweep.taken_at) * REST_PER_WORK).min(LONGEST_REST);
+        let rest_left = |reader: &SnapshotReader| {
+            let may_rest = began < reader.trained_until && reader.snapshot.backlog() < URGENT_BACKLOG;
+            let rest = ((began - reader.taken_at) * REST_PER_WORK).min(LONGEST_REST);
             rest.checked_sub(began.elapsed()).filter(|_| may_rest)
         };
         loop {
-            let Some(left) = self.sweep.lock().as_ref().and_then(rest_left) else { return };
-            std::thread::sleep(left.min(BETWEEN_LOOKS));
+            let Some(left) = self.reader.lock().as_ref().and_then(rest_left) else { return };
+            std::thread::sleep(left.min(BACKLOG_CHECK_INTERVAL));
         }
     }
 }
 
-impl Sweep {
+impl SnapshotReader {
     /// Reads `snapshot`, which was taken at `position`.
     pub fn new(snapshot: Snapshot, position: LogIndex) -> Self {
         let now = Instant::now();
         Self { rows: snapshot.rows_left(), snapshot, taken_at: now, position, trained_until: now }
     }
 
-    fn take(&mut self, shard: &Shard) -> Result<Taken> {
+    fn take(&mut self, shard: &Shard) -> Result<RowChunk> {
         self.taken_at = Instant::now();
         if std::mem::replace(&mut self.position, shard.applied()) != shard.applied() {
             self.trained_until = self.taken_at + TRAINED_FOR;
         }
-        let mut taken = Taken::default();
-        for _ in 0..BLOCKS_A_VISIT {
-            match shard.next_rows(&self.snapshot).map_err(explain)? {
-                Some((table, block)) if block.bytes() > 0 => taken.blocks.push((table, block.into_bytes())),
+        let mut chunk = RowChunk::default();
+        for _ in 0..BLOCKS_PER_CHUNK {
+            match shard.next_rows(&self.snapshot).map_err(snapshot_error)? {
+                Some((table, block)) if block.bytes() > 0 => chunk.blocks.push((table, block.into_bytes())),
                 Some(_) => {}
-                None => taken.is_last = true,
+                None => chunk.is_last = true,
             }
         }
-        taken.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
-        Ok(taken)
+        chunk.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
+        Ok(chunk)
     }
 }

@@ -12,23 +12,23 @@ use std::time::{Duration, Instant};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::{ServerAnswer, TableStats};
-use embank_wire::transfer::{Cut, JobId, Transfer, Transferred};
+use embank_wire::transfer::{JobId, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{History, LogIndex, Refusal};
 use parking_lot::Mutex;
 
-use self::job::{Job, Sweep};
-use crate::place::Roots;
+use self::job::{Job, SnapshotReader};
+use crate::location::CheckpointRoots;
 use crate::row_file;
 use crate::{Error, Result};
 
 const MAX_JOBS: usize = 1024;
-const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How long a load waits for a busy shard before the caller hears of it.
-const BUSY_FOR: Duration = Duration::from_secs(5);
+const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One shard's replica on this server, as seen from another thread.
-pub trait Primary: Send + Sync + 'static {
+pub trait PrimaryReplica: Send + Sync + 'static {
     /// Calls `visit` while the replica does nothing else; or not at all, if it has no exact state.
     fn visit(&self, visit: &mut dyn FnMut(&mut Shard));
 
@@ -36,15 +36,15 @@ pub trait Primary: Send + Sync + 'static {
     fn submit(&self, entry: LogEntry) -> Result<(), Refusal>;
 }
 
-/// Answers [`Transfer`] calls for all of a server's shards.
-pub struct Service {
-    roots: Roots,
+/// Answers [`TransferRequest`] calls for all of a server's shards.
+pub struct TransferService {
+    roots: CheckpointRoots,
     jobs: Mutex<HashMap<JobId, Arc<Job>>>,
 }
 
-impl Service {
+impl TransferService {
     /// Starts a service that uses files only under `roots`.
-    pub fn start(roots: Roots) -> std::io::Result<Arc<Self>> {
+    pub fn start(roots: CheckpointRoots) -> std::io::Result<Arc<Self>> {
         let service = Arc::new(Self { roots, jobs: Mutex::default() });
         let watched = Arc::downgrade(&service);
         std::thread::Builder::new().name("transfer-watch".into()).spawn(move || watch(&watched))?;
@@ -52,13 +52,18 @@ impl Service {
     }
 
     /// Answers one call. It blocks, for a few seconds at most.
-    pub fn answer(&self, shard: ShardId, primary: Arc<dyn Primary>, transfer: Transfer) -> ServerAnswer {
-        let needs_snapshot = matches!(transfer, Transfer::Take { .. } | Transfer::Save { .. });
+    pub fn answer(
+        &self,
+        shard: ShardId,
+        primary: Arc<dyn PrimaryReplica>,
+        transfer: TransferRequest,
+    ) -> ServerAnswer {
+        let needs_snapshot = matches!(transfer, TransferRequest::Take { .. } | TransferRequest::Save { .. });
         match self.carry_out(shard, primary, transfer) {
-            Ok(answer) => ServerAnswer::Transferred(answer),
+            Ok(answer) => ServerAnswer::Transfer(answer),
             // Repeating such a call is no use, here or on another server: the snapshot is gone.
             Err(Error::Unavailable(why)) if needs_snapshot => {
-                ServerAnswer::Transferred(Transferred::Lost(why))
+                ServerAnswer::Transfer(TransferReply::Lost(why))
             }
             Err(Error::Unavailable(why)) => ServerAnswer::Unavailable(why),
             Err(error) => ServerAnswer::Refused(error.to_string()),
@@ -68,41 +73,49 @@ impl Service {
     fn carry_out(
         &self,
         shard: ShardId,
-        primary: Arc<dyn Primary>,
-        transfer: Transfer,
-    ) -> Result<Transferred> {
+        primary: Arc<dyn PrimaryReplica>,
+        transfer: TransferRequest,
+    ) -> Result<TransferReply> {
         match transfer {
-            Transfer::Reach { .. } if self.roots.is_empty() => Ok(Transferred::Direct(false)),
-            Transfer::Reach { url } => self.roots.open(&url, []).map(|_| Transferred::Direct(true)),
-            Transfer::Begin { job, history, tables } => {
-                let (snapshot, cut) = begin(&*primary, history, tables)?;
-                self.end(job);
-                self.add(job, Job::new(Some(Sweep::new(snapshot, cut.position))))?;
-                Ok(Transferred::Begun(cut))
+            TransferRequest::CheckLocation { .. } if self.roots.is_empty() => {
+                Ok(TransferReply::Direct(false))
             }
-            Transfer::Take { job, call } => self.find(job)?.take_once(&*primary, call).map(Transferred::Rows),
-            Transfer::Save { job, url, name } => {
+            TransferRequest::CheckLocation { url } => {
+                self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
+            }
+            TransferRequest::Begin { job, history, tables } => {
+                let (snapshot, snapshot_info) = begin(&*primary, history, tables)?;
+                self.end(job);
+                self.add(job, Job::new(Some(SnapshotReader::new(snapshot, snapshot_info.position))))?;
+                Ok(TransferReply::Begun(snapshot_info))
+            }
+            TransferRequest::Take { job, call } => {
+                self.find(job)?.take_once(&*primary, call).map(TransferReply::Rows)
+            }
+            TransferRequest::Save { job, url, name } => {
                 let (job, roots) = (self.find(job)?, self.roots.clone());
-                job.clone().in_background(move |report| {
-                    let place = roots.open(&url, [name.as_str()])?;
-                    row_file::write(&place, &name, || job.take(&*primary), report).map(Transferred::Saved)
+                job.clone().in_background(move |on_progress| {
+                    let location = roots.open(&url, [name.as_str()])?;
+                    row_file::write(&location, &name, || job.take(&*primary), on_progress)
+                        .map(TransferReply::Saved)
                 })
             }
-            Transfer::Restore { job: id, url, plan } => {
+            TransferRequest::Restore { job: id, url, plan } => {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
-                let outcome = job.in_background(move |report| {
-                    let place = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
+                let outcome = job.in_background(move |on_progress| {
+                    let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
                     let load = |table, rows| load(&*primary, table, rows);
-                    row_file::restore(&place, &plan, shard, &load, report).map(|()| Transferred::Done)
+                    row_file::restore(&location, &plan, shard, &load, on_progress)
+                        .map(|()| TransferReply::Done)
                 });
                 outcome.inspect_err(|_| self.end(id))
             }
-            Transfer::Load { table, rows } => {
-                load(&*primary, table, RowBlock::from_bytes(rows)).map(|()| Transferred::Done)
+            TransferRequest::Load { table, rows } => {
+                load(&*primary, table, RowBlock::from_bytes(rows)).map(|()| TransferReply::Done)
             }
-            Transfer::End { job } => {
+            TransferRequest::End { job } => {
                 self.end(job);
-                Ok(Transferred::Done)
+                Ok(TransferReply::Done)
             }
         }
     }
@@ -128,7 +141,7 @@ impl Service {
     }
 }
 
-fn watch(service: &Weak<Service>) {
+fn watch(service: &Weak<TransferService>) {
     while let Some(service) = service.upgrade() {
         let jobs = service.jobs.lock().clone();
         for (id, job) in jobs {
@@ -138,15 +151,15 @@ fn watch(service: &Weak<Service>) {
             }
         }
         drop(service);
-        std::thread::sleep(BETWEEN_ROUNDS);
+        std::thread::sleep(WATCH_INTERVAL);
     }
 }
 
 fn begin(
-    primary: &dyn Primary,
+    primary: &dyn PrimaryReplica,
     history: History,
     tables: Vec<(TableId, LogIndex)>,
-) -> Result<(Snapshot, Cut)> {
+) -> Result<(Snapshot, SnapshotInfo)> {
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
     primary.submit(LogEntry::Epoch).map_err(refused)?;
     visit(primary, |shard| {
@@ -161,26 +174,28 @@ fn begin(
                 "the last checkpoint is ahead of the shard's log: take a full one".into(),
             ));
         }
-        let snapshot = shard.snapshot(&tables).map_err(explain)?;
+        let snapshot = shard.snapshot(&tables).map_err(snapshot_error)?;
         let counts = tables.iter().filter_map(|&(table, _)| shard.table_stats(table));
         let tables = counts
             .map(|table_stats| TableStats { rows: table_stats.rows, versions: table_stats.versions })
             .collect();
-        Ok((snapshot, Cut { position: shard.applied(), tables }))
+        Ok((snapshot, SnapshotInfo { position: shard.applied(), tables }))
     })
 }
 
-fn load(primary: &dyn Primary, table: TableId, rows: RowBlock) -> Result<()> {
+fn load(primary: &dyn PrimaryReplica, table: TableId, rows: RowBlock) -> Result<()> {
     let began = Instant::now();
     loop {
         match primary.submit(LogEntry::Load { table, rows: rows.clone() }) {
-            Err(Refusal::Busy) if began.elapsed() < BUSY_FOR => std::thread::sleep(Duration::from_millis(5)),
+            Err(Refusal::Busy) if began.elapsed() < BUSY_TIMEOUT => {
+                std::thread::sleep(Duration::from_millis(5))
+            }
             outcome => return outcome.map_err(refused),
         }
     }
 }
 
-fn visit<T>(primary: &dyn Primary, mut visit: impl FnMut(&mut Shard) -> Result<T>) -> Result<T> {
+fn visit<T>(primary: &dyn PrimaryReplica, mut visit: impl FnMut(&mut Shard) -> Result<T>) -> Result<T> {
     let mut outcome = None;
     primary.visit(&mut |shard| outcome = Some(visit(shard)));
     outcome.unwrap_or_else(|| Err(refused(Refusal::NotPrimary)))
@@ -193,7 +208,7 @@ fn refused(refusal: Refusal) -> Error {
     }
 }
 
-fn explain(error: SnapshotError) -> Error {
+fn snapshot_error(error: SnapshotError) -> Error {
     match error {
         SnapshotError::Dropped => Error::Refused(error.to_string()),
         SnapshotError::Reloaded | SnapshotError::Overrun => Error::Unavailable(error.to_string()),

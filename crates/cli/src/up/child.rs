@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Respawn;
 
 /// How long the nodes get to sync their logs before they are killed.
-const TIME_TO_STOP: Duration = Duration::from_secs(20);
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Part of a command line.
 #[derive(Default)]
@@ -47,7 +47,7 @@ struct Child {
     name: String,
     log: PathBuf,
     process: tokio::process::Child,
-    lifeline: Option<ChildStdin>,
+    stdin: Option<ChildStdin>,
 }
 
 impl Children {
@@ -71,8 +71,8 @@ impl Children {
             .process_group(0)
             .spawn()
             .with_context(|| format!("cannot start {name}"))?;
-        let lifeline = process.stdin.take();
-        self.running.push(Child { command, name: name.into(), log, process, lifeline });
+        let stdin = process.stdin.take();
+        self.running.push(Child { command, name: name.into(), log, process, stdin });
         Ok(())
     }
 
@@ -84,7 +84,7 @@ impl Children {
             let line = BufReader::new(output).lines().next_line().await?.unwrap_or_default();
             let Some(address) = line.strip_prefix("ready ") else {
                 let status = child.process.wait().await?;
-                bail!(child.obituary(status));
+                bail!(child.describe_exit(status));
             };
             addresses.push(address.to_owned());
         }
@@ -100,22 +100,21 @@ impl Children {
     }
 
     /// Reaps a node that has ended, and says how it did.
-    pub fn next_death(&mut self) -> Option<String> {
+    pub fn next_exit(&mut self) -> Option<String> {
         let mut children = self.running.iter_mut().enumerate();
-        let (place, status) =
-            children.find_map(|(place, child)| Some((place, child.process.try_wait().ok()??)))?;
-        Some(self.running.remove(place).obituary(status))
+        let (i, status) = children.find_map(|(i, child)| Some((i, child.process.try_wait().ok()??)))?;
+        Some(self.running.remove(i).describe_exit(status))
     }
 
     /// Stops all at once, so that the coordinators do not begin to replace the servers.
     pub async fn stop(mut self) {
         for child in &mut self.running {
-            child.lifeline.take();
+            child.stdin.take();
             if let Some(pid) = child.process.id().and_then(|pid| Pid::from_raw(pid as i32)) {
                 let _ = kill_process(pid, Signal::CONT);
             }
         }
-        let deadline = Instant::now() + TIME_TO_STOP;
+        let deadline = Instant::now() + STOP_TIMEOUT;
         for child in &mut self.running {
             if timeout_at(deadline, child.process.wait()).await.is_err() {
                 tracing::warn!("{} does not stop, and is killed", child.name);
@@ -126,7 +125,7 @@ impl Children {
 }
 
 impl Child {
-    fn obituary(&self, status: ExitStatus) -> String {
+    fn describe_exit(&self, status: ExitStatus) -> String {
         let log = std::fs::read_to_string(&self.log).unwrap_or_default();
         match log.lines().next_back().filter(|_| status.code() == Some(1)) {
             Some(error) => format!("{} stopped: {}", self.name, error.trim_start_matches("error: ")),

@@ -7,22 +7,22 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use embank_client::{Operator, Options};
+use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
 use embank_node::{Folder, Wish, Wishes, wished};
 use embank_wire::status::{ShardCondition, Status};
 
 use self::child::{Children, Flags};
 use crate::Respawn;
-use crate::flags::{EtcdArgs, FoundingArgs};
-use crate::lifetime::{LifetimeArgs, announce};
+use crate::flags::{EtcdArgs, NewClusterArgs};
 use crate::logs::LogArgs;
 use crate::server::ResourceArgs;
+use crate::shutdown::{ShutdownArgs, print_ready};
 
 /// Holds the cluster's last address, and marks the folder as one of this command's.
 const ADDRESS_FILE: &str = "address";
-const BETWEEN_CHECKS: Duration = Duration::from_millis(20);
-const BETWEEN_NOTICES: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Run a whole cluster on this machine, until Ctrl-C
 ///
@@ -48,7 +48,7 @@ pub(crate) struct Args {
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=9))]
     coordinators: u32,
     #[command(flatten)]
-    founding: FoundingArgs,
+    founding: NewClusterArgs,
     #[command(flatten)]
     resources: ResourceArgs,
     #[command(flatten)]
@@ -56,7 +56,7 @@ pub(crate) struct Args {
     #[command(flatten)]
     security: SecurityArgs,
     #[command(flatten)]
-    lifetime: LifetimeArgs,
+    shutdown: ShutdownArgs,
 }
 
 pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
@@ -64,7 +64,7 @@ pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
     let folder = Folder::open(&args.data, ADDRESS_FILE)?;
     let last_address = folder.read(ADDRESS_FILE)?.unwrap_or_default();
     folder.replace(ADDRESS_FILE, &last_address)?;
-    args.lifetime.run(async |wishes: Wishes| {
+    args.shutdown.run(async |wishes: Wishes| {
         let mut children = Children::new(respawn, folder.path().join("logs"), args.common_flags(logs))?;
         let outcome = tokio::select! {
             failure = args.supervise(&folder, &last_address, &mut children) => failure,
@@ -107,40 +107,40 @@ impl Args {
         }
         children.addresses().await?;
         self.wait_until_serving(&address, children).await?;
-        announce(&address);
+        print_ready(&address);
 
         loop {
-            tokio::time::sleep(BETWEEN_CHECKS * 5).await;
-            while let Some(death) = children.next_death() {
-                tracing::warn!("{death}");
+            tokio::time::sleep(POLL_INTERVAL * 5).await;
+            while let Some(exit) = children.next_exit() {
+                tracing::warn!("{exit}");
             }
         }
     }
 
     async fn wait_until_serving(&self, address: &str, children: &mut Children) -> Result<()> {
         let options =
-            Options { timeout: BETWEEN_NOTICES, security: self.security.load()?, ..Options::default() };
+            Options { timeout: NOTICE_INTERVAL, security: self.security.load()?, ..Options::default() };
         let mut last_notice = Instant::now();
         loop {
-            if let Some(death) = children.next_death() {
-                bail!(death);
+            if let Some(exit) = children.next_exit() {
+                bail!(exit);
             }
             let (coordinators, options) = (address.to_owned(), options.clone());
             let status =
                 match tokio::task::spawn_blocking(move || Operator::new(&coordinators, options)?.status())
                     .await?
                 {
-                    Err(embank_client::Error::Unavailable(_)) => continue,
+                    Err(embank_admin::Error::Unavailable(_)) => continue,
                     answer => answer?,
                 };
             if is_serving(&status, children) {
                 return Ok(());
             }
-            if last_notice.elapsed() >= BETWEEN_NOTICES {
+            if last_notice.elapsed() >= NOTICE_INTERVAL {
                 tracing::info!("not every shard serves yet; `embank status {address}` says why");
                 last_notice = Instant::now();
             }
-            tokio::time::sleep(BETWEEN_CHECKS).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use embank_checkpoint::{Roots, Service};
+use embank_checkpoint::{CheckpointRoots, TransferService};
 use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
 use embank_replica::Config;
@@ -63,7 +63,7 @@ pub struct ServerSettings {
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
     /// Where it may write and read checkpoints.
-    pub checkpoint_roots: Roots,
+    pub checkpoint_roots: CheckpointRoots,
     /// How fast one shard's rows are copied to another server, at most.
     pub copy_bytes_per_s: u64,
     /// How many data threads.
@@ -94,7 +94,7 @@ struct Server {
     /// Rung when a replica has something new to tell the coordinators.
     news: Notify,
     workers: workers::Mailboxes,
-    transfers: Arc<Service>,
+    transfers: Arc<TransferService>,
     capacity: Capacity,
     meters: Meters,
 }
@@ -150,7 +150,7 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
         opened: Notify::new(),
         news: Notify::new(),
         workers: workers::Mailboxes::default(),
-        transfers: Service::start(settings.checkpoint_roots)?,
+        transfers: TransferService::start(settings.checkpoint_roots)?,
         meters: Meters::default(),
     });
     endpoints.show(server.clone());

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use embank_checkpoint::Primary;
+use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, Shard};
 use embank_wire::control::{ServerAnswer, ServerCall, TableStats};
-use embank_wire::transfer::Transfer;
+use embank_wire::transfer::TransferRequest;
 use embank_wire::{ClusterId, Refusal};
 use tokio::runtime::Handle;
 
@@ -51,7 +51,7 @@ async fn transfer(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    call: Transfer,
+    call: TransferRequest,
 ) -> Result<ServerAnswer, Refusal> {
     let (transfers, primary) =
         (server.transfers.clone(), Arc::new(Blocking(replica(server, cluster, shard)?, Handle::current())));
@@ -63,7 +63,7 @@ async fn transfer(
 /// A replica for the threads of a transfer, which wait instead of awaiting.
 struct Blocking(Arc<Hosted>, Handle);
 
-impl Primary for Blocking {
+impl PrimaryReplica for Blocking {
     fn visit(&self, visit: &mut dyn FnMut(&mut Shard)) {
         let _runtime = self.1.enter();
         self.0.drive(|replica, _| replica.shard_mut().filter(|shard| shard.is_settled()).map(visit));

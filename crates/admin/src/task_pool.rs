@@ -8,39 +8,39 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use embank_checkpoint::row_file::OnProgress;
 use embank_wire::transfer::Progress;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 
-use crate::row_file::Report;
 use crate::{Error, Result};
 
-const BETWEEN_REDRAWS: Duration = Duration::from_millis(50);
+const REDRAW_INTERVAL: Duration = Duration::from_millis(50);
 /// Work that is over sooner would only flicker.
-const BEFORE_DRAWING: Duration = Duration::from_millis(200);
+const DRAW_DELAY: Duration = Duration::from_millis(200);
 const BAR_STEPS: f32 = 10_000.0;
 
 thread_local! {
     static STOP: OnceCell<Arc<AtomicBool>> = const { OnceCell::new() };
 }
 
-/// Who is waiting for some long work.
+/// Runs tasks in parallel for a caller that may want to watch them or to interrupt them.
 #[derive(Clone, Copy, Debug)]
-pub struct Audience {
+pub struct TaskPool {
     /// Whether to draw a progress bar, if standard error is a terminal.
-    pub wants_progress: bool,
+    pub show_progress: bool,
     /// Asked now and then, on the calling thread, whether to give up.
     pub interrupted: fn() -> bool,
 }
 
-impl Audience {
-    /// Runs `task` for each number below `tasks`, `at_once` at a time, and returns the results in order.
+impl TaskPool {
+    /// Runs `task` for each number below `tasks`, `threads` at a time, and returns the results in order.
     pub(crate) fn run<T: Send>(
         self,
         label: &'static str,
         tasks: usize,
-        at_once: usize,
-        task: impl Fn(usize, Report<'_>) -> Result<T> + Sync,
+        threads: usize,
+        task: impl Fn(usize, OnProgress<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let (stop, next) = (Arc::new(AtomicBool::new(false)), AtomicUsize::new(0));
         let progress = Mutex::new(vec![Progress::default(); tasks]);
@@ -49,22 +49,22 @@ impl Audience {
             STOP.with(|cell| cell.get_or_init(|| stop.clone()).load(Relaxed));
             let numbers = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             for number in numbers.take_while(|&number| number < tasks && !is_stopped()) {
-                let report = |now| {
+                let on_progress = |now| {
                     progress.lock()[number] = now;
                     if is_stopped() { Err(Error::Interrupted) } else { Ok(()) }
                 };
-                let _ = finish.send((number, task(number, &report)));
+                let _ = finish.send((number, task(number, &on_progress)));
             }
         };
 
         let bar = self.bar(label);
         let (mut results, mut failure) = (Vec::new(), None);
         std::thread::scope(|scope| {
-            for finish in vec![finish; at_once.min(tasks)] {
+            for finish in vec![finish; threads.min(tasks)] {
                 scope.spawn(|| work(finish));
             }
             loop {
-                match finished.recv_timeout(BETWEEN_REDRAWS) {
+                match finished.recv_timeout(REDRAW_INTERVAL) {
                     Ok((number, Ok(result))) => results.push((number, result)),
                     Ok((_, Err(error))) => drop(failure.get_or_insert(error)),
                     Err(RecvTimeoutError::Timeout) => {}
@@ -74,7 +74,7 @@ impl Audience {
                     failure = Some(Error::Interrupted);
                 }
                 stop.store(failure.is_some(), Relaxed);
-                if bar.elapsed() > BEFORE_DRAWING {
+                if bar.elapsed() > DRAW_DELAY {
                     draw(&bar, &progress.lock());
                 }
             }
@@ -85,7 +85,7 @@ impl Audience {
     }
 
     fn bar(self, label: &'static str) -> ProgressBar {
-        if !self.wants_progress {
+        if !self.show_progress {
             return ProgressBar::hidden();
         }
         let style = ProgressStyle::with_template(
@@ -97,7 +97,7 @@ impl Audience {
     }
 }
 
-/// Whether the crew that this thread belongs to should stop.
+/// Whether the pool that this thread belongs to should stop.
 pub(crate) fn is_stopped() -> bool {
     STOP.with(|stop| stop.get().is_some_and(|stop| stop.load(Relaxed)))
 }

@@ -2,14 +2,14 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use embank_checkpoint::Location;
+use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
+use embank_checkpoint::row_file::{self, OnProgress};
 use embank_rows::ShardId;
-use embank_wire::transfer::{Cut, Transfer, Transferred};
+use embank_wire::transfer::{SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, LogIndex, TableInfo};
 
-use crate::cluster::{Cluster, DIRECTED_AT_ONCE, RELAYED_AT_ONCE, total, unexpected};
-use crate::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
-use crate::place::Place;
-use crate::row_file::{self, Report};
+use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
 use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
@@ -24,48 +24,48 @@ pub struct SaveOptions {
     pub relay: bool,
 }
 
-impl Cluster {
-    /// Saves every table to `place` while training goes on.
+impl Transfers {
+    /// Saves every table to `location` while training goes on.
     ///
     /// Each shard's rows are those of one log position, at or after all that it had acknowledged when this
-    /// call began. If the place's latest checkpoint is of this cluster and history, only changed rows are written.
-    pub fn checkpoint(&self, place: &Place, options: SaveOptions) -> Result<Checkpoint> {
+    /// call began. If the location's latest checkpoint is of this cluster and history, only changed rows are written.
+    pub fn checkpoint(&self, location: &Location, options: SaveOptions) -> Result<Checkpoint> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let is_direct = !options.relay && self.is_direct(place)?;
+        let is_direct = !options.relay && self.is_direct(location)?;
         let mut catalog = self.catalog()?;
         catalog.tables.retain(|table| !table.loading);
-        let base = self.find_base(place, &catalog)?.filter(|_| !options.full);
+        let base = self.find_base(location, &catalog)?.filter(|_| !options.full);
         let prefix = format!("{ROWS}/{created}-{:08x}-", rand::random::<u32>());
-        let save = Save { cluster: self, place, catalog, base, prefix, is_direct };
+        let save = Save { transfers: self, location, catalog, base, prefix, is_direct };
 
         let written = save.write_rows(created);
         // Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
         for file in
-            place.list(ROWS).unwrap_or_default().iter().filter(|file| file.name.starts_with(&save.prefix))
+            location.list(ROWS).unwrap_or_default().iter().filter(|file| file.name.starts_with(&save.prefix))
         {
             if !written.as_ref().is_ok_and(|checkpoint| checkpoint.files().any(|used| used.name == file.name))
             {
-                let _ = place.remove(&file.name);
+                let _ = location.remove(&file.name);
             }
         }
         let mut checkpoint = written?;
-        checkpoint.publish(place).map(|()| checkpoint)
+        checkpoint.publish(location).map(|()| checkpoint)
     }
 
     /// The latest checkpoint, if it is sound and its log positions mean the same in this cluster.
-    fn find_base(&self, place: &Place, catalog: &Catalog) -> Result<Option<Checkpoint>> {
-        let latest = manifest::ids(place)?.last().and_then(|&id| Checkpoint::read(place, id).ok());
+    fn find_base(&self, location: &Location, catalog: &Catalog) -> Result<Option<Checkpoint>> {
+        let latest = manifest::ids(location)?.last().and_then(|&id| Checkpoint::read(location, id).ok());
         Ok(latest.filter(|base| {
             (base.cluster, base.history, base.shards.len())
                 == (self.id, catalog.history, self.shards as usize)
-                && base.check_present(place).is_ok()
+                && base.check_present(location).is_ok()
         }))
     }
 }
 
 struct Save<'a> {
-    cluster: &'a Cluster,
-    place: &'a Place,
+    transfers: &'a Transfers,
+    location: &'a Location,
     catalog: Catalog,
     base: Option<Checkpoint>,
     /// How the names of this checkpoint's own files start.
@@ -75,33 +75,33 @@ struct Save<'a> {
 
 impl Save<'_> {
     fn write_rows(&self, created: u64) -> Result<Checkpoint> {
-        let at_once = if self.is_direct { DIRECTED_AT_ONCE } else { RELAYED_AT_ONCE };
-        let saved = self
-            .cluster
-            .each_shard("checkpoint", at_once, |shard, report| self.write_shard(shard, report))?;
-        let (shards, cuts): (Vec<SavedShard>, Vec<Cut>) = saved.into_iter().unzip();
-        let tables = self.catalog.tables.iter().enumerate().map(|(place, table)| {
-            let table_stats = total(cuts.iter().map(|cut| &cut.tables[place]));
+        let threads = if self.is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+        let saved = self.transfers.for_each_shard("checkpoint", threads, |shard, on_progress| {
+            self.write_shard(shard, on_progress)
+        })?;
+        let (shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
+        let tables = self.catalog.tables.iter().enumerate().map(|(i, table)| {
+            let table_stats = total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableInfo { id, name, spec, staleness, .. } = table.clone();
             SavedTable { id, name, spec, staleness, rows: table_stats.rows, versions: table_stats.versions }
         });
         let checkpoint = Checkpoint {
             id: 0,
             created,
-            cluster: self.cluster.id,
+            cluster: self.transfers.id,
             history: self.catalog.history,
             bytes_written: shards.iter().filter_map(|shard| shard.files.last()).map(|file| file.bytes).sum(),
             tables: tables.collect(),
             shards,
         };
-        checkpoint.check_present(self.place).map_err(|error| match self.is_direct {
-            true => Error::Refused(format!("{error}: do the servers and this machine share that place?")),
+        checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
+            true => Error::Refused(format!("{error}: do the servers and this machine share that location?")),
             false => error,
         })?;
         Ok(checkpoint)
     }
 
-    fn write_shard(&self, shard: ShardId, report: Report<'_>) -> Result<(SavedShard, Cut)> {
+    fn write_shard(&self, shard: ShardId, on_progress: OnProgress<'_>) -> Result<(SavedShard, SnapshotInfo)> {
         let base = self.base.as_ref().map(|base| (base, &base.shards[shard.0 as usize]));
         let base = base.filter(|(_, saved)| is_worth_adding_to(saved));
         let since = |table: &TableInfo| match base {
@@ -110,20 +110,24 @@ impl Save<'_> {
         };
         let tables: Vec<_> = self.catalog.tables.iter().map(|table| (table.id, since(table))).collect();
 
-        self.cluster.with_snapshot(shard, self.catalog.history, &tables, |job, cut| {
+        self.transfers.with_snapshot(shard, self.catalog.history, &tables, |job, snapshot_info| {
             let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
             let file = if self.is_direct {
-                match job
-                    .direct(&Transfer::Save { job: job.id, url: self.place.to_string(), name }, report)?
-                {
-                    Transferred::Saved(file) => file,
+                match job.run_on_server(
+                    &TransferRequest::Save { job: job.id, url: self.location.to_string(), name },
+                    on_progress,
+                )? {
+                    TransferReply::Saved(file) => file,
                     other => return Err(unexpected(other)),
                 }
             } else {
-                row_file::write(self.place, &name, || job.take(), report)?
+                row_file::write(self.location, &name, || job.take(), on_progress)?
             };
             let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
-            Ok((SavedShard { position: cut.position, files: inherited.chain([file]).collect() }, cut))
+            Ok((
+                SavedShard { position: snapshot_info.position, files: inherited.chain([file]).collect() },
+                snapshot_info,
+            ))
         })
     }
 }

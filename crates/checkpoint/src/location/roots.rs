@@ -1,15 +1,15 @@
-//! The places that a server's operator lets it read and write.
+//! The locations that a server's operator lets it read and write.
 
 use std::path::{Component, Path, PathBuf};
 
-use super::{Place, Url, check_name};
+use super::{Location, Url, check_name};
 use crate::{Error, Result};
 
 /// The folders and S3 prefixes under which a server may use files. With none, it uses no files at all.
 #[derive(Clone, Debug, Default)]
-pub struct Roots(Vec<Url>);
+pub struct CheckpointRoots(Vec<Url>);
 
-impl Roots {
+impl CheckpointRoots {
     /// Allows all that lies under these URLs.
     pub fn new(urls: &[String]) -> Result<Self> {
         let roots = urls.iter().map(|url| match Url::parse(url)? {
@@ -26,7 +26,7 @@ impl Roots {
     }
 
     /// Opens `url`, provided that it and each of the `files` in it lie under a root, wherever links lead.
-    pub(crate) fn open<'a>(&self, url: &str, files: impl IntoIterator<Item = &'a str>) -> Result<Place> {
+    pub(crate) fn open<'a>(&self, url: &str, files: impl IntoIterator<Item = &'a str>) -> Result<Location> {
         let parsed = Url::parse(url)?;
         self.check(&parsed)?;
         for name in files {
@@ -35,7 +35,7 @@ impl Roots {
                 self.check(&Url::Folder(folder.join(name)))?;
             }
         }
-        Place::open(url)
+        Location::open(url)
     }
 
     fn check(&self, url: &Url) -> Result<()> {
@@ -80,7 +80,7 @@ mod tests {
         std::fs::create_dir_all(at("allowed/run")).unwrap();
         symlink(top.path(), at("allowed/up")).unwrap();
         symlink(at("elsewhere"), at("allowed/run/dangling")).unwrap();
-        let roots = Roots::new(&[at("allowed")]).unwrap();
+        let roots = CheckpointRoots::new(&[at("allowed")]).unwrap();
 
         for url in [at("allowed"), at("allowed/new/deep"), format!("file://{}", at("allowed/up/allowed"))] {
             assert!(roots.open(&url, ["rows/a"]).is_ok(), "{url}");
@@ -93,12 +93,12 @@ mod tests {
         for name in ["../secret", "/etc/passwd", "up/secret", "run/dangling", "run/../../secret", ""] {
             assert!(roots.open(&at("allowed"), [name]).is_err(), "{name}");
         }
-        assert!(Roots::default().open(&at("allowed"), []).is_err());
+        assert!(CheckpointRoots::default().open(&at("allowed"), []).is_err());
     }
 
     #[test]
     fn no_url_leads_out_of_an_s3_prefix() {
-        let roots = Roots::new(&["s3://models/ads/".into(), "s3://scratch".into()]).unwrap();
+        let roots = CheckpointRoots::new(&["s3://models/ads/".into(), "s3://scratch".into()]).unwrap();
         let allows = |url| Url::parse(url).and_then(|url| roots.check(&url)).is_ok();
         assert!(["s3://models/ads", "s3://models/ads/run-1/", "s3://scratch/any"].into_iter().all(allows));
         let outside =

@@ -1,57 +1,50 @@
-//! The caller's hold on a cluster: its catalog, and jobs on its shards.
+//! What checkpoints, restores, exports and imports share: the cluster's catalog, and jobs on its shards.
 
 use std::fmt::Debug;
+use std::sync::Arc;
 
-use embank_client::Operator;
+use embank_checkpoint::Location;
+use embank_checkpoint::row_file::OnProgress;
+use embank_client::ControlClient;
 use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
-use embank_wire::transfer::{Cut, JobId, Taken, Transfer, Transferred};
+use embank_wire::transfer::{JobId, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, ClusterId, History, LogIndex};
 
-use crate::crew::{self, Audience};
-use crate::place::Place;
-use crate::row_file::Report;
+use crate::task_pool::{self, TaskPool};
 use crate::{Error, Result};
 
 /// How many shards' rows pass through the caller at once. Each has up to some tens of megabytes in flight.
-pub(crate) const RELAYED_AT_ONCE: usize = 16;
+pub(crate) const MAX_RELAYED_SHARDS: usize = 16;
 
 /// How many shards the caller directs at once when no rows pass through it.
-pub(crate) const DIRECTED_AT_ONCE: usize = 256;
+pub(crate) const MAX_DIRECT_SHARDS: usize = 256;
 
 /// How often a shard's snapshot is started, if its primary keeps failing over.
 const ATTEMPTS: usize = 4;
 
 /// Checkpoints, restores, exports and imports one cluster's tables. It needs the operator's token.
-pub struct Cluster {
+pub struct Transfers {
     /// For the caller's own thread.
-    operator: Operator,
-    /// For the threads of a crew, whose calls give up when it stops.
-    crew_operator: Operator,
-    pub(crate) audience: Audience,
+    control: Arc<ControlClient>,
+    /// For the threads of the task pool, whose calls give up when it stops.
+    pool_control: ControlClient,
+    pub(crate) pool: TaskPool,
     pub(crate) id: ClusterId,
     pub(crate) shards: u32,
 }
 
-impl Cluster {
-    /// Reaches the cluster as `operator` does. Long calls draw a progress bar if the caller `wants_progress`.
-    pub fn new(operator: &Operator, wants_progress: bool) -> Result<Self> {
-        let audience = Audience { wants_progress, interrupted: operator.options().interrupted };
-        let crew_operator = operator.interrupted_by(crew::is_stopped)?;
-        let operator = operator.interrupted_by(audience.interrupted)?;
-        let routes = operator.routes()?;
-        Ok(Self {
-            operator,
-            crew_operator,
-            audience,
-            id: routes.cluster,
-            shards: routes.primaries.len() as u32,
-        })
+impl Transfers {
+    pub(crate) fn new(control: Arc<ControlClient>, show_progress: bool) -> Result<Self> {
+        let pool = TaskPool { show_progress, interrupted: control.options().interrupted };
+        let pool_control = control.interrupted_by(task_pool::is_stopped)?;
+        let routes = control.routes()?;
+        Ok(Self { control, pool_control, pool, id: routes.cluster, shards: routes.primaries.len() as u32 })
     }
 
     pub(crate) fn catalog(&self) -> Result<Catalog> {
-        match self.operator.call(Call::Catalog)? {
+        match self.control.call(Call::Catalog)? {
             Answer::Catalog(catalog) => Ok(catalog),
             other => Err(unexpected(other)),
         }
@@ -59,41 +52,42 @@ impl Cluster {
 
     /// Stores the catalog's next revision. It is refused if another change came first.
     pub(crate) fn replace_catalog(&self, next: Catalog) -> Result<()> {
-        self.operator.call(Call::ReplaceCatalog(next)).map(drop)
+        self.control.call(Call::ReplaceCatalog(next)).map(drop)
     }
 
     /// Runs `task` for every shard.
-    pub(crate) fn each_shard<T: Send>(
+    pub(crate) fn for_each_shard<T: Send>(
         &self,
         label: &'static str,
-        at_once: usize,
-        task: impl Fn(ShardId, Report<'_>) -> Result<T> + Sync,
+        threads: usize,
+        task: impl Fn(ShardId, OnProgress<'_>) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
-        self.audience
-            .run(label, self.shards as usize, at_once, |shard, report| task(ShardId(shard as u32), report))
+        self.pool.run(label, self.shards as usize, threads, |shard, on_progress| {
+            task(ShardId(shard as u32), on_progress)
+        })
     }
 
-    /// Whether every primary would use `place` itself. An error if one has roots and it is outside them.
-    pub(crate) fn is_direct(&self, place: &Place) -> Result<bool> {
-        let answers = self.each_shard("connecting", DIRECTED_AT_ONCE, |shard, _| {
-            self.ask(shard, Transfer::Reach { url: place.to_string() })
+    /// Whether every primary would use `location` itself. An error if one has roots and it is outside them.
+    pub(crate) fn is_direct(&self, location: &Location) -> Result<bool> {
+        let answers = self.for_each_shard("connecting", MAX_DIRECT_SHARDS, |shard, _| {
+            self.request(shard, TransferRequest::CheckLocation { url: location.to_string() })
         })?;
-        Ok(answers.iter().all(|answer| *answer == Transferred::Direct(true)))
+        Ok(answers.iter().all(|answer| *answer == TransferReply::Direct(true)))
     }
 
     /// What each of these tables holds, over all shards.
     pub(crate) fn table_stats(&self, tables: &[TableId]) -> Result<Vec<TableStats>> {
         let count = |shard, table| match self
-            .crew_operator
+            .pool_control
             .call_primary(shard, ServerCall::TableStats { cluster: self.id, shard, table })?
         {
             ServerAnswer::TableStats(table_stats) => Ok(table_stats),
             other => Err(unexpected(other)),
         };
-        let shards = self.each_shard("counting", DIRECTED_AT_ONCE, |shard, _| {
+        let shards = self.for_each_shard("counting", MAX_DIRECT_SHARDS, |shard, _| {
             tables.iter().map(|&table| count(shard, table)).collect::<Result<Vec<_>>>()
         })?;
-        Ok((0..tables.len()).map(|place| total(shards.iter().map(|shard| &shard[place]))).collect())
+        Ok((0..tables.len()).map(|i| total(shards.iter().map(|shard| &shard[i]))).collect())
     }
 
     /// Gives `read` a snapshot of `shard`, and another if the primary fails before it is done.
@@ -102,18 +96,21 @@ impl Cluster {
         shard: ShardId,
         history: History,
         tables: &[(TableId, LogIndex)],
-        mut read: impl FnMut(&mut Job<'_>, Cut) -> Result<T>,
+        mut read: impl FnMut(&mut RemoteJob<'_>, SnapshotInfo) -> Result<T>,
     ) -> Result<T> {
         let mut attempts = 1;
         loop {
             let mut job = self.job(shard);
-            let cut =
-                match self.ask(shard, Transfer::Begin { job: job.id, history, tables: tables.into() })? {
-                    Transferred::Begun(cut) if cut.tables.len() == tables.len() => cut,
-                    other => return Err(unexpected(other)),
-                };
+            let snapshot_info = match self
+                .request(shard, TransferRequest::Begin { job: job.id, history, tables: tables.into() })?
+            {
+                TransferReply::Begun(snapshot_info) if snapshot_info.tables.len() == tables.len() => {
+                    snapshot_info
+                }
+                other => return Err(unexpected(other)),
+            };
             job.is_begun = true;
-            match read(&mut job, cut) {
+            match read(&mut job, snapshot_info) {
                 Err(Error::Unavailable(why)) if attempts < ATTEMPTS => {
                     tracing::warn!(%shard, why, "starting again")
                 }
@@ -123,32 +120,32 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn job(&self, shard: ShardId) -> Job<'_> {
-        Job { cluster: self, shard, id: JobId(rand::random()), calls: 0, is_begun: false }
+    pub(crate) fn job(&self, shard: ShardId) -> RemoteJob<'_> {
+        RemoteJob { transfers: self, shard, id: JobId(rand::random()), calls: 0, is_begun: false }
     }
 
     /// Sets rows of a table that is being loaded, and waits until they are committed.
     pub(crate) fn load(&self, shard: ShardId, table: TableId, rows: RowBlock) -> Result<()> {
-        self.ask(shard, Transfer::Load { table, rows: rows.into_bytes() }).map(drop)
+        self.request(shard, TransferRequest::Load { table, rows: rows.into_bytes() }).map(drop)
     }
 
-    fn ask(&self, shard: ShardId, transfer: Transfer) -> Result<Transferred> {
+    fn request(&self, shard: ShardId, transfer: TransferRequest) -> Result<TransferReply> {
         match self
-            .crew_operator
+            .pool_control
             .call_primary(shard, ServerCall::Transfer { cluster: self.id, shard, transfer })?
         {
-            ServerAnswer::Transferred(Transferred::Lost(why)) => {
+            ServerAnswer::Transfer(TransferReply::Lost(why)) => {
                 Err(Error::Unavailable(format!("shard {shard}: {why}")))
             }
-            ServerAnswer::Transferred(answer) => Ok(answer),
+            ServerAnswer::Transfer(answer) => Ok(answer),
             other => Err(unexpected(other)),
         }
     }
 }
 
 /// Work on one shard's primary. Dropping it ends that work.
-pub(crate) struct Job<'a> {
-    cluster: &'a Cluster,
+pub(crate) struct RemoteJob<'a> {
+    transfers: &'a Transfers,
     shard: ShardId,
     pub id: JobId,
     calls: u64,
@@ -156,38 +153,42 @@ pub(crate) struct Job<'a> {
     is_begun: bool,
 }
 
-impl Job<'_> {
+impl RemoteJob<'_> {
     /// The snapshot's next rows.
-    pub fn take(&mut self) -> Result<Taken> {
+    pub fn take(&mut self) -> Result<RowChunk> {
         self.calls += 1;
-        match self.ask(Transfer::Take { job: self.id, call: self.calls - 1 })? {
-            Transferred::Rows(taken) => Ok(taken),
+        match self.request(TransferRequest::Take { job: self.id, call: self.calls - 1 })? {
+            TransferReply::Rows(chunk) => Ok(chunk),
             other => Err(unexpected(other)),
         }
     }
 
     /// Repeats `transfer` for as long as the server is working on it.
-    pub fn direct(&mut self, transfer: &Transfer, report: Report<'_>) -> Result<Transferred> {
+    pub fn run_on_server(
+        &mut self,
+        transfer: &TransferRequest,
+        on_progress: OnProgress<'_>,
+    ) -> Result<TransferReply> {
         loop {
-            match self.ask(transfer.clone())? {
-                Transferred::Working(progress) => report(progress)?,
+            match self.request(transfer.clone())? {
+                TransferReply::Working(progress) => on_progress(progress)?,
                 outcome => return Ok(outcome),
             }
         }
     }
 
-    fn ask(&mut self, transfer: Transfer) -> Result<Transferred> {
-        let answer = self.cluster.ask(self.shard, transfer);
+    fn request(&mut self, transfer: TransferRequest) -> Result<TransferReply> {
+        let answer = self.transfers.request(self.shard, transfer);
         self.is_begun = !matches!(answer, Err(Error::Unavailable(_)));
         answer
     }
 }
 
-impl Drop for Job<'_> {
+impl Drop for RemoteJob<'_> {
     fn drop(&mut self) {
         if self.is_begun {
             // If this is lost, the server ends the job when it has heard nothing for a while.
-            let _ = self.cluster.ask(self.shard, Transfer::End { job: self.id });
+            let _ = self.transfers.request(self.shard, TransferRequest::End { job: self.id });
         }
     }
 }

@@ -1,26 +1,22 @@
-//! Exports and imports: a table's ids and weights as safetensors, without optimizer state or versions.
+//! The layout of an export: a table's ids and weights as safetensors, without optimizer state or versions.
 //!
 //! An export is a folder of parts, each with the tensors `ids` (int64) and `weights` (float32), and then
 //! `index.json`, which is written last. All rows pass through the caller, a few megabytes at a time.
-
-mod export;
-mod import;
-mod safetensors;
 
 use embank_rows::TableSpec;
 use embank_wire::Staleness;
 use serde::{Deserialize, Serialize};
 
-pub use self::import::{ImportOptions, Imported};
-pub use self::safetensors::Tensors;
-
-const INDEX: &str = "index.json";
-const IDS: &str = "ids";
-const WEIGHTS: &str = "weights";
+/// The file that lists an export's parts.
+pub const INDEX: &str = "index.json";
+/// The tensor of row ids in each part.
+pub const IDS: &str = "ids";
+/// The tensor of weights in each part.
+pub const WEIGHTS: &str = "weights";
 
 /// What an export holds: the contents of its `index.json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Exported {
+pub struct ExportIndex {
     /// The table's name.
     pub table: String,
     /// Its width, its optimizer, and the initialiser of the rows that were never written.
@@ -30,12 +26,12 @@ pub struct Exported {
     /// The rows in all parts.
     pub rows: u64,
     /// Its files.
-    pub parts: Vec<Part>,
+    pub parts: Vec<ExportPart>,
 }
 
 /// One safetensors file of an export.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
+pub struct ExportPart {
     /// Its name in the folder.
     pub name: String,
     /// How many rows it has.
@@ -45,6 +41,6 @@ pub struct Part {
 }
 
 /// A checksum of one row that can be summed in any order.
-fn row_checksum(id: u64, weights: &[u8]) -> u64 {
+pub fn row_checksum(id: u64, weights: &[u8]) -> u64 {
     embank_rows::mix(embank_rows::mix(id) ^ u64::from(embank_wire::frame::checksum(weights)))
 }

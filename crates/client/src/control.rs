@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use embank_link::Link;
 use embank_rows::{ShardId, TableSpec};
-use embank_wire::activity::WorkerReport;
-use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
+use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
 use embank_wire::{Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
@@ -19,20 +18,20 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, link_error, timed_out};
 use crate::options::{self, BETWEEN_INTERRUPT_CHECKS, Options, backoff};
 
 /// How long the first attempt may take. Each later one gets this much more, so that a silent node is
 /// passed over quickly and a slow one still gets to answer in the end.
-const PATIENCE: Duration = Duration::from_secs(2);
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// A server may have real work to do before it answers.
-const PATIENCE_WITH_SERVERS: Duration = Duration::from_secs(10);
+const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Makes blocking calls on a cluster. Any number of threads may share one.
-pub struct Operator {
+/// Makes blocking control calls on a cluster. Any number of threads may share one.
+pub struct ControlClient {
     coordinators: Vec<String>,
-    /// The place in `coordinators`, modulo their number, of the one to try next.
-    favourite: AtomicUsize,
+    /// The index in `coordinators`, modulo their number, of the one to try next.
+    preferred: AtomicUsize,
     options: Options,
     /// Forgotten whenever a call on a server fails.
     known_routes: Mutex<Option<Routes>>,
@@ -41,12 +40,12 @@ pub struct Operator {
     runtime: Runtime,
 }
 
-impl Operator {
+impl ControlClient {
     /// Checks `address`, a coordinator's `host:port` or several with commas, but connects to nothing.
     pub fn new(address: &str, options: Options) -> Result<Self> {
         Ok(Self {
             coordinators: options::coordinators(address)?,
-            favourite: AtomicUsize::new(0),
+            preferred: AtomicUsize::new(0),
             options,
             known_routes: Mutex::default(),
             idle: Mutex::default(),
@@ -54,7 +53,7 @@ impl Operator {
         })
     }
 
-    /// Another operator of the same cluster, whose calls give up when `interrupted` says so.
+    /// Another client of the same cluster, whose calls give up when `interrupted` says so.
     pub fn interrupted_by(&self, interrupted: fn() -> bool) -> Result<Self> {
         Self::new(&self.coordinators.join(","), Options { interrupted, ..self.options.clone() })
     }
@@ -66,12 +65,12 @@ impl Operator {
 
     /// Makes any call on a coordinator. The answers that say no come back as errors.
     pub fn call(&self, call: Call) -> Result<Answer> {
-        self.retry(PATIENCE, async || self.ask_coordinator(&call).await)
+        self.retry(COORDINATOR_TIMEOUT, async || self.try_coordinator(&call).await)
     }
 
     /// Makes any call on the primary of `shard`. The answers that say no come back as errors.
     pub fn call_primary(&self, shard: ShardId, call: ServerCall) -> Result<ServerAnswer> {
-        self.retry(PATIENCE_WITH_SERVERS, async || self.ask_primary(shard, &call).await)
+        self.retry(SERVER_TIMEOUT, async || self.try_primary(shard, &call).await)
     }
 
     /// The cluster as a coordinator sees it.
@@ -82,17 +81,9 @@ impl Operator {
         }
     }
 
-    /// The sum of what workers have reported to a coordinator.
-    pub fn workers(&self) -> Result<WorkerReport> {
-        match self.call(Call::Workers)? {
-            Answer::Workers(sum) => Ok(*sum),
-            other => Err(unexpected(other)),
-        }
-    }
-
     /// Where the shards are served now.
     pub fn routes(&self) -> Result<Routes> {
-        self.retry(PATIENCE, async || self.ask_routes().await)
+        self.retry(COORDINATOR_TIMEOUT, async || self.try_routes().await)
     }
 
     /// Creates the table unless it exists with this `spec`, and sets its bounds.
@@ -114,7 +105,8 @@ impl Operator {
 
     /// The table called `name`.
     pub fn table(&self, name: &str) -> Result<TableInfo> {
-        find(&self.status()?, name).cloned()
+        let table = self.status()?.tables.into_iter().find(|table| table.name == name);
+        table.ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))
     }
 
     /// Deletes the table called `name`, and returns what it was.
@@ -124,39 +116,25 @@ impl Operator {
         Ok(table)
     }
 
-    /// Counts the rows and the updates applied in the table called `name`, shard by shard.
-    pub fn table_stats(&self, name: &str) -> Result<TableStats> {
-        let status = self.status()?;
-        let (cluster, table) = (status.cluster, find(&status, name)?.id);
-        status.shards.iter().try_fold(TableStats::default(), |sum, shard| {
-            match self.call_primary(shard.id, ServerCall::TableStats { cluster, shard: shard.id, table })? {
-                ServerAnswer::TableStats(it) => {
-                    Ok(TableStats { rows: sum.rows + it.rows, versions: sum.versions + it.versions })
-                }
-                other => Err(unexpected(other)),
-            }
-        })
-    }
-
     /// All the coordinators, from the one that last answered.
     pub(crate) fn coordinators(&self) -> Vec<String> {
-        let from_favourite = self.coordinators.iter().cycle().skip(self.favourite.load(Relaxed));
-        from_favourite.take(self.coordinators.len()).cloned().collect()
+        let from_preferred = self.coordinators.iter().cycle().skip(self.preferred.load(Relaxed));
+        from_preferred.take(self.coordinators.len()).cloned().collect()
     }
 
     /// Repeats `attempt` for as long as it is unavailable.
-    fn retry<T>(&self, patience: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    fn retry<T>(&self, attempt_timeout: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
         let mut trouble = format!("no answer from {}", self.coordinators.join(", "));
         let attempts = async {
             let mut failures = 0;
             loop {
-                let tried = self.favourite.load(Relaxed);
-                match timeout(patience * (failures + 1), attempt()).await {
+                let tried = self.preferred.load(Relaxed);
+                match timeout(attempt_timeout * (failures + 1), attempt()).await {
                     Ok(Err(Error::Unavailable(why))) => trouble = why,
                     Ok(settled) => return settled,
                     Err(_silence) => {}
                 }
-                self.favourite.store(tried + 1, Relaxed);
+                self.preferred.store(tried + 1, Relaxed);
                 *self.known_routes.lock() = None;
                 failures += 1;
                 sleep(backoff(failures)).await;
@@ -176,11 +154,11 @@ impl Operator {
                 }
             }
         };
-        ended.unwrap_or_else(|| Err(Error::timed_out(self.options.timeout, &trouble)))
+        ended.unwrap_or_else(|| Err(timed_out(self.options.timeout, &trouble)))
     }
 
-    async fn ask_coordinator(&self, call: &Call) -> Result<Answer> {
-        let address = &self.coordinators[self.favourite.load(Relaxed) % self.coordinators.len()];
+    async fn try_coordinator(&self, call: &Call) -> Result<Answer> {
+        let address = &self.coordinators[self.preferred.load(Relaxed) % self.coordinators.len()];
         let role = if call.is_open_to_workers() { Role::Worker } else { Role::Operator };
         match exchange(address, &mut self.connect(address, role).await?, call).await? {
             Answer::Refused(why) => Err(Error::Refused(why)),
@@ -190,18 +168,18 @@ impl Operator {
         }
     }
 
-    async fn ask_routes(&self) -> Result<Routes> {
-        match self.ask_coordinator(&Call::Watch).await? {
+    async fn try_routes(&self) -> Result<Routes> {
+        match self.try_coordinator(&Call::Watch).await? {
             Answer::Routes(routes) => Ok(self.known_routes.lock().insert(routes).clone()),
             other => Err(unexpected(other)),
         }
     }
 
-    async fn ask_primary(&self, shard: ShardId, call: &ServerCall) -> Result<ServerAnswer> {
+    async fn try_primary(&self, shard: ShardId, call: &ServerCall) -> Result<ServerAnswer> {
         let known = self.known_routes.lock().clone();
         let routes = match known {
             Some(routes) => routes,
-            None => self.ask_routes().await?,
+            None => self.try_routes().await?,
         };
         let address = routes
             .address(shard)
@@ -223,7 +201,7 @@ impl Operator {
     async fn connect(&self, address: &str, role: Role) -> Result<Link> {
         embank_link::connect(address, &self.options.security, role)
             .await
-            .map_err(|error| Error::at(address, error))
+            .map_err(|error| link_error(address, error))
     }
 }
 
@@ -233,13 +211,8 @@ pub(crate) fn new_runtime() -> Result<Runtime> {
 }
 
 async fn exchange<A: DeserializeOwned>(address: &str, link: &mut Link, call: &impl Serialize) -> Result<A> {
-    link.sender.send(call).await.map_err(|error| Error::at(address, error))?;
-    link.receiver.receive().await.map_err(|error| Error::at(address, error))
-}
-
-fn find<'a>(status: &'a Status, name: &str) -> Result<&'a TableInfo> {
-    let table = status.tables.iter().find(|table| table.name == name);
-    table.ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))
+    link.sender.send(call).await.map_err(|error| link_error(address, error))?;
+    link.receiver.receive().await.map_err(|error| link_error(address, error))
 }
 
 fn unexpected(answer: impl Debug) -> Error {

@@ -12,11 +12,11 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 
-pub use self::roots::Roots;
+pub use self::roots::CheckpointRoots;
 use crate::{Error, Result};
 
 /// A folder or an S3 prefix. Every error from it names the file and the cause.
-pub struct Place {
+pub struct Location {
     url: Url,
     backend: Box<dyn Backend>,
 }
@@ -29,36 +29,38 @@ enum Url {
     S3 { bucket: String, prefix: String },
 }
 
-/// One file that a place holds.
-pub(crate) struct Listed {
-    /// From the top of the place.
+/// One file that a location holds.
+pub struct FileInfo {
+    /// From the top of the location.
     pub name: String,
+    /// Its length.
     pub bytes: u64,
+    /// When it was last written.
     pub modified: SystemTime,
 }
 
 /// Names are relative, with `/` between their parts.
 trait Backend: Send + Sync {
-    fn create(&self, name: &str) -> io::Result<Box<dyn Sink>>;
+    fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>>;
     /// Makes a small file appear whole and durable, or fails with `AlreadyExists`.
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()>;
     fn size(&self, name: &str) -> io::Result<u64>;
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
     /// The files directly in `folder`, which may be empty for the top, and need not exist.
-    fn list(&self, folder: &str) -> io::Result<Vec<Listed>>;
+    fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
     fn remove(&self, name: &str) -> io::Result<()>;
     /// The least that is worth reading at a time.
     fn read_ahead_bytes(&self) -> u64;
 }
 
 /// A file being written. Dropping it unfinished discards it.
-trait Sink: Send {
+trait FileWriter: Send {
     fn write(&mut self, bytes: Bytes) -> io::Result<()>;
     /// Makes it durable.
     fn finish(&mut self) -> io::Result<()>;
 }
 
-impl Place {
+impl Location {
     /// Opens a path, a `file://` URL or `s3://bucket/prefix`, without touching it.
     ///
     /// S3's endpoint, region and credentials come from the usual `AWS_` variables, never from the URL.
@@ -73,24 +75,27 @@ impl Place {
         Ok(Self { url, backend })
     }
 
-    pub(crate) fn create(&self, name: &str) -> Result<Upload> {
-        let sink = self.attempt("create", name, |backend| backend.create(name))?;
-        Ok(Upload { path: self.path(name), sink })
+    /// Starts writing a new file.
+    pub fn create(&self, name: &str) -> Result<Upload> {
+        let writer = self.attempt("create", name, |backend| backend.create(name))?;
+        Ok(Upload { path: self.path(name), writer })
     }
 
     /// Makes a small file appear whole and durable. Returns false, changing nothing, if the name is taken.
-    pub(crate) fn publish(&self, name: &str, contents: Bytes) -> Result<bool> {
+    pub fn publish(&self, name: &str, contents: Bytes) -> Result<bool> {
         self.attempt("write", name, |backend| match backend.publish(name, contents) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
             result => result.map(|()| true),
         })
     }
 
-    pub(crate) fn size(&self, name: &str) -> Result<u64> {
+    /// The length of a file.
+    pub fn size(&self, name: &str) -> Result<u64> {
         self.attempt("read", name, |backend| backend.size(name))
     }
 
-    pub(crate) fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+    /// Reads `range` of a file, all of which must exist.
+    pub fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
@@ -100,7 +105,7 @@ impl Place {
     }
 
     /// Reads a whole file that should be small.
-    pub(crate) fn read_small(&self, name: &str) -> Result<Bytes> {
+    pub fn read_small(&self, name: &str) -> Result<Bytes> {
         const MAX_BYTES: u64 = 64 << 20;
         match self.size(name)? {
             size @ ..=MAX_BYTES => self.read(name, 0..size),
@@ -110,11 +115,11 @@ impl Place {
 
     /// Starts reading `range` of a file from front to back.
     pub(crate) fn download<'a>(&'a self, name: &'a str, range: Range<u64>) -> Download<'a> {
-        Download { place: self, name, unread: range, ahead: Bytes::new() }
+        Download { location: self, name, unread: range, ahead: Bytes::new() }
     }
 
     /// The files directly in `folder`, by name.
-    pub(crate) fn list(&self, folder: &str) -> Result<Vec<Listed>> {
+    pub fn list(&self, folder: &str) -> Result<Vec<FileInfo>> {
         let mut files =
             self.backend.list(folder).map_err(|cause| failed("list", self.path(folder), cause))?;
         files.sort_by(|one, other| one.name.cmp(&other.name));
@@ -122,7 +127,7 @@ impl Place {
     }
 
     /// Removes a file, if it exists.
-    pub(crate) fn remove(&self, name: &str) -> Result<()> {
+    pub fn remove(&self, name: &str) -> Result<()> {
         self.attempt("remove", name, |backend| match backend.remove(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
@@ -130,7 +135,7 @@ impl Place {
     }
 
     /// The error for a file that does not hold what it should.
-    pub(crate) fn damaged(&self, name: &str, why: impl fmt::Display) -> Error {
+    pub fn damaged(&self, name: &str, why: impl fmt::Display) -> Error {
         Error::Refused(format!("{} is damaged: {why}", self.path(name)))
     }
 
@@ -151,32 +156,33 @@ impl Place {
 }
 
 /// The absolute URL, which means the same to a server as to the caller.
-impl fmt::Display for Place {
+impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.url.fmt(f)
     }
 }
 
 /// A file being written. Dropping it unfinished discards it.
-pub(crate) struct Upload {
+pub struct Upload {
     path: String,
-    sink: Box<dyn Sink>,
+    writer: Box<dyn FileWriter>,
 }
 
 impl Upload {
+    /// Appends to the file.
     pub fn write(&mut self, bytes: impl Into<Bytes>) -> Result<()> {
-        self.sink.write(bytes.into()).map_err(|cause| failed("write", &self.path, cause))
+        self.writer.write(bytes.into()).map_err(|cause| failed("write", &self.path, cause))
     }
 
     /// Makes it durable.
     pub fn finish(mut self) -> Result<()> {
-        self.sink.finish().map_err(|cause| failed("write", &self.path, cause))
+        self.writer.finish().map_err(|cause| failed("write", &self.path, cause))
     }
 }
 
 /// Part of a file, being read from front to back.
 pub(crate) struct Download<'a> {
-    place: &'a Place,
+    location: &'a Location,
     name: &'a str,
     unread: Range<u64>,
     ahead: Bytes,
@@ -190,7 +196,7 @@ impl Download<'_> {
     /// The next `length` bytes.
     pub fn take(&mut self, length: usize) -> Result<Bytes> {
         if length as u64 > self.bytes_left() {
-            return Err(self.place.damaged(self.name, "it ends too soon"));
+            return Err(self.location.damaged(self.name, "it ends too soon"));
         }
         if length <= self.ahead.len() {
             return Ok(self.ahead.split_to(length));
@@ -199,8 +205,8 @@ impl Download<'_> {
         let end = self
             .unread
             .end
-            .min(self.unread.start + self.place.backend.read_ahead_bytes().max(missing as u64));
-        let more = self.place.read(self.name, self.unread.start..end)?;
+            .min(self.unread.start + self.location.backend.read_ahead_bytes().max(missing as u64));
+        let more = self.location.read(self.name, self.unread.start..end)?;
         self.unread.start = end;
         let front = std::mem::replace(&mut self.ahead, more);
         let back = self.ahead.split_to(missing);
@@ -249,7 +255,7 @@ impl fmt::Display for Url {
     }
 }
 
-/// Refuses a name that could lead out of its place.
+/// Refuses a name that could lead out of its location.
 fn check_name(name: &str) -> Result<()> {
     let is_plain = |part: &str| {
         !matches!(part, "" | "." | "..") && !part.contains(|c: char| c == '\\' || c.is_control())

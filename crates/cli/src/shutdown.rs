@@ -11,14 +11,14 @@ use tokio::sync::watch;
 
 /// When to stop.
 #[derive(clap::Args)]
-pub(crate) struct LifetimeArgs {
+pub(crate) struct ShutdownArgs {
     /// Stop when standard input ends. A parent that holds the other end of a pipe can then leave
     /// nothing behind, however it dies
     #[arg(long, help_heading = "Logs and lifetime")]
     until_stdin_closes: bool,
 }
 
-impl LifetimeArgs {
+impl ShutdownArgs {
     /// Runs `body` on this thread. SIGTERM wishes for a handover; Ctrl-C, or a second SIGTERM, for a stop.
     pub(crate) fn run(&self, body: impl AsyncFnOnce(Wishes) -> Result<()>) -> Result<()> {
         stop_on_panic();
@@ -62,8 +62,8 @@ fn stop_on_panic() {
 }
 
 /// Tells whoever started a node where it is.
-pub(crate) fn announce(address: &str) {
-    crate::say(format_args!("ready {address}"));
+pub(crate) fn print_ready(address: &str) {
+    crate::print_line(format_args!("ready {address}"));
 }
 
 /// Lets a command clean up after Ctrl-C or SIGTERM, which the function returned reports once. A second one ends it.

@@ -4,21 +4,21 @@
 
 use std::ops::Range;
 
+use embank_checkpoint::Location;
+use embank_checkpoint::export_index::{ExportIndex, IDS, INDEX, WEIGHTS, row_checksum};
+use embank_checkpoint::row_file::LOAD_BYTES;
+use embank_checkpoint::safetensors::{Tensor, Tensors};
 use embank_rows::{Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, largest_magnitude};
 use embank_shard::{RowBlockBuilder, RowHeader};
 use embank_wire::Staleness;
 use embank_wire::transfer::Progress;
 use zerocopy::IntoBytes;
 
-use super::safetensors::{Tensor, Tensors};
-use super::{Exported, IDS, INDEX, WEIGHTS, row_checksum};
-use crate::cluster::{Cluster, RELAYED_AT_ONCE};
-use crate::place::Place;
-use crate::row_file::LOAD_BYTES;
-use crate::staging::{NewTable, Swap};
+use crate::staging::{NewTable, SwapOptions};
+use crate::transfers::{MAX_RELAYED_SHARDS, Transfers};
 use crate::{Error, Result};
 
-/// How many bytes of weights one thread reads and deals out to the shards at a time.
+/// How many bytes of weights one thread reads and sends to the shards at a time.
 const CHUNK_BYTES: usize = 16 << 20;
 
 /// The settings of an imported table. Those left out come from the export, if the source is one.
@@ -36,37 +36,37 @@ pub struct ImportOptions {
 
 /// What an import made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
-pub struct Imported {
+pub struct ImportSummary {
     /// How many rows.
     pub rows: u64,
     /// Of how many values.
     pub dim: usize,
 }
 
-impl Cluster {
+impl Transfers {
     /// Makes the table `name` from the export at `url`, or from one file if `url` ends in `.safetensors`.
     ///
     /// A file without a tensor `ids` gives rows 0, 1, 2 and so on, as in an `nn.Embedding`.
-    pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<Imported> {
-        let (place, exported, names) = find_files(url)?;
+    pub fn import(&self, name: &str, url: &str, options: &ImportOptions) -> Result<ImportSummary> {
+        let (location, exported, names) = find_files(url)?;
         let files: Vec<_> =
-            names.into_iter().map(|name| File::open(&place, name, options)).collect::<Result<_>>()?;
+            names.into_iter().map(|name| File::open(&location, name, options)).collect::<Result<_>>()?;
         let dim = exported.as_ref().map_or_else(|| files[0].dim(), |exported| exported.spec.dim);
         if let Some(odd) = files.iter().find(|file| file.dim() != dim) {
             return Err(
-                place.damaged(&odd.name, format_args!("its rows have {} values, not {dim}", odd.dim()))
+                location.damaged(&odd.name, format_args!("its rows have {} values, not {dim}", odd.dim()))
             );
         }
         let table = new_table(name, dim, options, exported.as_ref())?;
         let chunks: Vec<_> = (files.iter().enumerate())
             .flat_map(|(number, file)| chunks(file.rows(), dim).map(move |rows| (number, rows)))
             .collect();
-        let read = |chunk: usize| files[chunks[chunk].0].read(&place, chunks[chunk].1.clone());
+        let read = |chunk: usize| files[chunks[chunk].0].read(&location, chunks[chunk].1.clone());
         self.import_chunks(table, options, chunks.len(), read, |checksums| {
             for (number, part) in exported.iter().flat_map(|exported| &exported.parts).enumerate() {
                 let ours = chunks.iter().zip(checksums).filter(|((file, _), _)| *file == number);
                 if ours.fold(0, |sum, (_, &checksum)| checksum.wrapping_add(sum)) != part.checksum {
-                    return Err(place.damaged(
+                    return Err(location.damaged(
                         &part.name,
                         format_args!("it is corrupt and fails its checksum in {INDEX}"),
                     ));
@@ -76,7 +76,7 @@ impl Cluster {
         })
     }
 
-    /// Makes the table `name` from lines of `dim` weights, for `ids` or else for rows 0, 1, 2 and so on.
+    /// Makes the table `name` from rows of `dim` weights, for `ids` or else for rows 0, 1, 2 and so on.
     pub fn import_rows(
         &self,
         name: &str,
@@ -84,7 +84,7 @@ impl Cluster {
         weights: &[f32],
         dim: usize,
         options: &ImportOptions,
-    ) -> Result<Imported> {
+    ) -> Result<ImportSummary> {
         let table = new_table(name, dim, options, None)?;
         let rows = ids.map_or(weights.len() / dim, <[_]>::len);
         if rows * dim != weights.len() {
@@ -111,28 +111,32 @@ impl Cluster {
         chunks: usize,
         read: impl Fn(usize) -> Result<(Vec<RowId>, Vec<f32>)> + Sync,
         check: impl FnOnce(&[u64]) -> Result<()>,
-    ) -> Result<Imported> {
+    ) -> Result<ImportSummary> {
         let spec = table.spec;
-        self.load_tables(&[table], Swap { overwrite: options.overwrite, begins_history: false }, |staged| {
-            let loaded = self.audience.run("import", chunks, RELAYED_AT_ONCE, |chunk, report| {
-                let (ids, weights) = read(chunk)?;
-                let checksum = self.deal(staged[0], spec, &ids, &weights)?;
-                report(Progress { share: 1.0, bytes: weights.as_bytes().len() as u64 })?;
-                Ok((ids.len() as u64, checksum))
-            })?;
-            let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
-            check(&checksums)?;
-            match (counts.iter().sum(), self.table_stats(staged)?[0].rows) {
-                (rows, distinct) if rows == distinct => Ok(Imported { rows, dim: spec.dim }),
-                (rows, distinct) => {
-                    Err(Error::Invalid(format!("ids must be distinct, but {rows} name only {distinct} rows")))
+        self.load_tables(
+            &[table],
+            SwapOptions { overwrite: options.overwrite, begins_history: false },
+            |staged| {
+                let loaded = self.pool.run("import", chunks, MAX_RELAYED_SHARDS, |chunk, on_progress| {
+                    let (ids, weights) = read(chunk)?;
+                    let checksum = self.send_to_shards(staged[0], spec, &ids, &weights)?;
+                    on_progress(Progress { share: 1.0, bytes: weights.as_bytes().len() as u64 })?;
+                    Ok((ids.len() as u64, checksum))
+                })?;
+                let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
+                check(&checksums)?;
+                match (counts.iter().sum(), self.table_stats(staged)?[0].rows) {
+                    (rows, distinct) if rows == distinct => Ok(ImportSummary { rows, dim: spec.dim }),
+                    (rows, distinct) => Err(Error::Invalid(format!(
+                        "ids must be distinct, but {rows} name only {distinct} rows"
+                    ))),
                 }
-            }
-        })
+            },
+        )
     }
 
     /// Sends each row to its shard, and returns the rows' checksum.
-    fn deal(&self, table: TableId, spec: TableSpec, ids: &[RowId], weights: &[f32]) -> Result<u64> {
+    fn send_to_shards(&self, table: TableId, spec: TableSpec, ids: &[RowId], weights: &[f32]) -> Result<u64> {
         let mut blocks: Vec<_> = (0..self.shards).map(|_| RowBlockBuilder::default()).collect();
         let mut row = vec![0.0; spec.row_floats()];
         spec.optimizer.reset(&mut row[spec.dim..]);
@@ -169,8 +173,8 @@ struct File {
 }
 
 impl File {
-    fn open(place: &Place, name: String, options: &ImportOptions) -> Result<Self> {
-        let tensors = Tensors::read(place, &name)?;
+    fn open(location: &Location, name: String, options: &ImportOptions) -> Result<Self> {
+        let tensors = Tensors::read(location, &name)?;
         let is_matrix = |tensor: &Tensor| {
             tensor.shape.len() == 2 && matches!(tensor.dtype.as_str(), "F32" | "F16" | "BF16")
         };
@@ -198,17 +202,20 @@ impl File {
         self.weights.shape[1] as usize
     }
 
-    fn read(&self, place: &Place, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
-        let lines = |tensor: &Tensor| {
+    fn read(&self, location: &Location, rows: Range<u64>) -> Result<(Vec<RowId>, Vec<f32>)> {
+        let read_rows = |tensor: &Tensor| {
             let whole = self.tensors.range(tensor);
             let row_bytes = (whole.end - whole.start) / self.rows();
-            place.read(&self.name, whole.start + rows.start * row_bytes..whole.start + rows.end * row_bytes)
+            location
+                .read(&self.name, whole.start + rows.start * row_bytes..whole.start + rows.end * row_bytes)
         };
         let ids = match &self.ids {
-            Some(ids) => lines(ids)?.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id))).collect(),
+            Some(ids) => {
+                read_rows(ids)?.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id))).collect()
+            }
             None => rows.clone().map(RowId).collect(),
         };
-        let bytes = lines(&self.weights)?;
+        let bytes = read_rows(&self.weights)?;
         let weights = match self.weights.dtype.as_str() {
             "F16" => bytes.as_chunks().0.iter().map(|&x| half::f16::from_le_bytes(x).to_f32()).collect(),
             "BF16" => bytes.as_chunks().0.iter().map(|&x| half::bf16::from_le_bytes(x).to_f32()).collect(),
@@ -218,26 +225,26 @@ impl File {
     }
 }
 
-fn find_files(url: &str) -> Result<(Place, Option<Exported>, Vec<String>)> {
+fn find_files(url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)> {
     if url.ends_with(".safetensors") {
         let (folder, name) = url.rsplit_once('/').unwrap_or((".", url));
-        return Ok((Place::open(&format!("{folder}/"))?, None, vec![name.into()]));
+        return Ok((Location::open(&format!("{folder}/"))?, None, vec![name.into()]));
     }
-    let place = Place::open(url)?;
-    let exported: Exported =
-        serde_json::from_slice(&place.read_small(INDEX)?).map_err(|why| place.damaged(INDEX, why))?;
+    let location = Location::open(url)?;
+    let exported: ExportIndex =
+        serde_json::from_slice(&location.read_small(INDEX)?).map_err(|why| location.damaged(INDEX, why))?;
     if exported.parts.iter().try_fold(0u64, |sum, part| sum.checked_add(part.rows)) != Some(exported.rows) {
-        return Err(place.damaged(INDEX, "its parts do not add up to its rows"));
+        return Err(location.damaged(INDEX, "its parts do not add up to its rows"));
     }
     let names = exported.parts.iter().map(|part| part.name.clone()).collect();
-    Ok((place, Some(exported), names))
+    Ok((location, Some(exported), names))
 }
 
 fn new_table<'a>(
     name: &'a str,
     dim: usize,
     options: &ImportOptions,
-    exported: Option<&Exported>,
+    exported: Option<&ExportIndex>,
 ) -> Result<NewTable<'a>> {
     let saved = exported.map(|exported| exported.spec);
     let optimizer = options.optimizer.or(saved.map(|spec| spec.optimizer));

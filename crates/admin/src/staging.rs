@@ -3,7 +3,7 @@
 use embank_rows::{TableId, TableSpec};
 use embank_wire::{Catalog, Staleness, TableInfo};
 
-use crate::cluster::Cluster;
+use crate::transfers::Transfers;
 use crate::{Error, Result};
 
 /// How often a change to the catalog is tried, while others keep getting in first.
@@ -21,19 +21,19 @@ pub(crate) struct NewTable<'a> {
 
 /// What putting the tables in place may do.
 #[derive(Clone, Copy)]
-pub(crate) struct Swap {
+pub(crate) struct SwapOptions {
     /// Replace live tables of the same names.
     pub overwrite: bool,
     /// Cut off all workers, of any table.
     pub begins_history: bool,
 }
 
-impl Cluster {
+impl Transfers {
     /// Makes hidden `tables`, has `fill` load them under the ids given to it, and puts them in place.
     pub(crate) fn load_tables<T>(
         &self,
         tables: &[NewTable<'_>],
-        swap: Swap,
+        swap: SwapOptions,
         fill: impl FnOnce(&[TableId]) -> Result<T>,
     ) -> Result<T> {
         let token = format!("{LOADING}{:016x})", rand::random::<u64>());
@@ -76,7 +76,7 @@ impl Cluster {
     }
 }
 
-fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap) -> Result<()> {
+fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: SwapOptions) -> Result<()> {
     for NewTable { name, spec, staleness } in tables {
         check_free(catalog, name, swap)?;
         let hidden = format!("{name}{token}");
@@ -84,10 +84,10 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             continue;
         }
         // What an earlier call left behind would take up memory for good. If that call lives, it now fails.
-        let is_rival = |table: &TableInfo| {
+        let is_leftover = |table: &TableInfo| {
             table.loading && table.name.rsplit_once(LOADING).is_some_and(|it| it.0 == *name)
         };
-        catalog.tables.retain(|table| !is_rival(table));
+        catalog.tables.retain(|table| !is_leftover(table));
         catalog.last_table = catalog.last_table.next();
         let (id, revision) = (catalog.last_table, catalog.revision + 1);
         catalog.tables.push(TableInfo {
@@ -107,7 +107,7 @@ fn put_in_place(
     staged: &Catalog,
     tables: &[NewTable<'_>],
     ids: &[TableId],
-    swap: Swap,
+    swap: SwapOptions,
 ) -> Result<()> {
     if ids.iter().any(|&id| catalog.table(id).is_some_and(|table| !table.loading)) {
         return Ok(());
@@ -134,7 +134,7 @@ fn put_in_place(
     Ok(())
 }
 
-fn check_free(catalog: &Catalog, name: &str, swap: Swap) -> Result<()> {
+fn check_free(catalog: &Catalog, name: &str, swap: SwapOptions) -> Result<()> {
     if swap.overwrite || catalog.named(name).is_none() {
         return Ok(());
     }

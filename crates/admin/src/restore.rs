@@ -5,15 +5,16 @@
 
 use std::ops::Range;
 
+use embank_checkpoint::Location;
+use embank_checkpoint::manifest::Checkpoint;
+use embank_checkpoint::row_file;
 use embank_planted::planted;
 use embank_rows::{ShardId, TableId};
-use embank_wire::transfer::{RestorePlan, RestoredTable, Transfer};
+use embank_wire::transfer::{RestorePlan, RestoredTable, TransferRequest};
 
-use crate::cluster::{Cluster, DIRECTED_AT_ONCE, RELAYED_AT_ONCE};
-use crate::manifest::Checkpoint;
-use crate::place::Place;
-use crate::staging::{NewTable, Swap};
-use crate::{Error, Result, row_file};
+use crate::staging::{NewTable, SwapOptions};
+use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
+use crate::{Error, Result};
 
 /// What to restore, and how.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,38 +27,45 @@ pub struct RestoreOptions {
     pub relay: bool,
 }
 
-impl Cluster {
+impl Transfers {
     /// Loads a checkpoint's tables and starts a new history. Other tables keep their rows.
     ///
     /// Until the last moment the new rows lie beside the old, so an error leaves the cluster as it was.
-    pub fn restore(&self, place: &Place, options: RestoreOptions) -> Result<Checkpoint> {
-        let is_direct = !options.relay && self.is_direct(place)?;
-        let checkpoint = Checkpoint::load(place, options.checkpoint)?;
-        checkpoint.check_present(place)?;
+    pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
+        let is_direct = !options.relay && self.is_direct(location)?;
+        let checkpoint = Checkpoint::load(location, options.checkpoint)?;
+        checkpoint.check_present(location)?;
         let tables: Vec<_> = (checkpoint.tables.iter())
             .map(|table| NewTable { name: &table.name, spec: table.spec, staleness: table.staleness })
             .collect();
-        self.load_tables(&tables, Swap { overwrite: options.overwrite, begins_history: true }, |ids| {
-            let at_once = if is_direct { DIRECTED_AT_ONCE } else { RELAYED_AT_ONCE };
-            self.each_shard("restore", at_once, |shard, report| {
-                let plan = plan(&checkpoint, ids, shard, self.shards);
-                if is_direct {
-                    // A new primary starts over when it is asked, and rows loaded twice do no harm.
-                    let mut job = self.job(shard);
-                    job.direct(&Transfer::Restore { job: job.id, url: place.to_string(), plan }, report)
+        self.load_tables(
+            &tables,
+            SwapOptions { overwrite: options.overwrite, begins_history: true },
+            |ids| {
+                let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
+                self.for_each_shard("restore", threads, |shard, on_progress| {
+                    let plan = plan(&checkpoint, ids, shard, self.shards);
+                    if is_direct {
+                        // A new primary starts over when it is asked, and rows loaded twice do no harm.
+                        let mut job = self.job(shard);
+                        job.run_on_server(
+                            &TransferRequest::Restore { job: job.id, url: location.to_string(), plan },
+                            on_progress,
+                        )
                         .map(drop)
-                } else {
-                    row_file::restore(
-                        place,
-                        &plan,
-                        shard,
-                        &|table, rows| self.load(shard, table, rows),
-                        report,
-                    )
-                }
-            })?;
-            self.check_counts(&checkpoint, ids)
-        })?;
+                    } else {
+                        row_file::restore(
+                            location,
+                            &plan,
+                            shard,
+                            &|table, rows| self.load(shard, table, rows),
+                            on_progress,
+                        )
+                    }
+                })?;
+                self.check_counts(&checkpoint, ids)
+            },
+        )?;
         Ok(checkpoint)
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
-use super::{Backend, Listed, Sink};
+use super::{Backend, FileInfo, FileWriter};
 
 /// Syncing as it goes keeps a log on the same disk from waiting behind gigabytes of dirty pages.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
@@ -15,7 +15,7 @@ const SYNC_EVERY_BYTES: usize = 8 << 20;
 pub(super) struct Folder(pub PathBuf);
 
 impl Backend for Folder {
-    fn create(&self, name: &str) -> io::Result<Box<dyn Sink>> {
+    fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
         Ok(Box::new(NewFile::create(self.0.join(name))?))
     }
 
@@ -46,7 +46,7 @@ impl Backend for Folder {
         Ok(bytes.into())
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<Listed>> {
+    fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
         let entries = match fs::read_dir(self.0.join(folder)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
@@ -59,7 +59,7 @@ impl Backend for Folder {
                 && found.is_file()
                 && let Some(name) = Path::new(folder).join(entry.file_name()).to_str()
             {
-                files.push(Listed { name: name.into(), bytes: found.len(), modified: found.modified()? });
+                files.push(FileInfo { name: name.into(), bytes: found.len(), modified: found.modified()? });
             }
         }
         Ok(files)
@@ -93,7 +93,7 @@ impl NewFile {
     }
 }
 
-impl Sink for NewFile {
+impl FileWriter for NewFile {
     fn write(&mut self, bytes: Bytes) -> io::Result<()> {
         self.file.write_all(&bytes)?;
         self.unsynced_bytes += bytes.len();

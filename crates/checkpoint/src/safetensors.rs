@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::place::Place;
+use crate::location::Location;
 
 const LENGTH_BYTES: u64 = 8;
 const MAX_HEADER_BYTES: u64 = 100_000_000;
@@ -15,14 +15,18 @@ const METADATA: &str = "__metadata__";
 /// The tensors in one file, by name.
 #[derive(Debug, Default)]
 pub struct Tensors {
-    pub(super) by_name: BTreeMap<String, Tensor>,
+    /// Each tensor's type and shape.
+    pub by_name: BTreeMap<String, Tensor>,
     /// Where in the file their data starts.
     data_start: u64,
 }
 
+/// One tensor's entry in the header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Tensor {
+pub struct Tensor {
+    /// Such as `F32`.
     pub dtype: String,
+    /// Its size in each dimension.
     pub shape: Vec<u64>,
     data_offsets: [u64; 2],
 }
@@ -52,19 +56,20 @@ impl Tensors {
         Ok(tensors)
     }
 
-    pub(super) fn read(place: &Place, name: &str) -> Result<Self> {
-        let file_bytes = place.size(name)?;
-        let mut file = place.download(name, 0..file_bytes);
+    /// Reads the header of the file called `name`.
+    pub fn read(location: &Location, name: &str) -> Result<Self> {
+        let file_bytes = location.size(name)?;
+        let mut file = location.download(name, 0..file_bytes);
         let length =
             u64::from_le_bytes(*file.take(LENGTH_BYTES as usize)?.first_chunk().expect("so many were taken"));
         if length > MAX_HEADER_BYTES {
-            return Err(place.damaged(name, "it is not a safetensors file"));
+            return Err(location.damaged(name, "it is not a safetensors file"));
         }
-        Self::parse(&file.take(length as usize)?, file_bytes).map_err(|why| place.damaged(name, why))
+        Self::parse(&file.take(length as usize)?, file_bytes).map_err(|why| location.damaged(name, why))
     }
 
     /// Where in the file `tensor` lies.
-    pub(super) fn range(&self, tensor: &Tensor) -> Range<u64> {
+    pub fn range(&self, tensor: &Tensor) -> Range<u64> {
         self.data_start + tensor.data_offsets[0]..self.data_start + tensor.data_offsets[1]
     }
 }
@@ -82,7 +87,7 @@ impl Tensor {
 }
 
 /// All of a file that comes before the data of these `(name, dtype, shape)`, which follows in this order.
-pub(super) fn header(tensors: &[(&str, &str, &[u64])]) -> Vec<u8> {
+pub fn header(tensors: &[(&str, &str, &[u64])]) -> Vec<u8> {
     let (mut by_name, mut end) = (BTreeMap::new(), 0);
     for &(name, dtype, shape) in tensors {
         let mut tensor = Tensor { dtype: dtype.into(), shape: shape.into(), data_offsets: [end; 2] };

@@ -12,7 +12,7 @@ use object_store::{MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, PutPay
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
-use super::{Backend, Listed, Sink};
+use super::{Backend, FileInfo, FileWriter};
 
 const FIRST_PART_BYTES: usize = 8 << 20;
 /// S3 takes 10,000 parts. Growing by the first's size this often, they hold over a terabyte.
@@ -20,7 +20,7 @@ const PARTS_OF_ONE_SIZE: usize = 256;
 const PARTS_IN_FLIGHT: usize = 4;
 
 /// Long enough to ride out throttling, and short enough for a person to wait for the error.
-const RETRY_FOR: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct S3 {
     store: AmazonS3,
@@ -39,8 +39,8 @@ impl S3 {
             .filter_map(|key| builder.get_config_value(key))
             .any(|it| it.starts_with("http://"));
         let builder = if names_http { builder.with_allow_http(true) } else { builder };
-        let retry = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-        let store = builder.with_retry(retry).build().map_err(explain)?;
+        let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+        let store = builder.with_retry(retry).build().map_err(io_error)?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(PARTS_IN_FLIGHT)
             .thread_name("s3")
@@ -54,12 +54,12 @@ impl S3 {
     }
 
     fn wait<T>(&self, call: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-        self.runtime.block_on(call).map_err(explain)
+        self.runtime.block_on(call).map_err(io_error)
     }
 }
 
 impl Backend for S3 {
-    fn create(&self, name: &str) -> io::Result<Box<dyn Sink>> {
+    fn create(&self, name: &str) -> io::Result<Box<dyn FileWriter>> {
         Ok(Box::new(Multipart {
             upload: self.wait(self.store.put_multipart(&self.path(name)?))?,
             part: PutPayloadMut::new(),
@@ -82,11 +82,11 @@ impl Backend for S3 {
         self.wait(self.store.get_range(&self.path(name)?, range))
     }
 
-    fn list(&self, folder: &str) -> io::Result<Vec<Listed>> {
+    fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
         let objects = self.wait(self.store.list_with_delimiter(Some(&self.path(folder)?)))?.objects;
         let listed = objects.into_iter().filter_map(|object| {
             let name = object.location.as_ref().strip_prefix(&self.prefix)?.trim_start_matches('/').into();
-            Some(Listed { name, bytes: object.size, modified: object.last_modified.into() })
+            Some(FileInfo { name, bytes: object.size, modified: object.last_modified.into() })
         });
         Ok(listed.collect())
     }
@@ -120,13 +120,13 @@ impl Multipart {
         while self.in_flight.len() > in_flight
             && let Some(sent) = self.runtime.block_on(self.in_flight.join_next())
         {
-            sent?.map_err(explain)?;
+            sent?.map_err(io_error)?;
         }
         Ok(())
     }
 }
 
-impl Sink for Multipart {
+impl FileWriter for Multipart {
     fn write(&mut self, bytes: Bytes) -> io::Result<()> {
         self.part.push(bytes);
         if self.part.content_length() >= FIRST_PART_BYTES * (1 + self.parts_sent / PARTS_OF_ONE_SIZE) {
@@ -137,7 +137,7 @@ impl Sink for Multipart {
 
     fn finish(&mut self) -> io::Result<()> {
         self.send_part(0)?;
-        self.runtime.block_on(self.upload.complete()).map_err(explain)?;
+        self.runtime.block_on(self.upload.complete()).map_err(io_error)?;
         self.is_finished = true;
         Ok(())
     }
@@ -153,7 +153,7 @@ impl Drop for Multipart {
     }
 }
 
-fn explain(error: object_store::Error) -> io::Error {
+fn io_error(error: object_store::Error) -> io::Error {
     use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Precondition, Unauthenticated};
     // A refused listing comes as a generic error, with the status only in its text.
     let text = error.to_string();

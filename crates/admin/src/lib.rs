@@ -1,0 +1,28 @@
+//! What an operator does to a cluster: status, drains and repairs, and moving whole tables in and out.
+//!
+//! [`Operator`] makes the short calls. [`Transfers`] takes checkpoints, restores them, exports and imports.
+//! It directs all shards in parallel and writes the manifest last. The files themselves, and a server's part
+//! in all this, are in `embank_checkpoint`.
+//!
+//! Rows come in through the log, into hidden tables that one change of the map then makes visible. So a
+//! restore or an import that fails leaves the cluster as it was.
+
+mod export;
+mod import;
+mod maintenance;
+mod operator;
+mod restore;
+mod save;
+mod staging;
+mod task_pool;
+mod transfers;
+
+pub use embank_checkpoint::{Checkpoint, Location};
+pub use embank_client::{Error, Options, Result};
+pub use import::{ImportOptions, ImportSummary};
+pub use maintenance::{PruneSummary, list, prune, verify};
+pub use operator::Operator;
+pub use restore::RestoreOptions;
+pub use save::SaveOptions;
+pub use task_pool::TaskPool;
+pub use transfers::Transfers;

@@ -1,0 +1,92 @@
+//! An operator's calls that finish at once: status, tables, drains and repairs.
+
+use std::sync::Arc;
+
+use embank_client::{Client, ControlClient, Options};
+use embank_rows::ShardId;
+use embank_wire::activity::WorkerReport;
+use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
+use embank_wire::status::Status;
+use embank_wire::{ServerId, TableInfo};
+
+use crate::Result;
+use crate::transfers::{Transfers, total, unexpected};
+
+/// Inspects and manages a cluster. Calls block, and any number of threads may share one.
+pub struct Operator {
+    control: Arc<ControlClient>,
+}
+
+impl Operator {
+    /// Checks `address`, a coordinator's `host:port` or several with commas, but connects to nothing.
+    pub fn new(address: &str, options: Options) -> Result<Self> {
+        Ok(Self { control: Arc::new(ControlClient::new(address, options)?) })
+    }
+
+    /// An operator with the address, token and timeout of `client`.
+    pub fn of(client: &Client) -> Self {
+        Self { control: client.control().clone() }
+    }
+
+    /// Another operator of the same cluster, whose calls give up when `interrupted` says so.
+    pub fn interrupted_by(&self, interrupted: fn() -> bool) -> Result<Self> {
+        Ok(Self { control: Arc::new(self.control.interrupted_by(interrupted)?) })
+    }
+
+    /// Prepares for checkpoints, restores, exports and imports, which may draw a progress bar.
+    pub fn transfers(&self, show_progress: bool) -> Result<Transfers> {
+        Transfers::new(self.control.clone(), show_progress)
+    }
+
+    /// The cluster as a coordinator sees it.
+    pub fn status(&self) -> Result<Status> {
+        self.control.status()
+    }
+
+    /// The sum of what workers have reported to a coordinator.
+    pub fn workers(&self) -> Result<WorkerReport> {
+        match self.control.call(Call::Workers)? {
+            Answer::Workers(sum) => Ok(*sum),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The table called `name`.
+    pub fn table(&self, name: &str) -> Result<TableInfo> {
+        self.control.table(name)
+    }
+
+    /// Deletes the table called `name`, and returns what it was.
+    pub fn drop_table(&self, name: &str) -> Result<TableInfo> {
+        self.control.drop_table(name)
+    }
+
+    /// Counts the rows and the updates applied in the table called `name`, shard by shard.
+    pub fn table_stats(&self, name: &str) -> Result<TableStats> {
+        let (table, routes) = (self.table(name)?.id, self.control.routes()?);
+        let count = |shard| {
+            let call = ServerCall::TableStats { cluster: routes.cluster, shard, table };
+            match self.control.call_primary(shard, call)? {
+                ServerAnswer::TableStats(stats) => Ok(stats),
+                other => Err(unexpected(other)),
+            }
+        };
+        let shards = (0..routes.primaries.len() as u32).map(ShardId);
+        Ok(total(shards.map(count).collect::<Result<Vec<_>>>()?.iter()))
+    }
+
+    /// Starts moving all shards off `server` or, if not `drained`, lets it hold shards again.
+    pub fn drain(&self, server: ServerId, drained: bool) -> Result<()> {
+        self.control.call(Call::Drain { server, drained }).map(drop)
+    }
+
+    /// Restarts a lost shard from its best remaining copy, in a new history.
+    pub fn accept_loss(&self, shard: ShardId) -> Result<()> {
+        self.control.call(Call::AcceptLoss { shard }).map(drop)
+    }
+
+    /// Writes the servers' map back into a store that has lost it, or has an older one.
+    pub fn rewrite_map(&self) -> Result<()> {
+        self.control.call(Call::RewriteMap).map(drop)
+    }
+}
