@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "No running server can vouch for {{ $value }} shards. Training on them has stopped."
+          summary: "No running server is known to hold all of {{ $value }} shards. Training on them has stopped."
           runbook: docs/runbook.md#both-copies-are-lost
 
       - alert: EmbankShardWithoutPrimary

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use embank_link::SecurityArgs;
-use embank_node::coordinator::{CoordinatorSettings, Home};
+use embank_node::coordinator::{CoordinatorConfig, MapLocation};
 
 use crate::flags::{EtcdArgs, ListenArgs, NewClusterArgs};
 use crate::shutdown::{ShutdownArgs, print_ready};
@@ -24,7 +24,7 @@ pub(crate) struct Args {
     #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
     #[command(flatten)]
-    founding: NewClusterArgs,
+    new_cluster: NewClusterArgs,
     #[command(flatten)]
     listen: ListenArgs,
     #[command(flatten)]
@@ -36,11 +36,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let home = match args.etcd.etcd.is_empty() {
-        true => Home::Folder(args.data.context("say where to keep the map: --data DIR or --etcd URLS")?),
-        false => Home::Etcd(args.etcd.load()?),
+    let map_location = match args.etcd.etcd.is_empty() {
+        true => {
+            MapLocation::Folder(args.data.context("say where to keep the map: --data DIR or --etcd URLS")?)
+        }
+        false => MapLocation::Etcd(args.etcd.load()?),
     };
-    let (founding, addresses) = ((&args.founding).into(), args.listen.into());
-    let settings = CoordinatorSettings { home, founding, addresses, security: args.security.load()? };
-    args.shutdown.run(async |wishes| embank_node::coordinator::run(settings, wishes, print_ready).await)
+    let (new_cluster, addresses) = ((&args.new_cluster).into(), args.listen.into());
+    let settings =
+        CoordinatorConfig { map_location, new_cluster, addresses, security: args.security.load()? };
+    args.shutdown.run(async |run_state| embank_node::coordinator::run(settings, run_state, print_ready).await)
 }

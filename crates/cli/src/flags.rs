@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
 use embank_node::Addresses;
-use embank_node::coordinator::{EtcdSettings, Founding};
+use embank_node::coordinator::{EtcdConfig, NewClusterConfig};
 use embank_placement::Durability;
 
 /// The cluster that an operator's command is about.
@@ -51,7 +51,7 @@ impl From<ListenArgs> for Addresses {
     }
 }
 
-/// What is fixed when a cluster is founded.
+/// What is fixed when a cluster is created.
 #[derive(clap::Args)]
 #[command(next_help_heading = "A new cluster")]
 pub(crate) struct NewClusterArgs {
@@ -72,10 +72,10 @@ pub(crate) struct NewClusterArgs {
     pub failure_timeout: Option<Duration>,
 }
 
-impl From<&NewClusterArgs> for Founding {
-    fn from(args: &NewClusterArgs) -> Founding {
+impl From<&NewClusterArgs> for NewClusterConfig {
+    fn from(args: &NewClusterArgs) -> NewClusterConfig {
         let durability = |name| if name == "memory" { Durability::Memory } else { Durability::Disk };
-        Founding {
+        NewClusterConfig {
             servers: args.servers,
             shards: args.shards,
             durability: args.durability.as_deref().map(durability),
@@ -112,7 +112,7 @@ pub(crate) struct EtcdArgs {
 }
 
 impl EtcdArgs {
-    pub(crate) fn load(self) -> Result<EtcdSettings> {
+    pub(crate) fn load(self) -> Result<EtcdConfig> {
         let password = || match &self.etcd_password_file {
             Some(file) => {
                 std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
@@ -121,7 +121,7 @@ impl EtcdArgs {
                 .context("--etcd-user needs EMBANK_ETCD_PASSWORD or --etcd-password-file"),
         };
         let login = |user| anyhow::Ok((user, password()?.trim_end_matches(['\r', '\n']).to_owned()));
-        Ok(EtcdSettings {
+        Ok(EtcdConfig {
             login: self.etcd_user.clone().map(login).transpose()?,
             urls: self.etcd,
             prefix: self.etcd_prefix,

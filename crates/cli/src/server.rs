@@ -8,7 +8,7 @@ use anyhow::Result;
 use embank_checkpoint::CheckpointRoots;
 use embank_link::SecurityArgs;
 use embank_node::host;
-use embank_node::server::ServerSettings;
+use embank_node::server::ServerConfig;
 
 use crate::bytes;
 use crate::flags::{ListenArgs, seconds};
@@ -85,7 +85,7 @@ impl ResourceArgs {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let settings = ServerSettings {
+    let settings = ServerConfig {
         data: args.data,
         coordinators: args.coordinator,
         machine: args.machine,
@@ -98,5 +98,5 @@ pub(crate) fn run(args: Args) -> Result<()> {
         addresses: args.listen.into(),
         security: args.security.load()?,
     };
-    args.shutdown.run(async |wishes| embank_node::server::run(settings, wishes, print_ready).await)
+    args.shutdown.run(async |run_state| embank_node::server::run(settings, run_state, print_ready).await)
 }

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
-use embank_node::{Wish, Wishes};
+use embank_node::{RunState, RunStateReceiver};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -19,15 +19,15 @@ pub(crate) struct ShutdownArgs {
 }
 
 impl ShutdownArgs {
-    /// Runs `body` on this thread. SIGTERM wishes for a handover; Ctrl-C, or a second SIGTERM, for a stop.
-    pub(crate) fn run(&self, body: impl AsyncFnOnce(Wishes) -> Result<()>) -> Result<()> {
+    /// Runs `body` on this thread. SIGTERM asks for a handover; Ctrl-C, or a second SIGTERM, for a stop.
+    pub(crate) fn run(&self, body: impl AsyncFnOnce(RunStateReceiver) -> Result<()>) -> Result<()> {
         stop_on_panic();
-        let (wish, wishes) = watch::channel(Wish::Run);
+        let (target, run_state) = watch::channel(RunState::Run);
         if self.until_stdin_closes {
-            let wish = wish.clone();
+            let target = target.clone();
             std::thread::spawn(move || {
                 std::io::stdin().lock().bytes().take_while(Result::is_ok).for_each(drop);
-                wish.send_replace(Wish::Stop);
+                target.send_replace(RunState::Stop);
             });
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -40,12 +40,16 @@ impl ShutdownArgs {
                         _ = terminate.recv() => true,
                         _ = interrupt.recv() => false,
                     };
-                    wish.send_modify(|it| {
-                        *it = if is_gentle && *it == Wish::Run { Wish::HandOver } else { Wish::Stop }
+                    target.send_modify(|it| {
+                        *it = if is_gentle && *it == RunState::Run {
+                            RunState::HandOver
+                        } else {
+                            RunState::Stop
+                        }
                     });
                 }
             });
-            body(wishes).await
+            body(run_state).await
         });
         runtime.shutdown_background();
         outcome

@@ -96,7 +96,9 @@ fn advice(status: &Status, address: &str) -> Vec<String> {
         }
     }
     for ShardStatus { id, .. } in status.shards.iter().filter(|shard| shard.state == ShardCondition::Lost) {
-        lines.push(format!("No running server can vouch for shard {id}. Bring its servers back if you can."));
+        lines.push(format!(
+            "No running server is known to hold all of shard {id}. Bring its servers back if you can."
+        ));
         lines.push(format!("  To go on without what they held:  embank accept-loss {address} {id}"));
     }
     let running = || status.servers.iter().filter(|server| server.state == ServerCondition::Up);

@@ -17,21 +17,21 @@ use crate::security::{MAX_HELLO_BYTES, Security};
 use crate::{Error, Link, tls};
 
 /// How long either side gives the whole handshake.
-const PATIENCE: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller's packets may go unanswered until it is let in. The peer's kernel answers them
-/// however busy its process is, so this tells a broken path from a slow node, which gets [`PATIENCE`].
-const PATIENCE_WITH_PATH: Duration = Duration::from_millis(1_500);
+/// however busy its process is, so this tells a broken path from a slow node, which gets [`HANDSHAKE_TIMEOUT`].
+const NETWORK_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// A node's link breaks once bytes go unacknowledged for this long. TCP's own retries get minutes
 /// apart during a partition, so a new link is the quicker way back after it.
-const NODE_UNACKNOWLEDGED: Duration = Duration::from_secs(4);
+const NODE_ACK_TIMEOUT: Duration = Duration::from_secs(4);
 /// rustls asks its socket for one record or less at a time, which is too many system calls.
 const TLS_READ_BYTES: usize = 128 << 10;
 
 /// Connects to the node at `address`, a `host:port`, and proves the right to `role`.
 pub async fn connect(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
-    in_time(call(address, security, role)).await.map_err(|error| match error {
+    with_timeout(handshake_as_client(address, security, role)).await.map_err(|error| match error {
         Error::Denied(why) => Error::Denied(format!("{address}: {why}")),
         Error::Malformed(why @ Malformed::Protocol(_)) => Error::Denied(format!("{address}: {why}")),
         other => other,
@@ -40,21 +40,21 @@ pub async fn connect(address: &str, security: &Security, role: Role) -> Result<L
 
 /// Leads a caller through the handshake.
 pub(crate) async fn accept(stream: TcpStream, peer: SocketAddr, security: &Security) -> Result<Link, Error> {
-    in_time(answer(stream, peer, security)).await
+    with_timeout(handshake_as_server(stream, peer, security)).await
 }
 
-async fn call(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
+async fn handshake_as_client(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
     let mut stream = dial(address).await?;
     let peer = stream.peer_addr()?;
     // A caller that awaits the greeting sends nothing, so only a probe can find that the node's end is gone.
     let socket = SockRef::from(&stream).try_clone()?;
-    tune(&socket, Duration::from_secs(1), Some(PATIENCE_WITH_PATH))?;
+    set_socket_options(&socket, Duration::from_secs(1), Some(NETWORK_TIMEOUT))?;
     let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &security.tls_client) {
         (false, None) => plain(stream),
         (true, Some(config)) => {
             let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
             let secured = TlsConnector::from(config.clone()).connect(tls::server_name(address)?, stream);
-            encrypted(secured.await.map_err(blame_certificate)?)
+            encrypted(secured.await.map_err(classify_tls_error)?)
         }
         (true, None) => return Err(Error::Denied("it uses TLS: name its authority in EMBANK_TLS_CA".into())),
         (false, Some(_)) => return Err(Error::Denied("it does not use TLS, and this process does".into())),
@@ -62,15 +62,19 @@ async fn call(address: &str, security: &Security, role: Role) -> Result<Link, Er
     sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
         Welcome::Accepted => {
-            tune(&socket, KEEPALIVE, (role == Role::Node).then_some(NODE_UNACKNOWLEDGED))?;
+            set_socket_options(&socket, KEEPALIVE, (role == Role::Node).then_some(NODE_ACK_TIMEOUT))?;
             Ok(Link { sender, receiver, role, peer })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
     }
 }
 
-async fn answer(mut stream: TcpStream, peer: SocketAddr, security: &Security) -> Result<Link, Error> {
-    tune(&SockRef::from(&stream), KEEPALIVE, None)?;
+async fn handshake_as_server(
+    mut stream: TcpStream,
+    peer: SocketAddr,
+    security: &Security,
+) -> Result<Link, Error> {
+    set_socket_options(&SockRef::from(&stream), KEEPALIVE, None)?;
     let mut greeting = Vec::new();
     frame::encode(&security.tls_server.is_some(), &mut greeting)?;
     stream.write_all(&greeting).await?;
@@ -84,7 +88,7 @@ async fn answer(mut stream: TcpStream, peer: SocketAddr, security: &Security) ->
         }
     };
     let hello: Hello = receiver.receive_at_most(MAX_HELLO_BYTES).await?;
-    let welcome = security.judge(&hello);
+    let welcome = security.authenticate(&hello);
     sender.send(&welcome).await?;
     match welcome {
         Welcome::Accepted => Ok(Link { sender, receiver, role: hello.role, peer }),
@@ -106,7 +110,7 @@ async fn read_greeting(stream: &mut TcpStream) -> Result<bool, Error> {
 async fn dial(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for resolved in lookup_host(address).await? {
-        failure = match timeout(PATIENCE_WITH_PATH, TcpStream::connect(resolved)).await {
+        failure = match timeout(NETWORK_TIMEOUT, TcpStream::connect(resolved)).await {
             Ok(Ok(stream)) => return Ok(stream),
             Ok(Err(error)) => error,
             Err(_) => io::ErrorKind::TimedOut.into(),
@@ -115,10 +119,14 @@ async fn dial(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-fn tune(socket: &Socket, probe_after: Duration, give_up_after: Option<Duration>) -> io::Result<()> {
+fn set_socket_options(
+    socket: &Socket,
+    probe_after: Duration,
+    give_up_after: Option<Duration>,
+) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(probe_after).with_interval(probe_after.min(PATIENCE)),
+        &TcpKeepalive::new().with_time(probe_after).with_interval(probe_after.min(HANDSHAKE_TIMEOUT)),
     )?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(give_up_after)?;
@@ -136,15 +144,15 @@ fn encrypted(stream: impl AsyncRead + AsyncWrite + Send + Sync + 'static) -> (Se
 }
 
 /// Tells a certificate that will never be accepted from a network that failed this once.
-fn blame_certificate(error: io::Error) -> Error {
+fn classify_tls_error(error: io::Error) -> Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(cause @ rustls::Error::InvalidCertificate(_)) => Error::Denied(cause.to_string()),
         _ => error.into(),
     }
 }
 
-async fn in_time(handshake: impl Future<Output = Result<Link, Error>>) -> Result<Link, Error> {
+async fn with_timeout(handshake: impl Future<Output = Result<Link, Error>>) -> Result<Link, Error> {
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the handshake timed out");
     // Boxed, or its state would be part of every long-lived task that once made a connection.
-    timeout(PATIENCE, Box::pin(handshake)).await.map_err(late)?
+    timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(late)?
 }

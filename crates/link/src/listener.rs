@@ -1,6 +1,6 @@
-//! Accepts connections, and keeps those who have proved nothing from costing much.
+//! Accepts connections, and keeps unauthenticated callers from costing much.
 //!
-//! At most [`MAX_STRANGERS`] handshakes run at once. At that bound the oldest is dropped, but not
+//! At most [`MAX_HANDSHAKES`] handshakes run at once. At that bound the oldest is dropped, but not
 //! before it has had [`GRACE`]: so a thousand idle connections are worked off in a second or two, and
 //! a thousand honest workers that start together wait in the kernel's queue and evict nobody.
 
@@ -18,17 +18,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::security::Security;
 use crate::{Error, Link, handshake};
 
-const MAX_STRANGERS: usize = 256;
+const MAX_HANDSHAKES: usize = 256;
 const GRACE: Duration = Duration::from_millis(250);
 const BACKLOG: u32 = 4096;
-/// A stranger must not be able to fill the log either.
-const BETWEEN_WARNINGS: Duration = Duration::from_secs(1);
+/// An unauthenticated caller must not be able to fill the log either.
+const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A listening socket that yields only connections whose handshake has succeeded.
 pub struct Listener {
     address: SocketAddr,
     admitted: mpsc::Receiver<Link>,
-    doorman: AbortHandle,
+    acceptor: AbortHandle,
 }
 
 impl Listener {
@@ -40,9 +40,9 @@ impl Listener {
         security.check_listening(resolved)?;
         let socket = listen(resolved).map_err(failed)?;
         let address = socket.local_addr()?;
-        let (admit, admitted) = mpsc::channel(MAX_STRANGERS);
-        let doorman = tokio::spawn(guard(socket, Arc::new(security.clone()), admit)).abort_handle();
-        Ok(Self { address, admitted, doorman })
+        let (admit, admitted) = mpsc::channel(MAX_HANDSHAKES);
+        let acceptor = tokio::spawn(accept_loop(socket, Arc::new(security.clone()), admit)).abort_handle();
+        Ok(Self { address, admitted, acceptor })
     }
 
     /// The address that was bound, with its port filled in.
@@ -62,7 +62,7 @@ impl Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        self.doorman.abort();
+        self.acceptor.abort();
     }
 }
 
@@ -73,13 +73,13 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn guard(socket: TcpListener, security: Arc<Security>, admit: mpsc::Sender<Link>) {
+async fn accept_loop(socket: TcpListener, security: Arc<Security>, admit: mpsc::Sender<Link>) {
     let mut handshakes = JoinSet::new();
-    let mut strangers = VecDeque::<(Instant, AbortHandle)>::new();
+    let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
     let mut next_warning = Instant::now();
     loop {
-        strangers.retain(|(_, handshake)| !handshake.is_finished());
-        let full_until = (strangers.len() >= MAX_STRANGERS).then(|| strangers[0].0 + GRACE);
+        pending.retain(|(_, handshake)| !handshake.is_finished());
+        let full_until = (pending.len() >= MAX_HANDSHAKES).then(|| pending[0].0 + GRACE);
         let accept = async {
             if let Some(then) = full_until {
                 sleep_until(then).await;
@@ -92,12 +92,12 @@ async fn guard(socket: TcpListener, security: Arc<Security>, admit: mpsc::Sender
                 Ok((_, Ok(link))) => drop(admit.send(link).await),
                 Ok((peer, Err(error @ (Error::Denied(_) | Error::Malformed(_))))) if Instant::now() >= next_warning => {
                     tracing::warn!(%peer, %error, "refused a connection");
-                    next_warning = Instant::now() + BETWEEN_WARNINGS;
+                    next_warning = Instant::now() + WARNING_INTERVAL;
                 }
                 _ => {}
             },
             accepted = accept => {
-                if let Some((_, oldest)) = strangers.pop_front_if(|_| full_until.is_some()) {
+                if let Some((_, oldest)) = pending.pop_front_if(|_| full_until.is_some()) {
                     oldest.abort();
                 }
                 let Ok((stream, peer)) = accepted else {
@@ -107,7 +107,7 @@ async fn guard(socket: TcpListener, security: Arc<Security>, admit: mpsc::Sender
                 };
                 let security = security.clone();
                 let handshake = async move { (peer, handshake::accept(stream, peer, &security).await) };
-                strangers.push_back((Instant::now(), handshakes.spawn(handshake)));
+                pending.push_back((Instant::now(), handshakes.spawn(handshake)));
             }
         }
     }

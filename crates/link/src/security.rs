@@ -93,7 +93,7 @@ impl Security {
         }
     }
 
-    pub(crate) fn judge(&self, hello: &Hello) -> Welcome {
+    pub(crate) fn authenticate(&self, hello: &Hello) -> Welcome {
         let is_operator = self.token.is_none() || is_same(&self.token, &hello.token);
         let is_worker = is_same(&self.worker_token, &hello.token);
         let why = match (is_operator, is_worker) {

@@ -16,7 +16,7 @@ use crate::metrics::{Observable, scrape};
 
 const MAX_CALLERS: usize = 64;
 const MAX_REQUEST_BYTES: u64 = 8 << 10;
-const PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -52,7 +52,7 @@ async fn serve(listener: TcpListener, node: Endpoints) {
         if let Some(oldest) = callers.pop_front_if(|_| is_full) {
             oldest.abort();
         }
-        callers.push_back(tokio::spawn(tokio::time::timeout(PATIENCE, answer(stream, node.clone()))));
+        callers.push_back(tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, answer(stream, node.clone()))));
     }
 }
 

@@ -5,21 +5,21 @@
 
 pub mod bytes;
 pub mod coordinator;
-mod doors;
-mod folder;
 pub mod host;
 mod http;
+mod listeners;
+mod locked_dir;
 mod messages;
 mod metrics;
 mod planted_bugs;
 pub mod server;
 
-pub use doors::Addresses;
-pub use folder::Folder;
+pub use listeners::Addresses;
+pub use locked_dir::LockedDir;
 
-/// What whoever runs a node wants of it. Wishes only ever move down this list.
+/// The state that a node has been asked to reach. It only ever moves down this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Wish {
+pub enum RunState {
     /// Go on.
     Run,
     /// Let other servers take over, then stop.
@@ -28,10 +28,10 @@ pub enum Wish {
     Stop,
 }
 
-/// Where a node hears what is wanted of it.
-pub type Wishes = tokio::sync::watch::Receiver<Wish>;
+/// Tells a node when it has been asked to hand over or to stop.
+pub type RunStateReceiver = tokio::sync::watch::Receiver<RunState>;
 
-/// Returns once `wishes` has come to `wish`, or gone past it.
-pub async fn wished(wishes: &Wishes, wish: Wish) {
-    let _ = wishes.clone().wait_for(|now| *now >= wish).await;
+/// Returns once `run_state` has come to `target`, or gone past it.
+pub async fn run_state_reaches(run_state: &RunStateReceiver, target: RunState) {
+    let _ = run_state.clone().wait_for(|now| *now >= target).await;
 }

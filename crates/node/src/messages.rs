@@ -1,11 +1,11 @@
 //! What nodes say to each other, on links that have proved [`embank_wire::Role::Node`].
 //!
-//! A server sends a coordinator one [`Join`] and then [`Word`]s, and gets [`News`]. It sends a
-//! peer one [`Introduction`] and then a replica's messages, and gets nothing: replies have their own link.
+//! A server sends a coordinator one [`Join`] and then [`ServerMessage`]s, and gets [`CoordinatorMessage`]. It sends a
+//! peer one [`PeerHello`] and then a replica's messages, and gets nothing: replies have their own link.
 
 use std::sync::Arc;
 
-use embank_placement::{Beacon, ClusterMap, Incarnation, Report};
+use embank_placement::{ClusterMap, HeartbeatAck, Incarnation, Report};
 use embank_rows::ShardId;
 use embank_wire::status::Usage;
 use embank_wire::{ClusterId, ServerId};
@@ -33,26 +33,26 @@ pub(crate) struct Joined {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Word {
+pub(crate) enum ServerMessage {
     Heartbeat(Box<Report>, Usage),
     /// Answers a map that is older than the server's own.
     NewerMap(Arc<ClusterMap>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum News {
+pub(crate) enum CoordinatorMessage {
     /// Answers a [`Join`].
     Joined(Joined),
     /// Answers a [`Join`] that will never succeed.
     Refused(String),
     /// Answers a heartbeat.
-    Beacon(Beacon),
+    HeartbeatAck(HeartbeatAck),
     /// Sent after joining, and at every change.
     Map(Arc<ClusterMap>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Introduction {
+pub(crate) struct PeerHello {
     pub from: ServerId,
     /// Another process may have taken over the address that was dialled.
     pub to: Identity,

@@ -1,4 +1,4 @@
-//! Writes a node's figures as Prometheus metrics, at the moment that they are asked for.
+//! Writes a node's statistics as Prometheus metrics, at the moment that they are asked for.
 
 use std::fmt::{self, Display};
 use std::sync::Arc;
@@ -16,20 +16,20 @@ use crate::host;
 /// What a node shows of itself.
 pub(crate) trait Observable: Send + Sync + 'static {
     /// Writes the node's metrics.
-    fn describe(&self, page: &mut Page) -> fmt::Result;
+    fn describe(&self, page: &mut MetricsPage) -> fmt::Result;
     /// Why the node is not ready, if it is not.
     fn readiness(&self) -> Result<(), String>;
 }
 
 /// One scrape's output. The names of counters get `_total` added.
-pub(crate) struct Page<'a>(DescriptorEncoder<'a>);
+pub(crate) struct MetricsPage<'a>(DescriptorEncoder<'a>);
 
-impl Page<'_> {
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl Figure) -> fmt::Result {
+impl MetricsPage<'_> {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl MetricValue) -> fmt::Result {
         self.single(name, help, &ConstGauge::new(value.float()))
     }
 
-    pub fn counter(&mut self, name: &str, help: &str, value: impl Figure) -> fmt::Result {
+    pub fn counter(&mut self, name: &str, help: &str, value: impl MetricValue) -> fmt::Result {
         self.single(name, help, &ConstCounter::new(value.float()))
     }
 
@@ -60,7 +60,7 @@ impl Page<'_> {
         kind: MetricType,
         (name, help): (&str, &str),
         label: &str,
-        series: impl IntoIterator<Item = (impl Display, impl Figure)>,
+        series: impl IntoIterator<Item = (impl Display, impl MetricValue)>,
     ) -> fmt::Result {
         let mut family = self.0.encode_descriptor(name, help, None, kind)?;
         for (key, value) in series {
@@ -76,22 +76,22 @@ impl Page<'_> {
 }
 
 /// Anything that Prometheus can take for a number.
-pub(crate) trait Figure {
+pub(crate) trait MetricValue {
     fn float(self) -> f64;
 }
 
-macro_rules! figures {
+macro_rules! metric_values {
     ($($number:ty),*) => {
-        $(impl Figure for $number {
+        $(impl MetricValue for $number {
             fn float(self) -> f64 {
                 self as f64
             }
         })*
     };
 }
-figures!(u32, u64, usize, f64);
+metric_values!(u32, u64, usize, f64);
 
-impl Figure for bool {
+impl MetricValue for bool {
     fn float(self) -> f64 {
         self.into()
     }
@@ -115,7 +115,7 @@ struct Scrape(Option<Arc<dyn Observable>>);
 
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let mut page = Page(encoder);
+        let mut page = MetricsPage(encoder);
         page.counter("process_cpu_seconds", "Processor time used.", host::cpu_seconds())?;
         page.gauge("process_resident_memory_bytes", "Memory in use.", host::resident_bytes().unwrap_or(0))?;
         self.0.as_ref().map_or(Ok(()), |node| node.describe(&mut page))

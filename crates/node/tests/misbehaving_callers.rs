@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use embank_link::{Link, Security, SecurityArgs};
-use embank_node::coordinator::{CoordinatorSettings, Founding, Home};
-use embank_node::{Addresses, Wish, coordinator};
+use embank_node::coordinator::{CoordinatorConfig, MapLocation, NewClusterConfig};
+use embank_node::{Addresses, RunState, coordinator};
 use embank_rows::{ShardId, TableId};
 use embank_wire::control::{Answer, Call};
 use embank_wire::{Role, ServerId};
@@ -21,16 +21,16 @@ async fn start_coordinator(folder: &TempDir) -> String {
         worker_token_file: file("worker"),
         ..Default::default()
     };
-    let settings = CoordinatorSettings {
-        home: Home::Folder(folder.path().join("map")),
-        founding: Founding { servers: 2, shards: None, durability: None, failure_timeout: None },
+    let settings = CoordinatorConfig {
+        map_location: MapLocation::Folder(folder.path().join("map")),
+        new_cluster: NewClusterConfig { servers: 2, shards: None, durability: None, failure_timeout: None },
         addresses: Addresses { listen: "127.0.0.1:0".into(), advertise: None, metrics_listen: None },
         security: tokens.load().unwrap(),
     };
     let (tell, address) = oneshot::channel();
     tokio::spawn(async {
-        let (_wish, wishes) = watch::channel(Wish::Run);
-        coordinator::run(settings, wishes, |address| tell.send(address.to_owned()).unwrap()).await
+        let (_target, run_state) = watch::channel(RunState::Run);
+        coordinator::run(settings, run_state, |address| tell.send(address.to_owned()).unwrap()).await
     });
     address.await.unwrap()
 }

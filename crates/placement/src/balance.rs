@@ -9,8 +9,8 @@ use embank_rows::ShardId;
 use embank_wire::ServerId;
 
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
-use crate::report::{Follower, RowsHeld};
-use crate::watch::Watch;
+use crate::monitor::Monitor;
+use crate::report::{FollowerStatus, RowsHeld};
 
 /// How many copies a server sends or takes at once before planned moves wait.
 const COPIES_AT_ONCE: usize = 2;
@@ -37,7 +37,7 @@ impl Load {
                 load.entry(member.server).or_default().copies += 1;
             }
             let learner = placement.learner.map(|learner| learner.member);
-            for target in learner.into_iter().chain(pair.backup.filter(|_| !placement.settled)) {
+            for target in learner.into_iter().chain(pair.backup.filter(|_| !placement.fully_replicated)) {
                 load.entry(pair.primary.server).or_default().copying += 1;
                 load.entry(target.server).or_default().copying += 1;
             }
@@ -68,8 +68,8 @@ impl Load {
 }
 
 /// Places every shard of a new cluster, once enough servers have reported.
-pub(crate) fn found(map: &mut ClusterMap, watch: &Watch) {
-    let servers: Vec<Member> = watch.reports().filter(|r| !r.leaving).map(|report| report.member).collect();
+pub(crate) fn place_initial_shards(map: &mut ClusterMap, monitor: &Monitor) {
+    let servers: Vec<Member> = monitor.reports().filter(|r| !r.leaving).map(|report| report.member).collect();
     let Some(first) = servers.first() else { return };
     let has_two_machines = servers.iter().any(|other| map.are_apart(first.server, other.server));
     if map.shards.iter().any(|placement| placement.newest().is_some())
@@ -95,41 +95,42 @@ pub(crate) fn found(map: &mut ClusterMap, watch: &Watch) {
 }
 
 /// Ends the moves that can end, and starts those that are worth starting.
-pub(crate) fn balance(map: &mut ClusterMap, watch: &Watch) {
+pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
     for shard in (0..map.settings.shards).map(ShardId) {
-        end_move(map, watch, shard);
-        recall_keeper(map, watch, shard);
+        end_move(map, monitor, shard);
+        recall_retiring_replica(map, monitor, shard);
     }
-    while let Some((shard, learner)) = next_move(map, watch) {
+    while let Some((shard, learner)) = next_move(map, monitor) {
         map.shards[shard.0 as usize].learner = Some(learner);
     }
     // One chain at a time: a shard that is changing is no use to the next, which would go the long way round.
     let is_changing = |placement: &Placement| {
-        placement.learner.is_some() || (!placement.settled && placement.members().all(|m| map.is_running(m)))
+        placement.learner.is_some()
+            || (!placement.fully_replicated && placement.members().all(|m| map.is_running(m)))
     };
     if !map.shards.iter().any(is_changing) {
-        for (shard, pair) in next_handovers(map, watch).unwrap_or_default() {
+        for (shard, pair) in next_handovers(map, monitor).unwrap_or_default() {
             let backup = pair.backup.expect("a handover is to a backup");
             map.shards[shard.0 as usize].form(backup, Some(pair.primary));
         }
     }
 }
 
-fn end_move(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
+fn end_move(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
     let (Some(pair), Some(Learner { member, replaces })) = (placement.active, placement.learner) else {
         return;
     };
-    let lead = watch.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
+    let primary_report = monitor.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
     let stays = pair.members().find(|holder| holder.server != replaces);
     if !map.is_running(member)
         || map.servers[&member.server].drained
-        || watch.is_unfit(member)
-        || watch.is_cut(pair.primary, member)
+        || monitor.is_unfit(member)
+        || monitor.is_link_broken(pair.primary, member)
     {
         map.shards[shard.0 as usize].learner = None;
-    } else if lead.is_some_and(|report| report.learner == Some((member, Follower::Level)))
-        && let Some(stays) = stays.filter(|&stays| is_ready(watch, stays, shard, pair))
+    } else if primary_report.is_some_and(|report| report.learner == Some((member, FollowerStatus::CaughtUp)))
+        && let Some(stays) = stays.filter(|&stays| is_ready(monitor, stays, shard, pair))
     {
         map.shards[shard.0 as usize].form(stays, Some(member));
     }
@@ -137,39 +138,39 @@ fn end_move(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
 
 /// A former holder that returns before its successor has the rows needs only the log that it
 /// missed. This is what makes a rolling restart cheap.
-fn recall_keeper(map: &mut ClusterMap, watch: &Watch, shard: ShardId) {
+fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) {
     let placement = map.placement(shard);
     let Some(pair) = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())
     else {
         return;
     };
     let Some(backup) = pair.backup else { return };
-    let Some(log) = watch.replica(backup, shard).filter(|report| report.rows == RowsHeld::Missing) else {
+    let Some(log) = monitor.replica(backup, shard).filter(|report| report.rows == RowsHeld::Missing) else {
         return;
     };
-    let keeper = watch.reports().map(|report| report.member).find(|&member| {
-        watch
+    let retiring = monitor.reports().map(|report| report.member).find(|&member| {
+        monitor
             .replica(member, shard)
             .is_some_and(|kept| kept.rows != RowsHeld::Missing && kept.tip >= log.base)
             && map.are_apart(member.server, pair.primary.server)
             && !map.servers[&member.server].drained
-            && !watch.is_unfit(member)
-            && !watch.is_cut(pair.primary, member)
+            && !monitor.is_unfit(member)
+            && !monitor.is_link_broken(pair.primary, member)
     });
-    map.shards[shard.0 as usize].learner = keeper.map(|member| Learner { member, replaces: backup.server });
+    map.shards[shard.0 as usize].learner = retiring.map(|member| Learner { member, replaces: backup.server });
 }
 
 /// The move that helps most: off a drained server, or from a fuller server to an emptier one.
-fn next_move(map: &ClusterMap, watch: &Watch) -> Option<(ShardId, Learner)> {
+fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let load = Load::of(map);
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
     let is_drained = |member: Member| map.servers[&member.server].drained;
-    let mut targets: Vec<Member> = watch.reports().map(|report| report.member).collect();
-    targets.retain(|&member| watch.is_steady(member) && !is_drained(member) && is_free(member));
+    let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
+    targets.retain(|&member| monitor.is_steady(member) && !is_drained(member) && is_free(member));
     targets.sort_by_key(|member| load.copies(member.server));
 
     let mut moves = Vec::new();
-    for (shard, pair, backup) in calm_shards(map, watch).filter(|(_, pair, _)| is_free(pair.primary)) {
+    for (shard, pair, backup) in stable_shards(map, monitor).filter(|(_, pair, _)| is_free(pair.primary)) {
         for (leaves, stays) in [(backup, pair.primary), (pair.primary, backup)] {
             let fits = |target: &&Member| **target != leaves && map.are_apart(target.server, stays.server);
             let Some(&member) = targets.iter().find(fits) else { continue };
@@ -182,16 +183,16 @@ fn next_move(map: &ClusterMap, watch: &Watch) -> Option<(ShardId, Learner)> {
             }
         }
     }
-    moves.into_iter().max_by_key(|(merit, ..)| *merit).map(|(_, shard, learner)| (shard, learner))
+    moves.into_iter().max_by_key(|(benefit, ..)| *benefit).map(|(_, shard, learner)| (shard, learner))
 }
 
 /// A chain of handovers that takes one primary from a server and gives one to a server with at least
 /// two fewer. Single handovers would not do: they get stuck on counts like 3, 2, 1.
-fn next_handovers(map: &ClusterMap, watch: &Watch) -> Option<Vec<(ShardId, Pair)>> {
+fn next_handovers(map: &ClusterMap, monitor: &Monitor) -> Option<Vec<(ShardId, Pair)>> {
     let load = Load::of(map);
     let mut edges = BTreeMap::<ServerId, Vec<(ShardId, Pair, ServerId)>>::new();
-    for (shard, pair, backup) in calm_shards(map, watch) {
-        if watch.is_steady(backup) && !map.servers[&backup.server].drained {
+    for (shard, pair, backup) in stable_shards(map, monitor) {
+        if monitor.is_steady(backup) && !map.servers[&backup.server].drained {
             edges.entry(pair.primary.server).or_default().push((shard, pair, backup.server));
         }
     }
@@ -215,18 +216,18 @@ fn next_handovers(map: &ClusterMap, watch: &Watch) -> Option<Vec<(ShardId, Pair)
 }
 
 /// The shards with two ready copies and nothing under way, each with its pair and backup.
-fn calm_shards<'a>(
+fn stable_shards<'a>(
     map: &'a ClusterMap,
-    watch: &'a Watch,
+    monitor: &'a Monitor,
 ) -> impl Iterator<Item = (ShardId, Pair, Member)> + 'a {
     map.placements().filter_map(move |(shard, placement)| {
-        let pair = placement.active.filter(|_| placement.settled && placement.learner.is_none())?;
-        let is_calm = pair.members().all(|member| is_ready(watch, member, shard, pair));
-        is_calm.then_some((shard, pair, pair.backup?))
+        let pair = placement.active.filter(|_| placement.fully_replicated && placement.learner.is_none())?;
+        let is_stable = pair.members().all(|member| is_ready(monitor, member, shard, pair));
+        is_stable.then_some((shard, pair, pair.backup?))
     })
 }
 
-fn is_ready(watch: &Watch, holder: Member, shard: ShardId, pair: Pair) -> bool {
-    let report = watch.replica(holder, shard).filter(|report| report.tip.epoch == pair.epoch);
-    report.is_some_and(|report| report.rows == RowsHeld::Ready) && !watch.is_ailing(holder)
+fn is_ready(monitor: &Monitor, holder: Member, shard: ShardId, pair: Pair) -> bool {
+    let report = monitor.replica(holder, shard).filter(|report| report.tip.epoch == pair.epoch);
+    report.is_some_and(|report| report.rows == RowsHeld::Ready) && !monitor.is_unhealthy(holder)
 }

@@ -4,8 +4,8 @@ use embank_rows::{ShardId, TableSpec};
 use embank_wire::{Catalog, Epoch, ServerId, Staleness, TableInfo};
 
 use crate::map::{ClusterMap, Member, Pair, ServerState};
+use crate::monitor::Monitor;
 use crate::report::RowsHeld;
-use crate::watch::Watch;
 
 /// Keeps the map far below the size of value that etcd accepts.
 const MAX_TABLES: usize = 4096;
@@ -22,7 +22,7 @@ pub enum Change {
     ReplaceCatalog(Catalog),
     /// Moves every shard off a server, or with `drained: false` puts it back into service.
     Drain { server: ServerId, drained: bool },
-    /// Restarts a shard that nobody can vouch for from its best remaining copy, in a new history.
+    /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
 }
 
@@ -31,7 +31,7 @@ pub enum Change {
 #[error("{0}")]
 pub struct Refusal(pub String);
 
-pub(crate) fn apply(map: &mut ClusterMap, watch: &Watch, change: &Change) -> Result<(), Refusal> {
+pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Refusal> {
     match change {
         Change::OpenTable { name, spec, staleness } => open_table(&mut map.catalog, name, spec, staleness),
         Change::DropTable { name } => {
@@ -45,7 +45,7 @@ pub(crate) fn apply(map: &mut ClusterMap, watch: &Watch, change: &Change) -> Res
         }
         Change::ReplaceCatalog(catalog) => replace_catalog(&mut map.catalog, catalog),
         Change::Drain { server, drained } => drain(map, *server, *drained),
-        Change::AcceptLoss { shard } => accept_loss(map, watch, *shard),
+        Change::AcceptLoss { shard } => accept_loss(map, monitor, *shard),
     }
 }
 
@@ -105,12 +105,12 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal>
         Some(old) => old.spec == table.spec,
         None => catalog.last_table < table.id && table.id <= next.last_table,
     };
-    let is_lawful = next.history >= catalog.history
+    let is_valid = next.history >= catalog.history
         && next.last_table >= catalog.last_table
         && next.tables.len() <= MAX_TABLES
         && next.tables.is_sorted_by(|one, other| one.id < other.id)
         && next.tables.iter().all(keeps_its_spec);
-    ensure(is_lawful, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
+    ensure(is_valid, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
     for table in &next.tables {
         table.spec.check().and(table.staleness.check()).map_err(|invalid| Refusal(invalid.0))?;
     }
@@ -138,39 +138,40 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Re
 }
 
 /// Whether the shard has no primary, and no running server could become one and get the rows.
-pub(crate) fn is_lost(map: &ClusterMap, watch: &Watch, shard: ShardId) -> bool {
-    let can_get_rows = |member| watch.reports().any(|other| has_rows_for(watch, shard, other.member, member));
+pub(crate) fn is_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> bool {
+    let can_get_rows =
+        |member| monitor.reports().any(|other| has_rows_for(monitor, shard, other.member, member));
     map.placement(shard)
         .active
-        .is_some_and(|pair| !pair.members().any(|member| watch.is_overdue(map, member)))
-        && !watch.eligible(map, shard).into_iter().any(can_get_rows)
+        .is_some_and(|pair| !pair.members().any(|member| monitor.is_overdue(map, member)))
+        && !monitor.eligible(map, shard).into_iter().any(can_get_rows)
 }
 
-/// Whether `keeper` has rows that `primary`'s log carries on from. They may be the same server.
-fn has_rows_for(watch: &Watch, shard: ShardId, keeper: Member, primary: Member) -> bool {
-    let base = watch.replica(primary, shard).map(|log| log.base).unwrap_or_default();
-    let kept = watch.replica(keeper, shard);
-    kept.map_or(keeper == primary, |kept| kept.rows != RowsHeld::Missing && kept.tip >= base)
+/// Whether `retiring` has rows that `primary`'s log carries on from. They may be the same server.
+fn has_rows_for(monitor: &Monitor, shard: ShardId, retiring: Member, primary: Member) -> bool {
+    let base = monitor.replica(primary, shard).map(|log| log.base).unwrap_or_default();
+    let kept = monitor.replica(retiring, shard);
+    kept.map_or(retiring == primary, |kept| kept.rows != RowsHeld::Missing && kept.tip >= base)
 }
 
-fn accept_loss(map: &mut ClusterMap, watch: &Watch, shard: ShardId) -> Result<(), Refusal> {
+fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Refusal> {
     ensure(shard.0 < map.settings.shards, || format!("there is no shard {shard}"))?;
-    ensure(is_lost(map, watch, shard), || {
-        format!("shard {shard} is not lost: a server can vouch for it, or has not been silent for long")
+    ensure(is_lost(map, monitor, shard), || {
+        format!("shard {shard} is not lost: a server holds all of it, or has not been silent for long")
     })?;
-    let copy = |member: &Member| watch.replica(*member, shard);
-    let mut members: Vec<Member> = watch.reports().map(|report| report.member).collect();
+    let copy = |member: &Member| monitor.replica(*member, shard);
+    let mut members: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     members.retain(|&member| map.is_running(member));
     members.sort_by_key(|member| std::cmp::Reverse(copy(member).map(|copy| copy.tip)));
 
     // The newest log that has rows to go with it, its own or a partner's.
     let pair_up = |primary: Member| {
-        let has_rows = has_rows_for(watch, shard, primary, primary);
+        let has_rows = has_rows_for(monitor, shard, primary, primary);
         let backup = members.iter().copied().find(|&other| {
             if has_rows {
                 map.are_apart(primary.server, other.server)
             } else {
-                has_rows_for(watch, shard, other, primary)
+                has_rows_for(monitor, shard, other, primary)
             }
         });
         (has_rows || backup.is_some()).then_some((primary, backup))

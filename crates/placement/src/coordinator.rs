@@ -11,20 +11,20 @@ use embank_wire::{ServerId, Time};
 
 use crate::change::{self, Change, Refusal};
 use crate::map::{ClusterMap, CoordinatorId};
-use crate::report::{Beacon, ReplicaReport, Report};
-use crate::watch::Watch;
+use crate::monitor::Monitor;
+use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::{balance, repair};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
-const MINORITY_PATIENCE: u32 = 10;
+const MINORITY_TIMEOUTS: u32 = 10;
 
-/// Turns servers' reports and operators' wishes into the next map.
+/// Turns servers' reports and operators' changes into the next map.
 #[derive(Debug)]
 pub struct Coordinator {
     id: CoordinatorId,
     map: Arc<ClusterMap>,
     store_reached: Time,
-    watch: Watch,
+    monitor: Monitor,
     /// Since when every server that we hear has found the leader silent.
     unanimous_since: Option<Time>,
 }
@@ -34,7 +34,7 @@ impl Coordinator {
     pub fn new(id: CoordinatorId, map: Arc<ClusterMap>, now: Time) -> Self {
         Self {
             id,
-            watch: Watch::new(map.settings.failure_timeout, now),
+            monitor: Monitor::new(map.settings.failure_timeout, now),
             map,
             store_reached: now,
             unanimous_since: None,
@@ -49,13 +49,13 @@ impl Coordinator {
     /// Lets time pass. Call it every heartbeat at least: a longer gap is taken for a pause of this
     /// process, during which the servers' silence was not their fault.
     pub fn tick(&mut self, now: Time) {
-        self.watch.tick(now);
+        self.monitor.tick(now);
     }
 
-    /// Takes a server's report. Answer it with [`Self::beacon`], and with the map if that is newer.
+    /// Takes a server's report. Answer it with [`Self::heartbeat_ack`], and with the map if that is newer.
     pub fn handle_report(&mut self, now: Time, report: Report) {
         self.tick(now);
-        self.watch.hear(&self.map, report);
+        self.monitor.handle_report(&self.map, report);
     }
 
     /// Takes the result of every load or swap that succeeded. An older map than ours is ignored.
@@ -67,13 +67,16 @@ impl Coordinator {
     }
 
     /// The answer to a report.
-    pub fn beacon(&self, now: Time) -> Beacon {
-        Beacon { coordinator: self.id, able: now < self.store_reached + self.map.settings.failure_timeout }
+    pub fn heartbeat_ack(&self, now: Time) -> HeartbeatAck {
+        HeartbeatAck {
+            coordinator: self.id,
+            reaches_store: now < self.store_reached + self.map.settings.failure_timeout,
+        }
     }
 
     /// Whether a server has seen a newer map than ours. If it lasts, the store has gone back in time.
     pub fn is_behind(&self) -> bool {
-        self.watch.reports().any(|report| report.revision > self.map.revision)
+        self.monitor.reports().any(|report| report.revision > self.map.revision)
     }
 
     /// The map that should replace [`Self::map`], if any.
@@ -84,10 +87,10 @@ impl Coordinator {
         }
         let mut next = ClusterMap::clone(&self.map);
         next.leader = Some(self.id);
-        self.watch.update_servers(&mut next);
-        balance::found(&mut next, &self.watch);
-        repair::repair(&mut next, &self.watch);
-        balance::balance(&mut next, &self.watch);
+        self.monitor.update_servers(&mut next);
+        balance::place_initial_shards(&mut next, &self.monitor);
+        repair::repair(&mut next, &self.monitor);
+        balance::balance(&mut next, &self.monitor);
         self.propose(next)
     }
 
@@ -96,31 +99,31 @@ impl Coordinator {
     pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Refusal> {
         self.tick(now);
         let mut next = ClusterMap::clone(&self.map);
-        change::apply(&mut next, &self.watch, change)?;
+        change::apply(&mut next, &self.monitor, change)?;
         Ok(self.propose(next))
     }
 
     /// What the servers that have reported lately say about their replicas of `shard`.
     pub fn shard_reports(&self, shard: ShardId) -> Vec<(ServerId, ReplicaReport)> {
-        let of = |report: &Report| Some((report.member.server, *self.watch.replica(report.member, shard)?));
-        self.watch.reports().filter_map(of).collect()
+        let of = |report: &Report| Some((report.member.server, *self.monitor.replica(report.member, shard)?));
+        self.monitor.reports().filter_map(of).collect()
     }
 
     /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.
     pub fn is_lost(&self, shard: ShardId) -> bool {
-        change::is_lost(&self.map, &self.watch, shard)
+        change::is_lost(&self.map, &self.monitor, shard)
     }
 
     fn should_lead(&mut self, now: Time) -> bool {
         let Some(leader) = self.map.leader.filter(|&leader| leader != self.id) else { return true };
-        self.watch.stand_by();
-        let against = self.watch.reports().filter(|report| report.silent_leader == Some(leader)).count();
-        let is_unanimous = against > 0 && against == self.watch.reports().count();
+        self.monitor.stand_by();
+        let against = self.monitor.reports().filter(|report| report.silent_leader == Some(leader)).count();
+        let is_unanimous = against > 0 && against == self.monitor.reports().count();
         self.unanimous_since = is_unanimous.then(|| self.unanimous_since.unwrap_or(now));
         // The servers that we cannot hear may be content with the leader, or dead along with it.
-        let patience = self.map.settings.failure_timeout * MINORITY_PATIENCE;
+        let timeout = self.map.settings.failure_timeout * MINORITY_TIMEOUTS;
         2 * against > self.map.servers.len()
-            || self.unanimous_since.is_some_and(|since| now >= since + patience)
+            || self.unanimous_since.is_some_and(|since| now >= since + timeout)
     }
 
     fn propose(&self, mut next: ClusterMap) -> Option<ClusterMap> {

@@ -4,7 +4,7 @@
 //! [`ClusterMap`], which its driver stores by compare-and-swap. Servers obey only stored maps, so a
 //! swap that failed, or whose reply was lost, needs no care: load the map and decide again.
 //!
-//! Safety rests on [`vouch`] alone, and holds however stale the reports are. Everything else here
+//! Safety rests on [`eligibility`] alone, and holds however stale the reports are. Everything else here
 //! is about acting soon and spreading the load. `docs/replication.md` has the argument.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -12,16 +12,16 @@
 mod balance;
 mod change;
 mod coordinator;
+pub mod eligibility;
 mod map;
+mod monitor;
 mod repair;
 mod report;
-pub mod vouch;
-mod watch;
 
 pub use change::{Change, Refusal};
 pub use coordinator::Coordinator;
 pub use map::{
-    ClusterMap, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair, Placement, Position,
-    ServerEntry, ServerState, Settings,
+    ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,
+    Placement, Position, ServerEntry, ServerState,
 };
-pub use report::{Beacon, Follower, ReplicaReport, Report, Reporter, RowsHeld};
+pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, Reporter, RowsHeld};

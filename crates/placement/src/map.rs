@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterMap {
     /// Rises by one with every change.
     pub revision: u64,
-    /// Drawn at random when the cluster is founded, so that folders of another one are refused.
+    /// Drawn at random when the cluster is created, so that folders of another one are refused.
     pub cluster: ClusterId,
-    /// Fixed when the cluster is founded.
-    pub settings: Settings,
+    /// Fixed when the cluster is created.
+    pub settings: ClusterSettings,
     /// The one coordinator that acts on what it sees. The others stand by.
     pub leader: Option<CoordinatorId>,
     /// Every server that has reported and has not been forgotten.
@@ -30,7 +30,7 @@ pub struct ClusterMap {
 
 /// What is fixed for the life of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
+pub struct ClusterSettings {
     /// How many shards there are.
     pub shards: u32,
     /// How many servers to wait for before placing the shards.
@@ -130,7 +130,7 @@ pub struct Placement {
     /// A third copy that catches up in the background, in order to take a holder's place.
     pub learner: Option<Learner>,
     /// Both holders have the rows, so that copies elsewhere may be deleted.
-    pub settled: bool,
+    pub fully_replicated: bool,
     /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
     pub from_scratch: bool,
 }
@@ -155,7 +155,7 @@ pub struct Learner {
     pub replaces: ServerId,
 }
 
-impl Settings {
+impl ClusterSettings {
     /// The defaults for a cluster that starts with `servers` servers.
     pub fn new(shards: u32, servers: u32) -> Self {
         Self {
@@ -180,7 +180,7 @@ impl Settings {
 
 impl ClusterMap {
     /// The map of a cluster that has no servers yet.
-    pub fn new(cluster: ClusterId, settings: Settings) -> Self {
+    pub fn new(cluster: ClusterId, settings: ClusterSettings) -> Self {
         Self {
             revision: 1,
             cluster,
@@ -240,7 +240,7 @@ impl ClusterMap {
     /// The running servers that are known to hold all of `shard`, the primary first.
     pub fn in_sync(&self, shard: ShardId) -> Vec<ServerId> {
         let placement = self.placement(shard);
-        let known = if placement.settled { 2 } else { 1 };
+        let known = if placement.fully_replicated { 2 } else { 1 };
         let holders = placement.active.iter().flat_map(Pair::members).take(known);
         holders.filter(|&member| self.is_running(member)).map(|member| member.server).collect()
     }
@@ -248,7 +248,8 @@ impl ClusterMap {
     /// Whether every shard serves, with all its copies whole.
     pub fn is_redundant(&self) -> bool {
         self.shards.iter().all(|placement| {
-            placement.settled && placement.active.iter().flat_map(Pair::members).all(|m| self.is_running(m))
+            placement.fully_replicated
+                && placement.active.iter().flat_map(Pair::members).all(|m| self.is_running(m))
         })
     }
 
@@ -303,14 +304,14 @@ impl Placement {
         pair.chain(self.learner.map(|learner| learner.member))
     }
 
-    /// Proposes the next epoch. `primary` must be one that [`crate::vouch`] allows.
+    /// Proposes the next epoch. `primary` must be one that [`crate::eligibility`] allows.
     pub fn form(&mut self, primary: Member, backup: Option<Member>) {
         self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
         self.learner = None;
-        (self.settled, self.from_scratch) = (false, false);
+        (self.fully_replicated, self.from_scratch) = (false, false);
     }
 
-    /// Lets the forming epoch commit. Its primary must have reported its backup level.
+    /// Lets the forming epoch commit. Its primary must have reported that its backup has caught up.
     pub fn activate(&mut self) {
         self.active = self.forming.take().or(self.active);
         self.from_scratch = false;

@@ -1,32 +1,32 @@
 //! What cannot wait: activating a formed epoch, and replacing a member that has failed.
 //!
 //! Failover, restart, a wiped disk, a one-way partition and SIGTERM are all one case here: the
-//! shard's pair is in trouble, so every possible pair is priced and the cheapest is proposed.
+//! shard's pair is in trouble, so every possible pair is given a cost and the cheapest is proposed.
 
 use embank_rows::ShardId;
 
 use crate::balance::Load;
 use crate::map::{ClusterMap, Member, Pair};
-use crate::report::{Follower, RowsHeld};
-use crate::watch::Watch;
+use crate::monitor::Monitor;
+use crate::report::{FollowerStatus, RowsHeld};
 
 /// Takes the next urgent step, if any, for every shard.
-pub(crate) fn repair(map: &mut ClusterMap, watch: &Watch) {
+pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
     let mut load = Load::of(map);
     for shard in (0..map.settings.shards).map(ShardId) {
         let index = shard.0 as usize;
         let Some(pair) = map.shards[index].newest() else { continue };
-        let lead = watch.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
-        if lead.is_some_and(|report| report.backup == Some(Follower::Level)) {
+        let primary_report = monitor.replica(pair.primary, shard).filter(|report| report.epoch == pair.epoch);
+        if primary_report.is_some_and(|report| report.backup == Some(FollowerStatus::CaughtUp)) {
             map.shards[index].activate();
         }
         if map.shards[index].forming.is_none()
-            && let Some(rows) = least_rows(watch, shard, pair)
+            && let Some(rows) = least_rows(monitor, shard, pair)
         {
-            map.shards[index].settled = rows != RowsHeld::Missing;
+            map.shards[index].fully_replicated = rows != RowsHeld::Missing;
         }
-        if is_in_trouble(map, watch, shard, pair)
-            && let Some((primary, backup)) = cheapest_pair(map, watch, &load, shard, pair)
+        if needs_repair(map, monitor, shard, pair)
+            && let Some((primary, backup)) = cheapest_pair(map, monitor, &load, shard, pair)
             && (primary, backup) != (pair.primary, pair.backup)
         {
             map.shards[index].form(primary, backup);
@@ -36,25 +36,25 @@ pub(crate) fn repair(map: &mut ClusterMap, watch: &Watch) {
 }
 
 /// The worse of the two members' rows, if both have reported on them.
-fn least_rows(watch: &Watch, shard: ShardId, pair: Pair) -> Option<RowsHeld> {
+fn least_rows(monitor: &Monitor, shard: ShardId, pair: Pair) -> Option<RowsHeld> {
     // An older report may be of the empty replica that it was before it began to take a copy.
-    let rows = |member| watch.replica(member, shard).filter(|r| r.tip.epoch >= pair.epoch).map(|r| r.rows);
+    let rows = |member| monitor.replica(member, shard).filter(|r| r.tip.epoch >= pair.epoch).map(|r| r.rows);
     pair.members().map(rows).min().flatten()
 }
 
-fn is_in_trouble(map: &ClusterMap, watch: &Watch, shard: ShardId, pair: Pair) -> bool {
-    if pair.members().any(|member| watch.is_overdue(map, member)) {
+fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair) -> bool {
+    if pair.members().any(|member| monitor.is_overdue(map, member)) {
         return false;
     }
-    pair.members().any(|member| !map.is_running(member) || watch.is_ailing(member))
+    pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))
         || !map.is_spread(pair)
-        || pair.backup.is_none_or(|backup| watch.is_cut(pair.primary, backup))
-        || watch.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Missing)
+        || pair.backup.is_none_or(|backup| monitor.is_link_broken(pair.primary, backup))
+        || monitor.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Missing)
 }
 
 /// What is wrong with a pair, worst first. The lowest wins.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Price {
+struct Cost {
     cannot_talk: bool,
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
@@ -63,7 +63,7 @@ struct Price {
     no_backup: bool,
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
-    cuts: usize,
+    broken_links: usize,
     /// It may be switched off at any moment, which outweighs any data that it still has.
     backup_drained: bool,
     backup_needs: Needs,
@@ -83,35 +83,36 @@ enum Needs {
 
 fn cheapest_pair(
     map: &ClusterMap,
-    watch: &Watch,
+    monitor: &Monitor,
     load: &Load,
     shard: ShardId,
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
-    let price = |primary: Member, backup: Option<Member>| {
-        let log = watch.replica(primary, shard);
+    let cost = |primary: Member, backup: Option<Member>| {
+        let log = monitor.replica(primary, shard);
         let rows = log.map_or(RowsHeld::Ready, |report| report.rows);
         let base = log.map(|report| report.base).unwrap_or_default();
-        let copy = backup.and_then(|backup| watch.replica(backup, shard));
+        let copy = backup.and_then(|backup| monitor.replica(backup, shard));
         let backup_needs = match copy.filter(|copy| copy.tip >= base && copy.tip.index.0 > 0) {
             Some(copy) if copy.rows != RowsHeld::Missing => Needs::Log,
             Some(_) => Needs::Rows,
             None => Needs::Everything,
         };
         let is_possible = match backup {
-            // It acknowledges nothing, so it may share a machine with the keeper that it needs.
+            // It acknowledges nothing, so it may share a machine with the retiring replica that it needs.
             Some(backup) if rows == RowsHeld::Missing => backup != primary && backup_needs == Needs::Log,
             Some(backup) => map.are_apart(primary.server, backup.server),
             None => rows != RowsHeld::Missing && map.settings.min_copies < 2,
         };
-        is_possible.then(|| Price {
-            cannot_talk: backup.is_some_and(|backup| watch.is_cut(primary, backup)),
+        is_possible.then(|| Cost {
+            cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
-            primary_unfit: watch.is_unfit(primary),
-            backup_unfit: backup.is_some_and(|backup| watch.is_unfit(backup)),
+            primary_unfit: monitor.is_unfit(primary),
+            backup_unfit: backup.is_some_and(|backup| monitor.is_unfit(backup)),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
-            cuts: watch.cuts_of(primary) + backup.map_or(0, |backup| watch.cuts_of(backup)),
+            broken_links: monitor.broken_links_of(primary)
+                + backup.map_or(0, |backup| monitor.broken_links_of(backup)),
             backup_needs,
             backup_drained: backup.is_some_and(|backup| map.servers[&backup.server].drained),
             moves_primary: primary != current.primary,
@@ -120,11 +121,11 @@ fn cheapest_pair(
             backup_machine_load: backup.map_or(0, |backup| load.on_machine(backup.server)),
         })
     };
-    let backups = || watch.reports().map(|report| Some(report.member)).chain([None]);
+    let backups = || monitor.reports().map(|report| Some(report.member)).chain([None]);
     let pairs =
-        watch.eligible(map, shard).into_iter().flat_map(|primary| backups().map(move |b| (primary, b)));
+        monitor.eligible(map, shard).into_iter().flat_map(|primary| backups().map(move |b| (primary, b)));
     pairs
-        .filter_map(|(primary, backup)| Some((price(primary, backup)?, (primary, backup))))
+        .filter_map(|(primary, backup)| Some((cost(primary, backup)?, (primary, backup))))
         .min()
         .map(|best| best.1)
 }

@@ -4,7 +4,7 @@ use embank_rows::ShardId;
 use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::map::{ClusterMap, Contact, CoordinatorId, Member, Pair, Position, Settings};
+use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair, Position};
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,9 +47,9 @@ pub struct ReplicaReport {
     /// A sync has been outstanding for too long.
     pub disk_stalled: bool,
     /// From a primary: how its backup is doing. With no backup, whether its own log is ready.
-    pub backup: Option<Follower>,
+    pub backup: Option<FollowerStatus>,
     /// From a primary: how its learner is doing.
-    pub learner: Option<(Member, Follower)>,
+    pub learner: Option<(Member, FollowerStatus)>,
 }
 
 /// How much of a shard's rows a replica has.
@@ -65,29 +65,29 @@ pub enum RowsHeld {
 
 /// A primary's opinion of its backup or learner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Follower {
+pub enum FollowerStatus {
     /// It is catching up.
     Behind,
     /// A backup has logged this epoch's first entry; a learner has the rows and keeps up with the log.
-    Level,
+    CaughtUp,
     /// It does not answer, or does not get anywhere.
     Stalled,
 }
 
 /// A coordinator's answer to a report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Beacon {
+pub struct HeartbeatAck {
     /// Who answers.
     pub coordinator: CoordinatorId,
     /// It has lately reached the store that holds the map.
-    pub able: bool,
+    pub reaches_store: bool,
 }
 
 /// Decides when a server reports, and which maps it obeys.
 #[derive(Debug)]
 pub struct Reporter {
     last: Report,
-    settings: Settings,
+    settings: ClusterSettings,
     leader: Option<CoordinatorId>,
     leader_heard: Time,
     /// No shard depends on an earlier run of this server any more.
@@ -112,7 +112,7 @@ impl Reporter {
         };
         Self {
             last,
-            settings: Settings::new(0, 0),
+            settings: ClusterSettings::new(0, 0),
             leader: None,
             leader_heard: Time::default(),
             has_succeeded: false,
@@ -121,8 +121,8 @@ impl Reporter {
     }
 
     /// Notes that a coordinator answered.
-    pub fn handle_beacon(&mut self, now: Time, beacon: Beacon) {
-        if beacon.able && self.leader == Some(beacon.coordinator) {
+    pub fn handle_heartbeat_ack(&mut self, now: Time, heartbeat_ack: HeartbeatAck) {
+        if heartbeat_ack.reaches_store && self.leader == Some(heartbeat_ack.coordinator) {
             self.leader_heard = now;
         }
     }
@@ -166,7 +166,7 @@ impl Reporter {
 
     /// The report for every coordinator, if one is due or a replica has news.
     pub fn poll_report(&mut self, now: Time, replicas: Vec<ReplicaReport>) -> Option<Report> {
-        let has_news = !replicas.iter().map(gist).eq(self.last.replicas.iter().map(gist));
+        let has_news = !replicas.iter().map(summary).eq(self.last.replicas.iter().map(summary));
         if !has_news && now < self.next_wake() {
             return None;
         }
@@ -187,12 +187,12 @@ impl Reporter {
 impl ReplicaReport {
     /// Whether it should go to the coordinators at once, if `before` was the last that did.
     pub fn is_news_since(&self, before: &Self) -> bool {
-        gist(self) != gist(before)
+        summary(self) != summary(before)
     }
 }
 
 /// The part of a report that a coordinator may be waiting for: all but the log's steady growth.
-fn gist(report: &ReplicaReport) -> impl PartialEq + use<> {
+fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, .. } = *report;
     (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner)
 }

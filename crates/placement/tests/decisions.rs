@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{
-    Change, ClusterMap, Contact, Coordinator, CoordinatorId, Follower, Incarnation, Member, Position,
-    ReplicaReport, Report, Reporter, RowsHeld, ServerState, Settings,
+    Change, ClusterMap, ClusterSettings, Contact, Coordinator, CoordinatorId, FollowerStatus, Incarnation,
+    Member, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableSpec};
 use embank_wire::{ClusterId, LogIndex, ServerId, Staleness, Time};
@@ -25,7 +25,7 @@ fn member(server: u32) -> Member {
 
 impl Cluster {
     fn new(shards: u32, servers: u32, per_machine: u32) -> Self {
-        let map = Arc::new(ClusterMap::new(ClusterId(1), Settings::new(shards, servers)));
+        let map = Arc::new(ClusterMap::new(ClusterId(1), ClusterSettings::new(shards, servers)));
         let servers = (0..servers).map(|server| (server, server / per_machine)).collect();
         let mut cluster = Self {
             coordinator: Coordinator::new(CoordinatorId(1), map, Time(0)),
@@ -68,8 +68,11 @@ impl Cluster {
                 committed: Position::default(),
                 rows: RowsHeld::Ready,
                 disk_stalled: false,
-                backup: leads.then_some(Follower::Level),
-                learner: placement.learner.filter(|_| leads).map(|learner| (learner.member, Follower::Level)),
+                backup: leads.then_some(FollowerStatus::CaughtUp),
+                learner: placement
+                    .learner
+                    .filter(|_| leads)
+                    .map(|learner| (learner.member, FollowerStatus::CaughtUp)),
             }
         });
         Report {

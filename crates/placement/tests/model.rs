@@ -4,7 +4,7 @@
 //! their logs and leases. Any eligible pair may be proposed at any time, so no failure detector is
 //! trusted; servers hear of maps late or never; and one report may be arbitrarily old.
 
-use embank_placement::vouch::{Witness, eligible};
+use embank_placement::eligibility::{Candidate, eligible};
 use embank_placement::{Durability, Incarnation, Member, Pair, Placement, Position};
 use embank_wire::{Epoch, LogIndex, ServerId};
 use stateright::{Checker, Model, Property};
@@ -31,7 +31,7 @@ struct State {
     committed: Vec<u8>,
     is_forked: bool,
     /// A report that is still on its way.
-    old_report: Option<Witness>,
+    old_report: Option<Candidate>,
     pushes: u8,
     restarts: u8,
     harmed_disks: u8,
@@ -82,16 +82,16 @@ impl State {
         }
     }
 
-    fn report(&self, server: usize) -> Witness {
+    fn report(&self, server: usize) -> Candidate {
         let Server { ref log, has_seen_map, .. } = self.servers[server];
         let tip = Position {
             epoch: Epoch(log.last().copied().unwrap_or(0).into()),
             index: LogIndex(log.len() as u64),
         };
-        Witness { member: self.member(server), tip, clean_start: false, has_seen_map }
+        Candidate { member: self.member(server), tip, clean_start: false, has_seen_map }
     }
 
-    fn witnesses(&self, old: Option<Witness>) -> [Witness; SERVERS] {
+    fn candidates(&self, old: Option<Candidate>) -> [Candidate; SERVERS] {
         std::array::from_fn(|at| {
             old.filter(|old| old.member.server.0 as usize == at).unwrap_or(self.report(at))
         })
@@ -143,10 +143,11 @@ impl Model for Protocol {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.placement.epoch().0 < self.epochs {
-            for witnesses in [state.witnesses(None), state.witnesses(state.old_report)] {
-                for primary in eligible(&state.placement, Durability::Disk, Position::default(), &witnesses) {
+            for candidates in [state.candidates(None), state.candidates(state.old_report)] {
+                for primary in eligible(&state.placement, Durability::Disk, Position::default(), &candidates)
+                {
                     let backups =
-                        witnesses.iter().map(|w| w.member).filter(|other| other.server != primary.server);
+                        candidates.iter().map(|w| w.member).filter(|other| other.server != primary.server);
                     actions.extend(backups.map(|backup| Action::Form { primary, backup }));
                 }
             }

@@ -5,7 +5,7 @@ use embank_wire::{History, Refusal, Reply, ReplyBody, Subject, Target};
 use crate::interface::{ConnectionId, Outbox, Output};
 
 /// How many failure timeouts a request is held for.
-pub(crate) const HOLD_PATIENCE: u32 = 2;
+pub(crate) const HOLD_TIMEOUTS: u32 = 2;
 
 /// Whom an answer is for.
 #[derive(Clone, Copy)]

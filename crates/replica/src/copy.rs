@@ -75,7 +75,7 @@ impl Copier {
         // The follower's log starts at some committed entry, and must cover the whole scan.
         let earliest = *self.earliest.get_or_insert(core.log.committed);
         if self.attempt.is_none()
-            && shard.is_settled()
+            && shard.is_consistent()
             && shard.applied() >= earliest
             && !self.has_failed(core)
         {

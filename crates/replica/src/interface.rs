@@ -11,11 +11,11 @@ use crate::message::{Message, PeerMessage};
 
 /// A replica's bounds and paces. They may differ between servers.
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct ReplicaConfig {
     /// Writes wait while this much of the log is uncommitted. Also the most applied in one go.
     pub uncommitted_bytes: usize,
     /// How long the pushes of many writers may wait, to share a sync and a message to the backup.
-    pub gather: Duration,
+    pub group_commit_delay: Duration,
     /// Requests that cannot be handled yet are refused as busy beyond this.
     pub held_bytes: usize,
     /// The most log sent to one follower and not yet on its disk.
@@ -34,11 +34,11 @@ pub struct Config {
     pub writer_expiry: Duration,
 }
 
-impl Default for Config {
+impl Default for ReplicaConfig {
     fn default() -> Self {
         Self {
             uncommitted_bytes: 32 << 20,
-            gather: Duration::from_millis(4),
+            group_commit_delay: Duration::from_millis(4),
             held_bytes: 64 << 20,
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
@@ -72,7 +72,7 @@ pub enum Output {
 
 /// Counts since the replica started, and its present backlogs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stats {
+pub struct ReplicaStats {
     /// Reads answered.
     pub reads: u64,
     /// Rows in those reads.
@@ -112,7 +112,7 @@ pub struct Stats {
 pub(crate) struct Outbox {
     pub shard: ShardId,
     pub outputs: VecDeque<Output>,
-    pub stats: Stats,
+    pub stats: ReplicaStats,
 }
 
 impl Outbox {

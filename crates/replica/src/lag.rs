@@ -1,4 +1,4 @@
-//! Whether a follower keeps up, and the brake on writes that makes sure that it will.
+//! Whether a follower keeps up, and the throttle on writes that makes sure that it will.
 //!
 //! Commits wait only for the backup to *save* the log. So a learner could chase the log for ever, and
 //! so could a backup that replays it, which would make the next failover arbitrarily long. A follower
@@ -10,7 +10,7 @@ use crate::Core;
 use crate::message::Ack;
 
 /// How many failure timeouts a follower may lag before writes are slowed for it.
-const PATIENCE: u32 = 5;
+const LAG_TIMEOUTS: u32 = 5;
 
 pub(crate) struct Lag {
     reached: LogIndex,
@@ -19,8 +19,8 @@ pub(crate) struct Lag {
     goal: LogIndex,
     due: Time,
     behind_since: Option<Time>,
-    /// The log's tip, and how far the follower was, when the brake went on.
-    brake: Option<(LogIndex, LogIndex)>,
+    /// The log's tip, and how far the follower was, when throttling began.
+    throttle: Option<(LogIndex, LogIndex)>,
 }
 
 impl Lag {
@@ -30,24 +30,24 @@ impl Lag {
             goal: core.log.committed,
             due: core.now,
             behind_since: Some(core.now),
-            brake: None,
+            throttle: None,
         }
     }
 
     pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
         if ack.reached < std::mem::replace(&mut self.reached, ack.reached) {
             // It has got its rows, and starts to replay.
-            self.brake = None;
+            self.throttle = None;
         }
         if ack.stamp.is_none_or(|stamp| stamp.sent < self.due) {
             return;
         }
         if ack.reached >= self.goal {
-            (self.behind_since, self.brake) = (None, None);
+            (self.behind_since, self.throttle) = (None, None);
         } else if core.now
-            >= *self.behind_since.get_or_insert(core.now) + core.settings.failure_timeout * PATIENCE
+            >= *self.behind_since.get_or_insert(core.now) + core.settings.failure_timeout * LAG_TIMEOUTS
         {
-            self.brake.get_or_insert((core.log.tip(), ack.reached));
+            self.throttle.get_or_insert((core.log.tip(), ack.reached));
         }
         (self.goal, self.due) = (core.log.committed, core.now + core.settings.heartbeat());
     }
@@ -56,7 +56,8 @@ impl Lag {
         self.behind_since.is_none()
     }
 
-    pub fn holds_back_writes(&self, core: &Core) -> bool {
-        self.brake.is_some_and(|(tip, reached)| 2 * (core.log.tip().0 - tip.0) > self.reached.0 - reached.0)
+    pub fn throttles_writes(&self, core: &Core) -> bool {
+        self.throttle
+            .is_some_and(|(tip, reached)| 2 * (core.log.tip().0 - tip.0) > self.reached.0 - reached.0)
     }
 }

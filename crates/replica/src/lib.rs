@@ -11,40 +11,40 @@
 
 mod caller;
 mod copy;
-mod follow;
+mod follower;
 mod interface;
 mod lag;
-mod lead;
 mod log;
 mod message;
+mod outline;
 mod planted_bugs;
+mod primary;
 mod progress;
 mod queue;
 mod reads;
-mod serve;
-mod shape;
+mod service;
 mod state;
 mod writes;
 
-use embank_placement::{ClusterMap, Member, Position, ReplicaReport, RowsHeld, Settings};
+use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
 use embank_wire::{Epoch, Refusal, Request, ServerId, Time};
 
 use crate::caller::Caller;
-use crate::follow::Follow;
+use crate::follower::Follower;
 use crate::interface::Outbox;
-pub use crate::interface::{Config, ConnectionId, Output, Stats};
-use crate::lead::Lead;
+pub use crate::interface::{ConnectionId, Output, ReplicaConfig, ReplicaStats};
 use crate::log::Log;
 use crate::message::Message;
-pub use crate::message::{PeerMessage, Room};
-use crate::serve::Service;
-use crate::state::State;
+pub use crate::message::{Headroom, PeerMessage};
+use crate::primary::Primary;
+use crate::service::WorkerService;
+use crate::state::AppliedState;
 
 /// How many failure timeouts a sync may take before the disk counts as stalled.
-const DISK_PATIENCE: u32 = 8;
+const DISK_TIMEOUTS: u32 = 8;
 
 /// One server's copy of one shard.
 ///
@@ -60,21 +60,21 @@ pub struct Replica {
 enum Role {
     /// The map does not name it. It keeps its data, which may yet be needed.
     Idle,
-    Follow(Follow),
-    Lead(Box<Lead>, Box<Service>),
+    Follower(Follower),
+    Primary(Box<Primary>, Box<WorkerService>),
 }
 
 /// What a replica has in every role.
 struct Core {
     me: Member,
-    config: Config,
-    settings: Settings,
-    room: Room,
+    config: ReplicaConfig,
+    settings: ClusterSettings,
+    headroom: Headroom,
     log: Log,
-    state: State,
+    state: AppliedState,
     out: Outbox,
     /// The epoch of the last lease that we granted, and when that ends.
-    grant: Option<(Epoch, Time)>,
+    granted_lease: Option<(Epoch, Time)>,
     /// How many reads have arrived.
     reads: u64,
     /// Numbers sessions and copies.
@@ -88,22 +88,23 @@ impl Replica {
     pub fn new(
         shard: embank_shard::ShardConfig,
         me: Member,
-        config: Config,
+        config: ReplicaConfig,
         found: Recovered,
         now: Time,
     ) -> Self {
-        let mut out = Outbox { shard: shard.shard, outputs: Default::default(), stats: Stats::default() };
-        let (log, state) = (Log::new(&found), State::new(shard, &found, &mut out));
-        let (settings, room) = (Settings::new(0, 0), Room::AMPLE);
+        let mut out =
+            Outbox { shard: shard.shard, outputs: Default::default(), stats: ReplicaStats::default() };
+        let (log, state) = (Log::new(&found), AppliedState::new(shard, &found, &mut out));
+        let (settings, headroom) = (ClusterSettings::new(0, 0), Headroom::AMPLE);
         let core = Core {
             me,
             config,
             settings,
-            room,
+            headroom,
             log,
             state,
             out,
-            grant: None,
+            granted_lease: None,
             reads: 0,
             serial: 0,
             now,
@@ -118,45 +119,47 @@ impl Replica {
         (core.now, core.settings) = (now, map.settings);
         let Some(placement) = map.shards.get(core.out.shard.0 as usize) else { return };
         let Some(pair) = placement.newest() else { return };
-        if pair.epoch < self.epoch.max(core.log.shape.tip.epoch) {
+        if pair.epoch < self.epoch.max(core.log.outline.tip.epoch) {
             return;
         }
         self.epoch = pair.epoch;
 
-        let (leads, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
+        let (is_primary, is_backup) = (pair.primary == core.me, pair.backup == Some(core.me));
         let follows = is_backup || placement.learner.is_some_and(|learner| learner.member == core.me);
         let mut service = None;
         match std::mem::replace(&mut self.role, Role::Idle) {
-            Role::Lead(lead, kept) if lead.epoch == pair.epoch => self.role = Role::Lead(lead, kept),
-            Role::Follow(follow) if follow.epoch == pair.epoch => self.role = Role::Follow(follow),
-            Role::Lead(lead, kept) => {
-                lead.resign(core);
+            Role::Primary(primary, kept) if primary.epoch == pair.epoch => {
+                self.role = Role::Primary(primary, kept)
+            }
+            Role::Follower(follower) if follower.epoch == pair.epoch => self.role = Role::Follower(follower),
+            Role::Primary(primary, kept) => {
+                primary.resign(core);
                 service = Some(kept);
             }
-            Role::Follow(_) => core.state.forget_primary(&mut core.out),
+            Role::Follower(_) => core.state.forget_primary(&mut core.out),
             Role::Idle => {}
         }
-        if leads && matches!(self.role, Role::Idle) {
+        if is_primary && matches!(self.role, Role::Idle) {
             if placement.from_scratch {
                 core.start_after(Position::default());
             }
-            let service = service.take().unwrap_or_else(|| Box::new(Service::new(map)));
-            self.role = Role::Lead(Box::new(Lead::new(pair, map.is_spread(pair), core)), service);
+            let service = service.take().unwrap_or_else(|| Box::new(WorkerService::new(map)));
+            self.role = Role::Primary(Box::new(Primary::new(pair, map.is_spread(pair), core)), service);
         }
         if let Some(service) = service {
             service.resign(&mut core.out);
         }
         match &mut self.role {
-            Role::Lead(lead, service) => {
-                lead.obey(placement.forming.is_none(), placement.learner, core);
-                service.obey(map);
+            Role::Primary(primary, service) => {
+                primary.handle_map(placement.forming.is_none(), placement.learner, core);
+                service.handle_map(map);
             }
             Role::Idle if follows => {
-                self.role = Role::Follow(Follow::new(pair.epoch, pair.primary.server, is_backup))
+                self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_backup))
             }
-            Role::Idle | Role::Follow(_) => {}
+            Role::Idle | Role::Follower(_) => {}
         }
-        if placement.settled && !map.names(core.out.shard, core.me.server) {
+        if placement.fully_replicated && !map.names(core.out.shard, core.me.server) {
             core.out.push(Output::Retire);
         }
     }
@@ -165,7 +168,7 @@ impl Replica {
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.core.now = now;
         match &mut self.role {
-            Role::Lead(_, service) => service.take_request(from, request, &mut self.core),
+            Role::Primary(_, service) => service.take_request(from, request, &mut self.core),
             _ => self.core.out.push(Output::Reply(from, request.refuse(Refusal::NotPrimary))),
         }
     }
@@ -175,7 +178,9 @@ impl Replica {
     pub fn submit(&mut self, now: Time, ticket: u64, entry: LogEntry) {
         self.core.now = now;
         match &mut self.role {
-            Role::Lead(_, service) => service.take_write(Caller::Operator { ticket }, entry, &mut self.core),
+            Role::Primary(_, service) => {
+                service.take_write(Caller::Operator { ticket }, entry, &mut self.core)
+            }
             _ => self.core.out.push(Output::Submitted(ticket, Err(Refusal::NotPrimary))),
         }
     }
@@ -191,10 +196,14 @@ impl Replica {
         let core = &mut self.core;
         core.now = now;
         match (&mut self.role, message) {
-            (_, Message::Release) => core.grant = core.grant.filter(|&(granted, _)| granted != epoch),
-            (Role::Lead(lead, _), message) if lead.epoch == epoch => lead.handle(from, message, core),
-            (Role::Follow(follow), message) if (follow.epoch, follow.primary) == (epoch, from) => {
-                follow.handle(message, core);
+            (_, Message::Release) => {
+                core.granted_lease = core.granted_lease.filter(|&(granted, _)| granted != epoch)
+            }
+            (Role::Primary(primary, _), message) if primary.epoch == epoch => {
+                primary.handle(from, message, core)
+            }
+            (Role::Follower(follower), message) if (follower.epoch, follower.primary) == (epoch, from) => {
+                follower.handle(message, core);
             }
             _ => {}
         }
@@ -208,17 +217,17 @@ impl Replica {
             Completion::Synced { ticket } => core.log.handle_synced(ticket),
             Completion::Records { from, records } => {
                 core.state.cursor.handle_records(from, &records);
-                if let Role::Lead(lead, _) = &mut self.role {
-                    lead.followers().for_each(|progress| progress.cursor.handle_records(from, &records));
+                if let Role::Primary(primary, _) = &mut self.role {
+                    primary.followers().for_each(|progress| progress.cursor.handle_records(from, &records));
                 }
             }
             segment => core.state.handle_segment(now, segment, &core.log, &mut core.out),
         }
     }
 
-    /// Says whether the server has room for more.
-    pub fn set_room(&mut self, room: Room) {
-        self.core.room = room;
+    /// Says whether the server has memory and disk to spare.
+    pub fn set_headroom(&mut self, headroom: Headroom) {
+        self.core.headroom = headroom;
     }
 
     /// Does all that the inputs so far allow. Call it after each burst of them, and at
@@ -229,29 +238,29 @@ impl Replica {
         let mut unneeded = core.log.tip();
         match &mut self.role {
             Role::Idle => core.apply(),
-            Role::Follow(follow) => {
+            Role::Follower(follower) => {
                 core.flush();
-                if follow.yields_to_disk(core) {
+                if follower.yields_to_disk(core) {
                     core.wake_by(now)
                 } else {
                     core.apply()
                 }
-                follow.advance(core);
+                follower.advance(core);
             }
-            Role::Lead(lead, service) => {
-                lead.commit(core);
+            Role::Primary(primary, service) => {
+                primary.commit(core);
                 core.apply();
-                service.advance(lead, core);
-                lead.replicate(service.reads_waiting(), core);
+                service.advance(primary, core);
+                primary.replicate(service.reads_waiting(), core);
                 let saved = core.log.saved;
                 core.flush();
                 if core.log.saved > saved {
                     core.wake_by(now);
                 }
-                unneeded = lead.sent_to_all(core);
+                unneeded = primary.sent_to_all(core);
             }
         }
-        if let Some(at) = core.state.save(now, &mut core.log, &core.config, core.room, &mut core.out) {
+        if let Some(at) = core.state.save(now, &mut core.log, &core.config, core.headroom, &mut core.out) {
             core.wake_by(at);
         }
         core.log.trim(unneeded.min(core.state.segment()), &mut core.out);
@@ -272,29 +281,36 @@ impl Replica {
     /// What to tell the coordinators.
     pub fn report(&self) -> ReplicaReport {
         let Core { log, state, now, settings, .. } = &self.core;
-        let verdicts =
-            if let Role::Lead(lead, _) = &self.role { Some(lead.verdicts(&self.core)) } else { None };
+        let follower_statuses = if let Role::Primary(primary, _) = &self.role {
+            Some(primary.follower_statuses(&self.core))
+        } else {
+            None
+        };
         ReplicaReport {
             shard: self.core.out.shard,
             epoch: self.epoch,
-            base: log.shape.base,
-            tip: log.shape.tip,
+            base: log.outline.base,
+            tip: log.outline.tip,
             committed: log.position(log.committed),
             rows: state.held(),
             disk_stalled: log
                 .syncing_since()
-                .is_some_and(|at| *now >= at + settings.failure_timeout * DISK_PATIENCE),
-            backup: verdicts.map(|verdicts| verdicts.0),
-            learner: verdicts.and_then(|verdicts| verdicts.1),
+                .is_some_and(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
+            backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
+            learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }
 
     /// For metrics.
-    pub fn stats(&self) -> Stats {
+    pub fn stats(&self) -> ReplicaStats {
         let log = &self.core.log;
-        Stats {
+        ReplicaStats {
             bytes_logged: log.appended_bytes,
-            held_bytes: if let Role::Lead(_, service) = &self.role { service.held_bytes() as u64 } else { 0 },
+            held_bytes: if let Role::Primary(_, service) = &self.role {
+                service.held_bytes() as u64
+            } else {
+                0
+            },
             unapplied_entries: log.tip().0 - self.shard().map_or(log.base(), Shard::applied).0,
             ..self.core.out.stats
         }
@@ -302,7 +318,7 @@ impl Replica {
 
     /// Whether it is the primary, has its lease, and holds all that was acknowledged.
     pub fn is_serving(&self) -> bool {
-        matches!(&self.role, Role::Lead(lead, _) if lead.is_open(&self.core) && lead.has_lease(&self.core))
+        matches!(&self.role, Role::Primary(primary, _) if primary.is_open(&self.core) && primary.has_lease(&self.core))
     }
 
     /// The applied state, if the rows are in memory.

@@ -10,8 +10,8 @@ use embank_placement::{Durability, Position};
 use embank_store::{Command, Record, Recovered};
 use embank_wire::{Epoch, LogIndex, Time};
 
-use crate::interface::{Config, Outbox};
-use crate::shape::Shape;
+use crate::interface::{Outbox, ReplicaConfig};
+use crate::outline::LogOutline;
 
 /// With durability "memory": how often the log is synced all the same.
 const LAZY_SYNC: Duration = Duration::from_millis(200);
@@ -22,7 +22,7 @@ const RECORD_OVERHEAD: usize = 64;
 
 #[derive(Debug)]
 pub(crate) struct Log {
-    pub shape: Shape,
+    pub outline: LogOutline,
     /// Entries up to here are on this replica's disk, or in its memory if that is all that is asked.
     pub saved: LogIndex,
     /// Entries up to here will never be removed, unless an operator accepts a loss.
@@ -50,7 +50,7 @@ struct Sync {
     asked: Time,
 }
 
-pub(crate) fn weight(record: &Record) -> usize {
+pub(crate) fn record_bytes(record: &Record) -> usize {
     record.payload.len() + RECORD_OVERHEAD
 }
 
@@ -61,7 +61,7 @@ impl Log {
         let starts =
             found.epochs.iter().copied().map(position).filter(|start| start.epoch > base.epoch).collect();
         Self {
-            shape: Shape { base, starts, tip },
+            outline: LogOutline { base, starts, tip },
             saved: tip.index,
             committed: found.committed,
             anchor: base.index,
@@ -76,16 +76,16 @@ impl Log {
     }
 
     pub fn tip(&self) -> LogIndex {
-        self.shape.tip.index
+        self.outline.tip.index
     }
 
     pub fn base(&self) -> LogIndex {
-        self.shape.base.index
+        self.outline.base.index
     }
 
     /// Panics if the log does not reach `index`.
     pub fn position(&self, index: LogIndex) -> Position {
-        self.shape.position(index).unwrap_or_else(|| panic!("entry {index} is outside {:?}", self.shape))
+        self.outline.position(index).unwrap_or_else(|| panic!("entry {index} is outside {:?}", self.outline))
     }
 
     /// Whether the log from `index` on can be read without the disk.
@@ -94,9 +94,9 @@ impl Log {
     }
 
     pub fn append(&mut self, record: Record) {
-        self.shape.extend(Position { epoch: record.epoch, index: record.index });
-        self.appended_bytes += weight(&record) as u64;
-        self.recent_bytes += weight(&record);
+        self.outline.extend(Position { epoch: record.epoch, index: record.index });
+        self.appended_bytes += record_bytes(&record) as u64;
+        self.recent_bytes += record_bytes(&record);
         self.recent.push_back(record);
         self.unwritten += 1;
     }
@@ -147,7 +147,7 @@ impl Log {
         assert!(tip.index >= self.committed, "committed entries cannot be undone");
         self.write(out);
         out.disk(Command::Truncate { after: tip.index });
-        self.shape.cut_after(tip);
+        self.outline.cut_after(tip);
         self.forget_after(tip.index);
     }
 
@@ -155,14 +155,14 @@ impl Log {
     pub fn reset(&mut self, base: Position, out: &mut Outbox) {
         self.write(out);
         out.disk(Command::Reset { after: (base.epoch, base.index) });
-        self.shape = Shape::empty_after(base);
+        self.outline = LogOutline::empty_after(base);
         self.forget_after(LogIndex(0));
         (self.saved, self.committed, self.anchor) = (base.index, base.index, base.index);
     }
 
     fn forget_after(&mut self, index: LogIndex) {
         while let Some(record) = self.recent.pop_back_if(|record| record.index > index) {
-            self.recent_bytes -= weight(&record);
+            self.recent_bytes -= record_bytes(&record);
         }
         self.saved = self.saved.min(index);
         for sync in &mut self.syncs {
@@ -174,7 +174,7 @@ impl Log {
     pub fn trim(&mut self, through: LogIndex, out: &mut Outbox) {
         let through = through.min(self.anchor);
         if through > self.base() {
-            self.shape.cut_through(self.position(through));
+            self.outline.cut_through(self.position(through));
             out.disk(Command::Trim { through });
         }
     }
@@ -185,22 +185,28 @@ impl Log {
             && let Some(record) =
                 self.recent.pop_front_if(|r| r.index <= unneeded || self.recent_bytes > max_bytes)
         {
-            self.recent_bytes -= weight(&record);
+            self.recent_bytes -= record_bytes(&record);
         }
     }
 }
 
 /// Reads a log in order: from memory if it can, and else from the disk, a batch ahead.
 #[derive(Debug, Default)]
-pub(crate) struct Cursor {
+pub(crate) struct LogCursor {
     fetched: VecDeque<Record>,
     fetched_bytes: usize,
     asked: Option<LogIndex>,
 }
 
-impl Cursor {
+impl LogCursor {
     /// The entry at `index`, which must be in the log, or `None` until the disk has answered.
-    pub fn read(&mut self, log: &Log, index: LogIndex, config: &Config, out: &mut Outbox) -> Option<Record> {
+    pub fn read(
+        &mut self,
+        log: &Log,
+        index: LogIndex,
+        config: &ReplicaConfig,
+        out: &mut Outbox,
+    ) -> Option<Record> {
         if let Some(first) = log.recent.front().filter(|first| first.index <= index) {
             self.forget();
             return Some(log.recent[(index.0 - first.index.0) as usize].clone());
@@ -210,7 +216,7 @@ impl Cursor {
         let record =
             self.fetched.pop_front().filter(|r| Position { epoch: r.epoch, index: r.index } == wanted);
         match &record {
-            Some(record) => self.fetched_bytes -= weight(record),
+            Some(record) => self.fetched_bytes -= record_bytes(record),
             None => self.forget(),
         }
         let from = self.fetched.back().or(record.as_ref()).map_or(index, |last| last.index.next());
@@ -227,7 +233,7 @@ impl Cursor {
     /// Takes the disk's answer, if this cursor asked for it.
     pub fn handle_records(&mut self, from: LogIndex, records: &[Record]) {
         if self.asked.take_if(|asked| *asked == from).is_some() {
-            self.fetched_bytes += records.iter().map(weight).sum::<usize>();
+            self.fetched_bytes += records.iter().map(record_bytes).sum::<usize>();
             self.fetched.extend(records.iter().cloned());
         }
     }
@@ -271,7 +277,7 @@ mod tests {
 
     #[test]
     fn what_was_read_ahead_before_a_cut_is_not_taken_for_what_came_after() {
-        let (mut cursor, config) = (Cursor::default(), Config::default());
+        let (mut cursor, config) = (LogCursor::default(), ReplicaConfig::default());
         let (mut log, mut out) = rewritten(|log, out| {
             log.evict(LogIndex(3), 0);
             assert_eq!(cursor.read(log, LogIndex(1), &config, out), None);

@@ -1,6 +1,6 @@
 //! What the replicas of a shard say to each other.
 //!
-//! A primary talks to each follower in *sessions*. One starts with a [`Probe`], at which the follower
+//! A primary talks to each follower in *sessions*. One starts with a [`LogProbe`], at which the follower
 //! cuts its log back to what the two share. After any loss the primary simply starts another.
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::shape::Shape;
+use crate::outline::LogOutline;
 
 /// From one replica of a shard to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Probe(Probe),
+    LogProbe(LogProbe),
     Append(Append),
     Chunk(Chunk),
     Ack(Ack),
@@ -46,9 +46,9 @@ pub(crate) enum Message {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Probe {
+pub(crate) struct LogProbe {
     pub session: u64,
-    pub shape: Shape,
+    pub outline: LogOutline,
     /// Where a follower with no usable log starts one. Absent if the primary has no rows to give it.
     pub anchor: Option<Position>,
 }
@@ -57,7 +57,7 @@ pub(crate) struct Probe {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Append {
     pub session: u64,
-    pub stamp: Stamp,
+    pub stamp: LeaseStamp,
     /// The entry before `records`.
     pub after: LogIndex,
     pub records: Vec<Record>,
@@ -69,7 +69,7 @@ pub(crate) struct Append {
 
 /// Echoed by the backup, which thereby says that it was still in the epoch after this moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct LeaseStamp {
     /// By the primary's clock. Its lease runs from here.
     pub sent: Time,
     /// How many reads the primary had received. These need no clock.
@@ -99,30 +99,30 @@ pub(crate) enum Content {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ack {
     pub session: u64,
-    pub stamp: Option<Stamp>,
+    pub stamp: Option<LeaseStamp>,
     pub received: LogIndex,
     /// As far as the cluster's durability asks.
     pub saved: LogIndex,
     /// What it has applied, or with no rows in memory, received.
     pub reached: LogIndex,
     pub rows: RowsHeld,
-    pub room: Room,
+    pub headroom: Headroom,
     /// The latest copy that it has heard of.
     pub copy: u64,
     /// How many of that one's chunks it has written, unless it gave up.
     pub chunks: Option<u64>,
 }
 
-/// Whether the server can take more. A shard refuses writes while either holder lacks room.
+/// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+pub struct Headroom {
     /// It is within its memory budget.
     pub memory: bool,
     /// Its disk has more than the reserve free.
     pub disk: bool,
 }
 
-impl Room {
-    /// Room for everything.
+impl Headroom {
+    /// Enough of both.
     pub const AMPLE: Self = Self { memory: true, disk: true };
 }

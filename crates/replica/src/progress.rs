@@ -8,10 +8,10 @@ use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::copy::Copier;
 use crate::lag::Lag;
-use crate::log::{Cursor, weight};
-use crate::message::Room;
-use crate::message::{Ack, Append, Message, Probe, Stamp};
-use crate::{Core, DISK_PATIENCE};
+use crate::log::{LogCursor, record_bytes};
+use crate::message::Headroom;
+use crate::message::{Ack, Append, LeaseStamp, LogProbe, Message};
+use crate::{Core, DISK_TIMEOUTS};
 
 /// The follower may get the new map a moment after us, so the first probes come quickly.
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(2);
@@ -27,14 +27,14 @@ pub(crate) struct Progress {
     reads_covered: u64,
     /// What it last said.
     pub saved: LogIndex,
-    pub stamp: Option<Stamp>,
+    pub stamp: Option<LeaseStamp>,
     pub rows: RowsHeld,
-    pub room: Room,
+    pub headroom: Headroom,
     /// Since when it has owed us any answer, and since when a higher `saved`.
     silent_since: Option<Time>,
     unsaved_since: Option<Time>,
     pub lag: Lag,
-    pub cursor: Cursor,
+    pub cursor: LogCursor,
     copier: Copier,
 }
 
@@ -62,11 +62,11 @@ impl Progress {
             saved: LogIndex(0),
             stamp: None,
             rows: RowsHeld::Missing,
-            room: Room::AMPLE,
+            headroom: Headroom::AMPLE,
             silent_since: None,
             unsaved_since: None,
             lag: Lag::new(core),
-            cursor: Cursor::default(),
+            cursor: LogCursor::default(),
             copier: Copier::default(),
         }
     }
@@ -105,7 +105,7 @@ impl Progress {
             }
         }
         self.stamp = self.stamp.max(ack.stamp);
-        (self.rows, self.room, self.silent_since) = (ack.rows, ack.room, None);
+        (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);
     }
@@ -121,7 +121,11 @@ impl Progress {
                 *gap = core.settings.heartbeat().min(*gap * 2);
                 let anchor = core.has_rows().then(|| core.log.position(core.log.anchor));
                 self.send(
-                    Message::Probe(Probe { session: self.session, shape: core.log.shape.clone(), anchor }),
+                    Message::LogProbe(LogProbe {
+                        session: self.session,
+                        outline: core.log.outline.clone(),
+                        anchor,
+                    }),
                     core,
                 );
             }
@@ -138,7 +142,7 @@ impl Progress {
     }
 
     fn stream(&mut self, reads_waiting: u64, core: &mut Core) {
-        let stamp = Stamp { sent: core.now, reads: core.reads };
+        let stamp = LeaseStamp { sent: core.now, reads: core.reads };
         let mut wants_answer = core.now >= self.due || self.reads_covered < reads_waiting;
         while let Phase::Streaming { sent, in_flight, in_flight_bytes } = &mut self.phase {
             let (after, mut records, mut bytes) = (*sent, Vec::new(), 0);
@@ -148,7 +152,7 @@ impl Progress {
                 && let Some(record) = self.cursor.read(&core.log, sent.next(), &core.config, &mut core.out)
             {
                 *sent = record.index;
-                bytes += weight(&record);
+                bytes += record_bytes(&record);
                 records.push(record);
             }
             if bytes > 0 {
@@ -196,7 +200,7 @@ impl Progress {
 
     /// Whether it has got nowhere for so long that even a learner, whom nobody waits for, is given up.
     pub fn is_stuck(&self, core: &Core) -> bool {
-        let is_overdue = |since| core.now >= since + core.settings.failure_timeout * DISK_PATIENCE;
+        let is_overdue = |since| core.now >= since + core.settings.failure_timeout * DISK_TIMEOUTS;
         self.silent_since.is_some_and(is_overdue)
             || self.unsaved_since.is_some_and(is_overdue)
             || self.copier.has_failed(core)

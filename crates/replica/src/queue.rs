@@ -12,7 +12,7 @@ use embank_wire::{Refusal, WriterId};
 
 use crate::caller::Caller;
 
-/// Requests for a writer have this place, and go first. No real writer is named 0.
+/// Requests to open a writer are filed under this id, and go first. No real writer is named 0.
 const OPENING: WriterId = WriterId(0);
 /// Operators take their turns as one writer.
 const OPERATORS: WriterId = WriterId(u64::MAX);
@@ -26,7 +26,7 @@ pub(crate) struct Write {
 }
 
 #[derive(Default)]
-pub(crate) struct Queue {
+pub(crate) struct WriteQueue {
     /// By writer, and then by sequence or by arrival.
     writes: BTreeMap<(WriterId, u64), Write>,
     arrivals: u64,
@@ -34,27 +34,27 @@ pub(crate) struct Queue {
     pub bytes: usize,
 }
 
-impl Queue {
+impl WriteQueue {
     /// Takes a write, unless that would exceed `max_bytes`, or twice that for a writer's only one.
     pub fn push(&mut self, write: Write, max_bytes: usize) -> Result<(), Refusal> {
         self.arrivals += 1;
-        let (writer, place) = match &write.entry {
+        let (writer, order) = match &write.entry {
             LogEntry::Push { push, .. } => (push.writer, push.sequence.0),
             LogEntry::Close { writer } => (*writer, CLOSE),
             LogEntry::Open { .. } => (OPENING, self.arrivals),
             _ => (OPERATORS, self.arrivals),
         };
-        let earlier = self.writes.range((writer, 0)..(writer, place)).next_back().map(|(key, _)| key.1);
-        if matches!(write.entry, LogEntry::Push { .. }) && earlier.is_some_and(|earlier| earlier + 1 < place)
+        let earlier = self.writes.range((writer, 0)..(writer, order)).next_back().map(|(key, _)| key.1);
+        if matches!(write.entry, LogEntry::Push { .. }) && earlier.is_some_and(|earlier| earlier + 1 < order)
         {
             return Err(Refusal::Gap);
         }
         let limit = if earlier.is_some() && writer != OPENING { max_bytes } else { 2 * max_bytes };
-        if self.bytes > limit && !self.writes.contains_key(&(writer, place)) {
+        if self.bytes > limit && !self.writes.contains_key(&(writer, order)) {
             return Err(Refusal::Busy);
         }
         self.bytes += write.bytes;
-        self.bytes -= self.writes.insert((writer, place), write).map_or(0, |original| original.bytes);
+        self.bytes -= self.writes.insert((writer, order), write).map_or(0, |original| original.bytes);
         Ok(())
     }
 
@@ -63,11 +63,11 @@ impl Queue {
         self.writes.range((writer, 0)..=(writer, CLOSE)).next().is_some()
     }
 
-    /// The write whose turn it is.
     pub fn count(&self) -> usize {
         self.writes.len()
     }
 
+    /// The write whose turn it is.
     pub fn peek(&self) -> Option<&Write> {
         self.writes.get(&self.next()?)
     }
@@ -97,7 +97,7 @@ mod tests {
 
     use super::*;
 
-    fn offer(queue: &mut Queue, writer: u64, sequence: u64) -> Result<(), Refusal> {
+    fn offer(queue: &mut WriteQueue, writer: u64, sequence: u64) -> Result<(), Refusal> {
         let push = Push {
             writer: WriterId(writer),
             sequence: Sequence(sequence),
@@ -108,7 +108,7 @@ mod tests {
         queue.push(Write { caller: Caller::Operator { ticket: 0 }, entry, bytes: 100 }, 250)
     }
 
-    fn drain(queue: &mut Queue) -> Vec<(u64, u64)> {
+    fn drain(queue: &mut WriteQueue) -> Vec<(u64, u64)> {
         let name = |write: Write| match write.entry {
             LogEntry::Push { push, .. } => (push.writer.0, push.sequence.0),
             other => panic!("{other:?}"),
@@ -118,7 +118,7 @@ mod tests {
 
     #[test]
     fn a_writer_that_fills_the_queue_does_not_keep_others_out_or_waiting() {
-        let mut queue = Queue::default();
+        let mut queue = WriteQueue::default();
         let answers: Vec<_> = (1..=5).map(|sequence| offer(&mut queue, 7, sequence)).collect();
         assert_eq!(answers, [Ok(()), Ok(()), Ok(()), Err(Refusal::Busy), Err(Refusal::Gap)]);
         assert_eq!((offer(&mut queue, 9, 1), offer(&mut queue, 8, 1)), (Ok(()), Ok(())));
@@ -127,7 +127,7 @@ mod tests {
 
     #[test]
     fn a_window_that_is_sent_again_takes_no_more_room() {
-        let mut queue = Queue::default();
+        let mut queue = WriteQueue::default();
         for sequence in [1, 2, 3, 1, 2, 3] {
             assert_eq!(offer(&mut queue, 7, sequence), Ok(()));
         }
@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn even_first_pushes_are_bounded() {
-        let mut queue = Queue::default();
+        let mut queue = WriteQueue::default();
         assert_eq!((1..100).filter(|&writer| offer(&mut queue, writer, 1).is_ok()).count(), 6);
     }
 }

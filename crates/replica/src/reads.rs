@@ -8,19 +8,19 @@ use embank_shard::{Shard, WriterState};
 use embank_wire::{Read, Refusal, ReplyBody, Sequence, Time};
 
 use crate::Core;
-use crate::caller::{Caller, HOLD_PATIENCE};
-use crate::lead::Lead;
+use crate::caller::{Caller, HOLD_TIMEOUTS};
+use crate::primary::Primary;
 
 #[derive(Default)]
 pub(crate) struct Reads {
     /// In order of arrival.
-    held: VecDeque<Held>,
+    held: VecDeque<HeldRead>,
     pub held_bytes: usize,
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
 }
 
-struct Held {
+struct HeldRead {
     number: u64,
     caller: Caller,
     read: Read,
@@ -35,18 +35,18 @@ impl Reads {
         }
         core.reads += 1;
         self.held_bytes += bytes;
-        let until = core.now + core.settings.failure_timeout * HOLD_PATIENCE;
-        self.held.push_back(Held { number: core.reads, caller, read, bytes, until });
+        let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
+        self.held.push_back(HeldRead { number: core.reads, caller, read, bytes, until });
     }
 
     /// Answers every read that need not wait. None waits behind another.
-    pub fn answer(&mut self, lead: &Lead, core: &mut Core) {
-        let has_lease = lead.has_lease(core);
+    pub fn answer(&mut self, primary: &Primary, core: &mut Core) {
+        let has_lease = primary.has_lease(core);
         planted!(Bug::NoLease, let has_lease = true);
         let Some(shard) = core.state.shard() else { return };
-        self.held.retain(|Held { number, caller, read, bytes, .. }| {
+        self.held.retain(|HeldRead { number, caller, read, bytes, .. }| {
             let Caller::Worker { target, history, .. } = *caller else { return false };
-            if (read.confirm || !has_lease) && !lead.has_confirmed(*number) {
+            if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 return true;
             }

@@ -13,9 +13,9 @@ use embank_shard::{Loader, LogEntry, Scan, Shard, ShardConfig};
 use embank_store::{Command, Completion, Recovered, SegmentSpan};
 use embank_wire::{LogIndex, Time};
 
-use crate::interface::{Config, Outbox, time_for};
-use crate::log::{Cursor, Log, weight};
-use crate::message::Room;
+use crate::interface::{Outbox, ReplicaConfig, time_for};
+use crate::log::{Log, LogCursor, record_bytes};
+use crate::message::Headroom;
 
 /// How long to wait after the disk had no room for a segment.
 const RETRY_SEGMENT: Duration = Duration::from_secs(5);
@@ -24,7 +24,7 @@ pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
 const SHORT_TURN_BYTES: usize = 256 << 10;
 const MAX_EXPECTED_DIGESTS: usize = 64;
 
-pub(crate) struct State {
+pub(crate) struct AppliedState {
     settings: ShardConfig,
     rows: Rows,
     /// The position of the segment on disk. The log after it is needed for a restart.
@@ -40,7 +40,7 @@ pub(crate) struct State {
     /// Segment commands that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
     stale: u64,
-    pub cursor: Cursor,
+    pub cursor: LogCursor,
     /// The result of the latest sampled entry here, and those of the primary that are still to come.
     pub digest: Option<(LogIndex, u64)>,
     expected: VecDeque<(LogIndex, u64)>,
@@ -52,11 +52,11 @@ enum Rows {
     Arriving {
         loader: Loader,
         position: LogIndex,
-        settled: Option<LogIndex>,
+        consistent_at: Option<LogIndex>,
     },
     Loading {
         loader: Loader,
-        settled: LogIndex,
+        consistent_at: LogIndex,
     },
     Present {
         shard: Shard,
@@ -74,7 +74,7 @@ struct Saving {
     log_bytes: u64,
 }
 
-impl State {
+impl AppliedState {
     pub fn new(settings: ShardConfig, found: &Recovered, out: &mut Outbox) -> Self {
         let mut state = Self {
             settings,
@@ -86,13 +86,13 @@ impl State {
             retry_at: Time::default(),
             outstanding: 0,
             stale: 0,
-            cursor: Cursor::default(),
+            cursor: LogCursor::default(),
             digest: None,
             expected: VecDeque::new(),
         };
-        if let Some(SegmentSpan { position, settled }) = found.segment {
+        if let Some(SegmentSpan { position, consistent_at }) = found.segment {
             state.segment = position;
-            state.rows = Rows::Loading { loader: Loader::new(settings), settled };
+            state.rows = Rows::Loading { loader: Loader::new(settings), consistent_at };
             (0..BLOCKS_AT_ONCE).for_each(|_| state.command(Command::LoadSegment, out));
         } else if found.base.1 == LogIndex(0) {
             state.rows = Rows::present(Shard::new(settings));
@@ -156,7 +156,7 @@ impl State {
     }
 
     /// Applies committed entries. Returns whether it stopped only to let other work have a turn.
-    pub fn apply(&mut self, log: &Log, config: &Config, out: &mut Outbox) -> bool {
+    pub fn apply(&mut self, log: &Log, config: &ReplicaConfig, out: &mut Outbox) -> bool {
         let Rows::Present { shard, caught_up, .. } = &mut self.rows else { return false };
         let mut bytes = 0;
         // Reads and acknowledgements wait meanwhile, so turns are short. They grow with the backlog, or a
@@ -168,7 +168,7 @@ impl State {
         {
             let index = shard.applied().next();
             let Some(record) = self.cursor.read(log, index, config, out) else { return false };
-            bytes += weight(&record);
+            bytes += record_bytes(&record);
             let entry =
                 LogEntry::decode(&record.payload).expect("a committed entry was encoded by a primary");
             let Some(digest) = shard.apply(index, &entry).digest else { continue };
@@ -184,7 +184,7 @@ impl State {
             }
         }
         *caught_up |= shard.applied() == log.committed
-            || (shard.is_settled() && log.is_in_memory(shard.applied().next()));
+            || (shard.is_consistent() && log.is_in_memory(shard.applied().next()));
         shard.applied() < log.committed
     }
 
@@ -193,19 +193,19 @@ impl State {
         &mut self,
         now: Time,
         log: &mut Log,
-        config: &Config,
-        room: Room,
+        config: &ReplicaConfig,
+        headroom: Headroom,
         out: &mut Outbox,
     ) -> Option<Time> {
         let Rows::Present { shard, caught_up: true, saving } = &mut self.rows else { return None };
         let log_bytes = self.inherited_bytes + log.appended_bytes;
         if saving.is_none() {
             // On a full disk a segment is the only way to make room, so it is worth trying early.
-            let worth = if room.disk { shard.segment_bytes() } else { 0 }.max(config.min_log_bytes);
+            let worth = if headroom.disk { shard.segment_bytes() } else { 0 }.max(config.min_log_bytes);
             let grown = log_bytes - self.logged_at_segment;
             // So that a server's shards, and a shard's two copies, do not all write at once.
-            let dither = mix(self.settings.hash_seed ^ u64::from(self.settings.shard.0)) % (worth / 2 + 1);
-            if grown < worth + dither || now < self.retry_at {
+            let jitter = mix(self.settings.hash_seed ^ u64::from(self.settings.shard.0)) % (worth / 2 + 1);
+            if grown < worth + jitter || now < self.retry_at {
                 return None;
             }
             let position = shard.applied();
@@ -225,7 +225,7 @@ impl State {
         } else {
             saving.scan = None;
             log.write(out);
-            Command::FinishSegment { settled: shard.applied() }
+            Command::FinishSegment { consistent_at: shard.applied() }
         };
         self.command(command, out);
         Some(now)
@@ -234,13 +234,13 @@ impl State {
     /// Starts on a copy whose scan began at `position`.
     pub fn begin_copy(&mut self, position: LogIndex, out: &mut Outbox) {
         self.discard(out);
-        self.rows = Rows::Arriving { loader: Loader::new(self.settings), position, settled: None };
+        self.rows = Rows::Arriving { loader: Loader::new(self.settings), position, consistent_at: None };
         out.disk(Command::BeginSegment { position });
     }
 
     /// Adds a block to the copy, or gives the copy up if the block makes no sense.
     pub fn add_block(&mut self, block: Bytes, out: &mut Outbox) {
-        let Rows::Arriving { loader, settled: None, .. } = &mut self.rows else { return };
+        let Rows::Arriving { loader, consistent_at: None, .. } = &mut self.rows else { return };
         match loader.add(&block) {
             Ok(()) => self.command(Command::WriteBlock(block), out),
             Err(_) => self.discard(out),
@@ -249,11 +249,11 @@ impl State {
 
     /// Ends the copy. The log must reach `end`, where the scan ended.
     pub fn finish_copy(&mut self, end: LogIndex, log: &mut Log, out: &mut Outbox) {
-        if let Rows::Arriving { settled: settled @ None, .. } = &mut self.rows {
-            *settled = Some(end);
+        if let Rows::Arriving { consistent_at: consistent_at @ None, .. } = &mut self.rows {
+            *consistent_at = Some(end);
             log.commit(end);
             log.write(out);
-            self.command(Command::FinishSegment { settled: end }, out);
+            self.command(Command::FinishSegment { consistent_at: end }, out);
         }
     }
 
@@ -270,7 +270,7 @@ impl State {
 
     /// Gives up an arriving copy, unless all of it is here.
     pub fn abandon_copy(&mut self, out: &mut Outbox) {
-        if matches!(self.rows, Rows::Arriving { settled: None, .. }) {
+        if matches!(self.rows, Rows::Arriving { consistent_at: None, .. }) {
             self.discard(out);
         }
     }
@@ -285,20 +285,25 @@ impl State {
         let log_bytes = self.inherited_bytes + log.appended_bytes;
         match (completion, std::mem::replace(&mut self.rows, Rows::Missing)) {
             (Completion::BlockWritten, rows) => self.rows = rows,
-            (Completion::Block(block), Rows::Loading { mut loader, settled }) => match loader.add(&block) {
-                Ok(()) => {
-                    self.rows = Rows::Loading { loader, settled };
-                    self.command(Command::LoadSegment, out);
+            (Completion::Block(block), Rows::Loading { mut loader, consistent_at }) => {
+                match loader.add(&block) {
+                    Ok(()) => {
+                        self.rows = Rows::Loading { loader, consistent_at };
+                        self.command(Command::LoadSegment, out);
+                    }
+                    Err(_) => self.discard(out),
                 }
-                Err(_) => self.discard(out),
-            },
-            (Completion::SegmentEnd, Rows::Loading { loader, settled }) => {
-                self.finish_loading(loader, settled, out)
             }
-            (Completion::SegmentFinished, Rows::Arriving { loader, position, settled: Some(settled) }) => {
+            (Completion::SegmentEnd, Rows::Loading { loader, consistent_at }) => {
+                self.finish_loading(loader, consistent_at, out)
+            }
+            (
+                Completion::SegmentFinished,
+                Rows::Arriving { loader, position, consistent_at: Some(consistent_at) },
+            ) => {
                 (self.segment, self.logged_at_segment) = (position, log_bytes);
                 out.stats.segments_written += 1;
-                self.finish_loading(loader, settled, out);
+                self.finish_loading(loader, consistent_at, out);
             }
             (Completion::SegmentFinished, Rows::Present { shard, caught_up, saving: Some(saving) }) => {
                 (self.segment, self.logged_at_segment) = (saving.position, log_bytes);
@@ -314,9 +319,9 @@ impl State {
         }
     }
 
-    fn finish_loading(&mut self, loader: Loader, settled: LogIndex, out: &mut Outbox) {
+    fn finish_loading(&mut self, loader: Loader, consistent_at: LogIndex, out: &mut Outbox) {
         self.stale = self.outstanding;
-        match loader.finish(settled) {
+        match loader.finish(consistent_at) {
             Ok(shard) => self.rows = Rows::present(shard),
             Err(_) => self.discard(out),
         }

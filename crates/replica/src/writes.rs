@@ -11,25 +11,25 @@ use embank_shard::{LogEntry, Shard, WriterState};
 use embank_wire::{LogIndex, Refusal, ReplyBody, Sequence, Subject, Time, WriterId};
 
 use crate::Core;
-use crate::caller::{Caller, HOLD_PATIENCE};
+use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::interface::Output;
-use crate::lead::Lead;
-use crate::queue::{Queue, Write};
+use crate::primary::Primary;
+use crate::queue::{Write, WriteQueue};
 
-/// Writes are gathered until there are enough for this many commits to take one from every writer.
+/// Writes are batched until there are enough for this many commits to take one from every writer.
 const COMMITS_PER_ROUND: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Writes {
-    pub held: Queue,
+    pub held: WriteQueue,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
-    gathering_until: Option<Time>,
+    batching_until: Option<Time>,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
-    writers: BTreeMap<WriterId, Writer>,
-    next_sweep: Time,
+    writers: BTreeMap<WriterId, WriterProgress>,
+    next_expiry_check: Time,
 }
 
 struct Waiter {
@@ -39,18 +39,18 @@ struct Waiter {
 }
 
 /// What the primary knows of an open writer beyond the applied state.
-struct Writer {
+struct WriterProgress {
     logged: Sequence,
     is_closing: bool,
-    heard: Time,
+    last_seen: Time,
 }
 
-enum Verdict {
+enum Admission {
     Log,
     /// It repeats an entry that is logged and not yet applied.
     Wait,
     /// The applied state has the answer.
-    ReplyBody,
+    Reply,
 }
 
 impl Writes {
@@ -62,9 +62,9 @@ impl Writes {
     }
 
     /// Notes that a writer's worker is alive.
-    pub fn hear(&mut self, writer: WriterId, now: Time) {
+    pub fn note_alive(&mut self, writer: WriterId, now: Time) {
         if let Some(writer) = self.writers.get_mut(&writer) {
-            writer.heard = now;
+            writer.last_seen = now;
         }
     }
 
@@ -72,42 +72,42 @@ impl Writes {
     ///
     /// A commit costs about as much as a hundred rows, which is all that a push holds when there are many
     /// shards. The wait is a small part of a round of pushes, so with few writers there is none.
-    pub fn is_gathering(&mut self, core: &mut Core) -> bool {
+    pub fn is_batching(&mut self, core: &mut Core) -> bool {
         let is_enough = self.held.count() >= self.writers.len() / COMMITS_PER_ROUND
             || self.held.bytes >= core.config.batch_bytes / 4;
-        let until = self.gathering_until.take().unwrap_or(core.now + core.config.gather);
+        let until = self.batching_until.take().unwrap_or(core.now + core.config.group_commit_delay);
         if self.held.count() > 0 && !is_enough && core.now < until {
-            self.gathering_until = Some(until);
+            self.batching_until = Some(until);
             core.wake_by(until);
         }
-        self.gathering_until.is_some()
+        self.batching_until.is_some()
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
-    pub fn admit(&mut self, lead: &mut Lead, core: &mut Core) {
+    pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
         while self.waiting_bytes < core.config.uncommitted_bytes
-            && !lead.is_held_back(core)
+            && !primary.is_throttled(core)
             && self.held.peek().is_some_and(|write| !awaits_checkpoint(write, core))
             && let Some(write) = self.held.pop()
         {
             self.stuck_since = None;
-            match self.judge(&write, lead, core) {
-                Ok(Verdict::Log) => {
-                    self.log(&write.entry, lead, core);
+            match self.decide(&write, primary, core) {
+                Ok(Admission::Log) => {
+                    self.log(&write.entry, primary, core);
                     self.wait(&write, core.log.tip());
                 }
-                Ok(Verdict::Wait) => self.wait(&write, core.log.tip()),
-                Ok(Verdict::ReplyBody) => answer(write.caller, LogIndex(0), core),
+                Ok(Admission::Wait) => self.wait(&write, core.log.tip()),
+                Ok(Admission::Reply) => answer(write.caller, LogIndex(0), core),
                 Err(refusal) => write.caller.refuse(refusal, &mut core.out),
             }
         }
-        if core.now >= self.next_sweep {
-            self.next_sweep = core.now + core.config.writer_expiry / 8;
-            self.close_silent_writers(lead, core);
+        if core.now >= self.next_expiry_check {
+            self.next_expiry_check = core.now + core.config.writer_expiry / 8;
+            self.close_silent_writers(primary, core);
         }
     }
 
-    fn judge(&mut self, write: &Write, lead: &Lead, core: &mut Core) -> Result<Verdict, Refusal> {
+    fn decide(&mut self, write: &Write, primary: &Primary, core: &mut Core) -> Result<Admission, Refusal> {
         let Some(shard) = core.state.shard() else { return Err(Refusal::Busy) };
         if let Caller::Worker { history, .. } = write.caller {
             shard.check_history(history)?;
@@ -115,43 +115,51 @@ impl Writes {
         match &write.entry {
             LogEntry::Push { push, .. } => {
                 let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
-                    return Ok(Verdict::ReplyBody);
+                    return Ok(Admission::Reply);
                 };
                 let is_repeat = push.sequence <= writer.logged;
                 planted!(Bug::NoDedup, let is_repeat = false);
                 if writer.is_closing {
-                    return Ok(Verdict::Wait);
+                    return Ok(Admission::Wait);
                 } else if push.sequence > writer.logged.next() {
                     return Err(Refusal::Gap);
                 } else if is_repeat {
                     core.out.stats.duplicates += 1;
-                    return Ok(if push.sequence <= applied { Verdict::ReplyBody } else { Verdict::Wait });
+                    return Ok(if push.sequence <= applied { Admission::Reply } else { Admission::Wait });
                 }
                 shard.check(&write.entry)?;
-                lead.check_room(core)?;
+                primary.check_headroom(core)?;
             }
             LogEntry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
-                None => return Ok(Verdict::ReplyBody),
-                Some((_, writer)) if writer.is_closing => return Ok(Verdict::Wait),
+                None => return Ok(Admission::Reply),
+                Some((_, writer)) if writer.is_closing => return Ok(Admission::Wait),
                 Some(_) => {}
             },
-            LogEntry::Load { .. } => shard.check(&write.entry).and_then(|()| lead.check_room(core))?,
+            LogEntry::Load { .. } => shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?,
             other => shard.check(other)?,
         }
-        Ok(Verdict::Log)
+        Ok(Admission::Log)
     }
 
     /// The writer's last applied push and what we know beyond that, if it is open.
-    fn open_writer(&mut self, shard: &Shard, id: WriterId, now: Time) -> Option<(Sequence, &mut Writer)> {
+    fn open_writer(
+        &mut self,
+        shard: &Shard,
+        id: WriterId,
+        now: Time,
+    ) -> Option<(Sequence, &mut WriterProgress)> {
         let WriterState::Open { applied } = shard.writer(id) else { return None };
-        let writer =
-            self.writers.entry(id).or_insert(Writer { logged: applied, is_closing: false, heard: now });
-        writer.heard = now;
+        let writer = self.writers.entry(id).or_insert(WriterProgress {
+            logged: applied,
+            is_closing: false,
+            last_seen: now,
+        });
+        writer.last_seen = now;
         Some((applied, writer))
     }
 
-    fn log(&mut self, entry: &LogEntry, lead: &mut Lead, core: &mut Core) {
-        lead.log(entry, core);
+    fn log(&mut self, entry: &LogEntry, primary: &mut Primary, core: &mut Core) {
+        primary.log(entry, core);
         match entry {
             LogEntry::Push { push, .. } => {
                 core.out.stats.pushes += 1;
@@ -173,7 +181,7 @@ impl Writes {
     }
 
     /// Expiry goes through the log like any close, so that all replicas agree on which pushes came first.
-    fn close_silent_writers(&mut self, lead: &mut Lead, core: &mut Core) {
+    fn close_silent_writers(&mut self, primary: &mut Primary, core: &mut Core) {
         let Some(shard) = core.state.shard() else { return };
         self.writers.retain(|&id, _| matches!(shard.writer(id), WriterState::Open { .. }));
         for id in shard.writers() {
@@ -182,13 +190,14 @@ impl Writes {
                 self.open_writer(shard, id, core.now);
             }
         }
-        let is_silent =
-            |writer: &Writer| !writer.is_closing && core.now >= writer.heard + core.config.writer_expiry;
+        let is_silent = |writer: &WriterProgress| {
+            !writer.is_closing && core.now >= writer.last_seen + core.config.writer_expiry
+        };
         let silent: Vec<WriterId> =
             self.writers.iter().filter(|(_, w)| is_silent(w)).map(|(&id, _)| id).collect();
         for writer in silent {
             core.out.stats.writers_expired += 1;
-            self.log(&LogEntry::Close { writer }, lead, core);
+            self.log(&LogEntry::Close { writer }, primary, core);
         }
     }
 
@@ -205,7 +214,7 @@ impl Writes {
         self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
         if self
             .stuck_since
-            .is_some_and(|since| core.now >= since + core.settings.failure_timeout * HOLD_PATIENCE)
+            .is_some_and(|since| core.now >= since + core.settings.failure_timeout * HOLD_TIMEOUTS)
         {
             while let Some(write) = self.held.pop() {
                 write.caller.refuse(Refusal::Busy, &mut core.out);
@@ -221,7 +230,7 @@ impl Writes {
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, LogEntry::Push { .. }) && core.state.shard().is_some_and(Shard::is_held_back)
+    matches!(write.entry, LogEntry::Push { .. }) && core.state.shard().is_some_and(Shard::is_throttled)
 }
 
 /// Tells a caller what has become of its write, whose entry, if it has one, is at `index`.

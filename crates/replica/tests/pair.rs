@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use embank_placement::{
-    ClusterMap, Contact, Follower, Incarnation, Member, RowsHeld, ServerEntry, ServerState, Settings,
+    ClusterMap, ClusterSettings, Contact, FollowerStatus, Incarnation, Member, RowsHeld, ServerEntry,
+    ServerState,
 };
 use embank_planted::Bug;
-use embank_replica::{Config, ConnectionId, Output, Replica};
+use embank_replica::{ConnectionId, Output, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_store::{Disk, DiskSettings, SimFs};
+use embank_store::{Disk, DiskConfig, SimFs};
 use embank_wire::{
     ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, ReplyBody, Request, RequestBody,
     RequestId, Sequence, ServerId, Staleness, TableInfo, Target, Time, WantedRowsBuilder, WriterId,
@@ -37,14 +38,17 @@ impl Pair {
     fn on(machines: [&str; 2]) -> Self {
         let open = |server| {
             let (disk, found) =
-                Disk::open(SimFs::default(), DiskSettings { log_file_bytes: 1024, reserve_bytes: 0 })
-                    .unwrap();
+                Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes: 0 }).unwrap();
             let settings = embank_shard::ShardConfig {
                 tombstones: 1,
                 ..embank_shard::ShardConfig::new(ShardId(0), 1, 0)
             };
-            let config =
-                Config { min_log_bytes: 4096, batch_bytes: 256, writer_expiry: EXPIRY, ..Config::default() };
+            let config = ReplicaConfig {
+                min_log_bytes: 4096,
+                batch_bytes: 256,
+                writer_expiry: EXPIRY,
+                ..ReplicaConfig::default()
+            };
             (Replica::new(settings, member(server), config, found, Time(0)), disk)
         };
         let mut pair = Self {
@@ -55,7 +59,7 @@ impl Pair {
             backup_bug: None,
         };
 
-        let mut map = ClusterMap::new(ClusterId(1), Settings::new(1, 2));
+        let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
         let spec = TableSpec { dim: 1, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
         let table = TableInfo {
             id: TABLE,
@@ -73,7 +77,7 @@ impl Pair {
         }
         map.shards[0].form(member(0), Some(member(1)));
         pair.obey(&map);
-        assert_eq!(pair.replicas[0].0.report().backup, Some(Follower::Level));
+        assert_eq!(pair.replicas[0].0.report().backup, Some(FollowerStatus::CaughtUp));
         assert!(!pair.replicas[0].0.is_serving());
         map.shards[0].activate();
         pair.obey(&map);

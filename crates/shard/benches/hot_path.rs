@@ -21,8 +21,8 @@ const BATCHES: u64 = 2000;
 
 fn main() {
     let rows = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000) / BATCH * BATCH;
-    let settings = ShardConfig::new(ShardId(0), 1, 1);
-    let mut shard = Shard::new(settings);
+    let config = ShardConfig::new(ShardId(0), 1, 1);
+    let mut shard = Shard::new(config);
     let optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0 };
     let spec = TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.01, seed: 0 } };
     let table = TableInfo {
@@ -55,7 +55,7 @@ fn main() {
     reads("read, still good", &shard, Format::F32, Some(Version(1)), |n| mix(n) % rows);
     reads("read, never written", &shard, Format::F32, None, |n| rows + n);
 
-    let (mut scan, mut loader, mut spent) = (shard.scan(), Loader::new(settings), [0.0; 2]);
+    let (mut scan, mut loader, mut spent) = (shard.scan(), Loader::new(config), [0.0; 2]);
     while let Some(block) = timed(&mut spent[0], || shard.next_block(&mut scan, 1 << 20)) {
         timed(&mut spent[1], || loader.add(&block)).expect("the block is sound");
     }

@@ -1,7 +1,7 @@
 //! One table's feed: the rows that lately passed a mark, in log order.
 //!
 //! Both replicas derive it as they apply, so a worker's cursor survives a failover. It is never saved.
-//! A cursor from before the oldest news that it holds in full is told that the feed lapsed.
+//! A cursor from before the oldest announcement that it holds in full is told that the feed lapsed.
 
 use std::collections::VecDeque;
 
@@ -83,13 +83,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cursor_gets_all_the_news_since_or_is_told_that_it_lapsed() {
-        let news = |index: u64| (0..index % 7).map(move |n| RowId(index * 10 + n));
+    fn a_cursor_gets_all_announcements_since_or_is_told_that_it_lapsed() {
+        let announced = |index: u64| (0..index % 7).map(move |n| RowId(index * 10 + n));
         let mut ring = FeedRing::new(40);
         for index in 1..200 {
-            ring.announce(LogIndex(index), &news(index).collect::<Vec<_>>());
+            ring.announce(LogIndex(index), &announced(index).collect::<Vec<_>>());
             for cursor in 0..=index {
-                let owed: Vec<_> = (cursor + 1..=index).flat_map(news).collect();
+                let owed: Vec<_> = (cursor + 1..=index).flat_map(announced).collect();
                 let expected = if owed.len() <= 40 { Feed::marked(owed) } else { Feed::Lapsed };
                 assert_eq!(ring.since(LogIndex(cursor)), expected);
             }

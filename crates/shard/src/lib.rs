@@ -9,9 +9,9 @@
 
 mod block;
 mod config;
+mod copy_on_write;
 mod entry;
 mod feed;
-mod guard;
 mod scan;
 mod shard;
 mod snapshot;

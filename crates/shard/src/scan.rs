@@ -16,28 +16,28 @@ use serde::{Deserialize, Serialize};
 use crate::block::RowBlock;
 use crate::config::ShardConfig;
 use crate::shard::Shard;
-use crate::table::Traffic;
+use crate::table::PushStats;
 use crate::writers::Writers;
 
 /// Segments hold these, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
 enum Block {
-    Head(Head),
+    Header(ScanHeader),
     Rows(TableId, RowBlock),
 }
 
 /// All replicated state but the rows.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Head {
+pub(crate) struct ScanHeader {
     position: LogIndex,
     catalog: Catalog,
     writers: Writers,
-    traffic: Vec<(TableId, Traffic)>,
+    push_stats: Vec<(TableId, PushStats)>,
 }
 
 /// How far a fuzzy scan has come.
 pub struct Scan {
-    head: Option<Head>,
+    head: Option<ScanHeader>,
     /// Rows made after the start are left to the replay.
     slots: VecDeque<(TableId, Range<u32>)>,
 }
@@ -52,7 +52,7 @@ impl Scan {
 impl Shard {
     /// Starts a fuzzy scan at [`Self::applied`].
     pub fn scan(&self) -> Scan {
-        assert!(self.is_settled(), "only an exact state is scanned");
+        assert!(self.is_consistent(), "only an exact state is scanned");
         let slots = self.tables.iter().map(|(&id, table)| (id, 0..table.rows.count())).collect();
         Scan { head: Some(self.head()), slots }
     }
@@ -61,7 +61,7 @@ impl Shard {
     /// at [`Self::applied`].
     pub fn next_block(&self, scan: &mut Scan, max_bytes: usize) -> Option<Bytes> {
         if let Some(head) = scan.head.take() {
-            return Some(Block::Head(head).encode(0));
+            return Some(Block::Header(head).encode(0));
         }
         loop {
             let (id, slots) = scan.slots.front_mut()?;
@@ -75,12 +75,12 @@ impl Shard {
         }
     }
 
-    pub(crate) fn head(&self) -> Head {
-        Head {
+    pub(crate) fn head(&self) -> ScanHeader {
+        ScanHeader {
             position: self.applied,
             catalog: self.catalog.clone(),
             writers: self.writers.clone(),
-            traffic: self.tables.iter().map(|(&id, table)| (id, table.traffic)).collect(),
+            push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats)).collect(),
         }
     }
 }
@@ -108,8 +108,8 @@ impl Loader {
     /// Takes the scan's next block. After an error the loader is of no further use.
     pub fn add(&mut self, block: &[u8]) -> Result<(), Malformed> {
         match frame::deserialize(block)? {
-            Block::Head(head) if !self.has_head => self.begin(head),
-            Block::Head(_) => Err(Malformed::Content("a scan has one head")),
+            Block::Header(head) if !self.has_head => self.begin(head),
+            Block::Header(_) => Err(Malformed::Content("a scan has one head")),
             Block::Rows(id, rows) => {
                 let table =
                     self.shard.tables.get_mut(&id).ok_or(Malformed::Content("rows of no known table"))?;
@@ -123,16 +123,16 @@ impl Loader {
         self.shard.memory_bytes()
     }
 
-    /// The shard at the position where the scan started. It is exact once it has applied `settled`, the
+    /// The shard at the position where the scan started. It is exact once it has applied `consistent_at`, the
     /// position where the scan ended.
-    pub fn finish(self, settled: LogIndex) -> Result<Shard, Malformed> {
-        if !self.has_head || settled < self.shard.applied {
+    pub fn finish(self, consistent_at: LogIndex) -> Result<Shard, Malformed> {
+        if !self.has_head || consistent_at < self.shard.applied {
             return Err(Malformed::Content("the scan is incomplete"));
         }
-        Ok(Shard { settled, ..self.shard })
+        Ok(Shard { consistent_at, ..self.shard })
     }
 
-    fn begin(&mut self, head: Head) -> Result<(), Malformed> {
+    fn begin(&mut self, head: ScanHeader) -> Result<(), Malformed> {
         if head.catalog.tables.iter().any(|table| table.spec.check().is_err()) {
             return Err(Malformed::Content("an impossible table"));
         }
@@ -140,9 +140,12 @@ impl Loader {
         self.shard.applied = head.position;
         self.shard.adopt(&head.catalog);
         self.shard.writers = head.writers;
-        for (id, traffic) in head.traffic {
-            self.shard.tables.get_mut(&id).ok_or(Malformed::Content("traffic of no known table"))?.traffic =
-                traffic;
+        for (id, push_stats) in head.push_stats {
+            self.shard
+                .tables
+                .get_mut(&id)
+                .ok_or(Malformed::Content("push statistics of no known table"))?
+                .push_stats = push_stats;
         }
         Ok(())
     }

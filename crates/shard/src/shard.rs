@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::config::ShardConfig;
+use crate::copy_on_write::Snapshots;
 use crate::entry::{Applied, LogEntry, Outcome};
-use crate::guard::Snapshots;
-use crate::table::{At, Table};
+use crate::table::{ApplyContext, ShardTable};
 use crate::writers::{WriterState, Writers};
 
 /// One push in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
@@ -41,10 +41,10 @@ pub struct Shard {
     pub(crate) config: ShardConfig,
     pub(crate) applied: LogIndex,
     /// Until `applied` reaches this, some rows are ahead of the rest.
-    pub(crate) settled: LogIndex,
+    pub(crate) consistent_at: LogIndex,
     pub(crate) catalog: Catalog,
     /// Exactly the catalog's tables.
-    pub(crate) tables: BTreeMap<TableId, Table>,
+    pub(crate) tables: BTreeMap<TableId, ShardTable>,
     pub(crate) writers: Writers,
     pub(crate) snapshots: Snapshots,
 }
@@ -55,7 +55,7 @@ impl Shard {
         Self {
             config,
             applied: LogIndex(0),
-            settled: LogIndex(0),
+            consistent_at: LogIndex(0),
             catalog: Catalog::default(),
             tables: BTreeMap::new(),
             writers: Writers::default(),
@@ -70,8 +70,8 @@ impl Shard {
 
     /// Whether the state is exactly that after [`Self::applied`]. A shard loaded from a fuzzy scan is not,
     /// until it has replayed the log to where the scan ended.
-    pub fn is_settled(&self) -> bool {
-        self.applied >= self.settled
+    pub fn is_consistent(&self) -> bool {
+        self.applied >= self.consistent_at
     }
 
     /// The latest catalog applied.
@@ -92,7 +92,7 @@ impl Shard {
     /// The size of a table, if the shard has it.
     pub fn table_stats(&self, table: TableId) -> Option<TableStats> {
         let table = self.tables.get(&table)?;
-        let (rows, workers) = (table.rows.count().into(), table.traffic.worker_stats.workers);
+        let (rows, workers) = (table.rows.count().into(), table.push_stats.worker_stats.workers);
         Some(TableStats { rows, versions: table.versions, bytes: table.bytes(), workers })
     }
 
@@ -103,11 +103,11 @@ impl Shard {
 
     /// The memory that the tables take.
     pub fn memory_bytes(&self) -> u64 {
-        self.tables.values().map(Table::bytes).sum()
+        self.tables.values().map(ShardTable::bytes).sum()
     }
 
     /// Whether pushes have to wait for a snapshot to catch up.
-    pub fn is_held_back(&self) -> bool {
+    pub fn is_throttled(&self) -> bool {
         self.snapshots.are_behind()
     }
 
@@ -125,7 +125,7 @@ impl Shard {
     pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
         match entry {
             LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } => Ok(()),
-            LogEntry::Open { table } => self.table(*table).and_then(|_| self.writers.check_room()),
+            LogEntry::Open { table } => self.table(*table).and_then(|_| self.writers.check_capacity()),
             LogEntry::Push { table, push } => self.check_push(*table, push),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
         }
@@ -135,7 +135,7 @@ impl Shard {
     pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) -> Applied {
         assert_eq!(index, self.applied.next(), "entries are applied in order");
         self.applied = index;
-        let at = At { index, is_replay: index <= self.settled };
+        let at = ApplyContext { index, is_replay: index <= self.consistent_at };
         let mut digest = None;
         let outcome = match entry {
             LogEntry::Epoch => Ok(Outcome::Done),
@@ -162,7 +162,7 @@ impl Shard {
 
     /// Answers a read at the last entry applied. Holding it for `after` and `confirm` is the caller's job.
     pub fn read(&self, id: TableId, read: &Read) -> Result<Rows, Refusal> {
-        assert!(self.is_settled(), "a shard serves nothing while it replays over a fuzzy scan");
+        assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
         let (listed, table) = self.table(id)?;
         if read.revision != listed.revision {
             return Err(if read.revision < listed.revision { Refusal::BoundsChanged } else { Refusal::Busy });
@@ -178,7 +178,7 @@ impl Shard {
             id: read.id,
             position: self.applied,
             applied,
-            workers: table.traffic.worker_stats.workers,
+            workers: table.push_stats.worker_stats.workers,
             feed: cursor.map_or(Feed::Lapsed, |cursor| table.feed.since(cursor)),
             rows: table.read(&read.rows, mix(self.applied.0 ^ mix(read.id.0))),
         })
@@ -194,7 +194,7 @@ impl Shard {
         })
     }
 
-    /// Makes the tables match `catalog`, if it is news.
+    /// Makes the tables match `catalog`, if it is newer than ours.
     pub(crate) fn adopt(&mut self, catalog: &Catalog) {
         if catalog.revision <= self.catalog.revision {
             return;
@@ -205,7 +205,7 @@ impl Shard {
         self.tables.retain(|&id, _| catalog.table(id).is_some());
         for listed in &catalog.tables {
             let table = self.tables.entry(listed.id);
-            let table = table.or_insert_with(|| Table::new(listed.spec, listed.staleness, &self.config));
+            let table = table.or_insert_with(|| ShardTable::new(listed.spec, listed.staleness, &self.config));
             if self.catalog.table(listed.id) != Some(listed) {
                 table.staleness = listed.staleness;
                 table.feed.lapse(self.applied);
@@ -214,7 +214,7 @@ impl Shard {
         self.catalog = catalog.clone();
     }
 
-    fn table(&self, id: TableId) -> Result<(&embank_wire::TableInfo, &Table), Refusal> {
+    fn table(&self, id: TableId) -> Result<(&embank_wire::TableInfo, &ShardTable), Refusal> {
         self.listed(id, false).map(|listed| (listed, &self.tables[&id]))
     }
 
@@ -257,7 +257,7 @@ impl Shard {
         self.check_ids(&self.tables[&id], rows.map(|row| row.header.id))
     }
 
-    fn check_ids(&self, table: &Table, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
+    fn check_ids(&self, table: &ShardTable, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
         if table.rows.count() >= RowStore::MAX_ROWS {
             return Err(Refusal::Full(
                 "the table has as many rows as one shard can index: use more shards".into(),
@@ -269,7 +269,7 @@ impl Shard {
         }
     }
 
-    fn push(&mut self, at: At, id: TableId, push: &Push) -> Result<Outcome, Refusal> {
+    fn push(&mut self, at: ApplyContext, id: TableId, push: &Push) -> Result<Outcome, Refusal> {
         let Some(writer) = self.writers.get_mut(push.writer) else { return self.close(push.writer) };
         let table = self.tables.get_mut(&id).ok_or(Refusal::Dropped)?;
         let is_repeat = push.sequence <= writer.applied;
@@ -280,12 +280,12 @@ impl Shard {
         if push.sequence > writer.applied.next() {
             return Err(Refusal::Gap);
         }
-        table.traffic.worker_stats.pushes += 1;
+        table.push_stats.worker_stats.pushes += 1;
         (writer.applied, writer.last_push) =
-            (writer.applied.max(push.sequence), table.traffic.worker_stats.pushes);
+            (writer.applied.max(push.sequence), table.push_stats.worker_stats.pushes);
         let applied = writer.applied;
-        if applied == Sequence(1) || table.traffic.worker_stats.pushes.is_multiple_of(RECOUNT_EVERY) {
-            self.writers.count(id, table.staleness.tuning.idle_rounds, &mut table.traffic.worker_stats);
+        if applied == Sequence(1) || table.push_stats.worker_stats.pushes.is_multiple_of(RECOUNT_EVERY) {
+            self.writers.count(id, table.staleness.tuning.idle_rounds, &mut table.push_stats.worker_stats);
         }
         self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
         Ok(Outcome::Acknowledged { writer: push.writer, applied })
@@ -298,7 +298,7 @@ impl Shard {
             self.writers.count(
                 writer.table,
                 table.staleness.tuning.idle_rounds,
-                &mut table.traffic.worker_stats,
+                &mut table.push_stats.worker_stats,
             );
         }
         match self.writer(id) {
@@ -307,7 +307,7 @@ impl Shard {
         }
     }
 
-    fn load(&mut self, at: At, id: TableId, rows: &RowBlock) -> Result<Outcome, Refusal> {
+    fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) -> Result<Outcome, Refusal> {
         self.listed(id, true)?;
         let table = self.tables.get_mut(&id).expect("a listed table exists");
         table.load(rows, Some(at)).map(|()| Outcome::Done).map_err(invalid)

@@ -1,7 +1,7 @@
 //! The exact scan: every row as it was at one log position, taken while pushes go on. Checkpoints use it.
 //!
-//! A sweep emits the rows that have not changed since that position. A row that a push is about to change
-//! ahead of the sweep is saved first, and saved rows go out before the sweep goes on. So each row is emitted
+//! A scan emits the rows that have not changed since that position. A row that a push is about to change
+//! ahead of the scan is saved first, and saved rows go out before the scan goes on. So each row is emitted
 //! once, and memory holds only what the reader has not yet taken.
 //!
 //! Saved rows are bounded. At the bound the shard refuses pushes as busy, until the reader catches up or drops
@@ -18,11 +18,11 @@ use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
 use crate::block::RowBlock;
-use crate::guard::{BLOCK_BYTES, State, Sweep, new_block};
+use crate::copy_on_write::{BLOCK_BYTES, SnapshotState, TableSnapshot, new_block};
 use crate::shard::Shard;
 
-/// The most rows looked at for one block, for the same reason.
-const SWEEP_ROWS: usize = 1 << 14;
+/// The most rows looked at for one block, since the shard serves nobody while a block is being taken.
+const MAX_ROWS_SCANNED: usize = 1 << 14;
 
 /// Why a snapshot cannot be finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,13 +40,13 @@ pub enum SnapshotError {
 
 /// A shard's tables as they were at one position. Dropping it ends its cost to the shard.
 pub struct Snapshot {
-    state: Arc<Mutex<State>>,
+    state: Arc<Mutex<SnapshotState>>,
 }
 
 impl Snapshot {
-    /// How many rows the sweep has still to look at.
+    /// How many rows the scan has still to look at.
     pub fn rows_left(&self) -> u64 {
-        self.state.lock().sweeps.values().map(|sweep| sweep.slots.len() as u64).sum()
+        self.state.lock().tables.values().map(|part| part.slots.len() as u64).sum()
     }
 
     /// The saved rows that wait to be taken, as a share of their bound. Above 1, the shard refuses pushes.
@@ -59,15 +59,15 @@ impl Shard {
     /// Starts a snapshot at [`Self::applied`] of each table's rows that changed after the position given
     /// with it. Position 0 takes all rows.
     pub fn snapshot(&mut self, wanted: &[(TableId, LogIndex)]) -> Result<Snapshot, SnapshotError> {
-        assert!(self.is_settled(), "only an exact state is scanned");
-        let mut sweeps = BTreeMap::new();
+        assert!(self.is_consistent(), "only an exact state is scanned");
+        let mut tables = BTreeMap::new();
         for &(id, since) in wanted {
             self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
             let slots = 0..self.tables[&id].rows.count();
-            sweeps.insert(id, Sweep { since, until: self.applied, slots, saved: VecDeque::new() });
+            tables.insert(id, TableSnapshot { since, until: self.applied, slots, saved: VecDeque::new() });
         }
         let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
-        let state = Arc::new(Mutex::new(State { sweeps, saved_bytes: 0, max_bytes, overran: false }));
+        let state = Arc::new(Mutex::new(SnapshotState { tables, saved_bytes: 0, max_bytes, overran: false }));
         self.snapshots.0.push(Arc::downgrade(&state));
         Ok(Snapshot { state })
     }
@@ -81,8 +81,8 @@ impl Shard {
         if state.overran {
             return Err(SnapshotError::Overrun);
         }
-        for (&id, sweep) in &mut state.sweeps {
-            if let Some(block) = sweep
+        for (&id, part) in &mut state.tables {
+            if let Some(block) = part
                 .saved
                 .pop_front_if(|block| block.bytes() >= BLOCK_BYTES || state.saved_bytes >= state.max_bytes)
             {
@@ -90,21 +90,19 @@ impl Shard {
                 return Ok(Some((id, block.finish())));
             }
         }
-        let unfinished = |sweep: &Sweep| !sweep.slots.is_empty() || !sweep.saved.is_empty();
-        let Some((&id, sweep)) = state.sweeps.iter_mut().find(|(_, sweep)| unfinished(sweep)) else {
+        let unfinished = |part: &TableSnapshot| !part.slots.is_empty() || !part.saved.is_empty();
+        let Some((&id, part)) = state.tables.iter_mut().find(|(_, part)| unfinished(part)) else {
             return Ok(None);
         };
         let table = self.tables.get(&id).ok_or(SnapshotError::Dropped)?;
-        let mut block = sweep
-            .saved
-            .pop_front()
-            .unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
+        let mut block =
+            part.saved.pop_front().unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
         state.saved_bytes -= block.bytes() as u64;
-        for _ in 0..SWEEP_ROWS {
-            let Some(slot) = sweep.slots.next().map(Slot) else { break };
+        for _ in 0..MAX_ROWS_SCANNED {
+            let Some(slot) = part.slots.next().map(Slot) else { break };
             let row = table.rows.row(slot);
             planted!(Bug::CheckpointMissesRows if slot.0 % 16 == 15, continue);
-            if sweep.wants(row) {
+            if part.wants(row) {
                 block.add(row.header, row.floats.as_bytes());
                 if block.bytes() >= BLOCK_BYTES {
                     break;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use embank_planted::planted;
 use embank_rows::{RowId, TableSpec, Version, mix};
 use embank_staleness::{Budgets, Overlap, Staleness, WorkerStats, join_window, open_window, window_floats};
-use embank_store::{Probe, Row, RowHeader, RowStore, Slot, WindowHeader, WindowSlot, Windows};
+use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
 use embank_wire::{FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRows, frame};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
@@ -19,24 +19,24 @@ const WINDOWS_AHEAD: usize = 4;
 
 /// What the log has brought a table, apart from its rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Traffic {
+pub(crate) struct PushStats {
     pub worker_stats: WorkerStats,
     /// The rows in all pushes: the clock by which windows lapse.
-    pub carried: u64,
+    pub rows_pushed: u64,
 }
 
 /// Where an entry stands in the log.
 #[derive(Clone, Copy)]
-pub(crate) struct At {
+pub(crate) struct ApplyContext {
     pub index: LogIndex,
     /// Whether rows from a fuzzy scan may contain the entry already.
     pub is_replay: bool,
 }
 
-pub(crate) struct Table {
+pub(crate) struct ShardTable {
     pub spec: TableSpec,
     pub staleness: Staleness,
-    pub traffic: Traffic,
+    pub push_stats: PushStats,
     pub rows: RowStore,
     pub feed: FeedRing,
     /// The sum of the rows' versions.
@@ -44,12 +44,12 @@ pub(crate) struct Table {
     windows: Windows,
 }
 
-impl Table {
+impl ShardTable {
     pub fn new(spec: TableSpec, staleness: Staleness, config: &ShardConfig) -> Self {
         Self {
             spec,
             staleness,
-            traffic: Traffic::default(),
+            push_stats: PushStats::default(),
             rows: RowStore::new(spec.row_floats(), config.hash_seed),
             feed: FeedRing::new(config.feed_ids),
             versions: 0,
@@ -62,37 +62,37 @@ impl Table {
     }
 
     pub fn budgets(&self) -> Budgets {
-        Budgets::new(&self.spec, &self.staleness, &self.traffic.worker_stats)
+        Budgets::new(&self.spec, &self.staleness, &self.push_stats.worker_stats)
     }
 
     /// Applies a push, showing each row to `before_change` first.
-    pub fn push(&mut self, at: At, push: &Push, mut before_change: impl FnMut(Slot, Row<'_>)) {
+    pub fn push(&mut self, at: ApplyContext, push: &Push, mut before_change: impl FnMut(Slot, Row<'_>)) {
         let budgets = self.budgets();
         // A replay skips rows, so it cannot tell which marks they passed.
         let has_feed = budgets.has_feed() && !at.is_replay;
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
         let probe = self.rows.probe(push.rows.ids());
-        let done = self.done_already(at, &probe, push.rows.ids());
+        let done = self.already_applied(at, &probe, push.rows.ids());
         let mut gradient = vec![0.0; self.spec.dim];
         let mut marked = Vec::new();
         let warms_up = self.staleness.adaptive && !self.spec.optimizer.is_linear();
         let lr_scale =
-            if warms_up { self.traffic.worker_stats.lr_scale(&self.staleness.tuning) } else { 1.0 };
+            if warms_up { self.push_stats.worker_stats.lr_scale(&self.staleness.tuning) } else { 1.0 };
 
-        for (place, (pushed, line)) in push.rows.iter(self.spec.dim).enumerate() {
-            self.traffic.carried += 1;
-            if done.get(place) == Some(&true) {
+        for (i, (pushed, encoded)) in push.rows.iter(self.spec.dim).enumerate() {
+            self.push_stats.rows_pushed += 1;
+            if done.get(i) == Some(&true) {
                 continue;
             }
-            let slot = self.rows.find_or_insert(&probe, place, pushed.id);
-            if let Some(ahead) = probe.guess(place + WINDOWS_AHEAD) {
+            let slot = self.rows.find_or_insert(&probe, i, pushed.id);
+            if let Some(ahead) = probe.guess(i + WINDOWS_AHEAD) {
                 self.windows.prefetch(self.rows.row(ahead).header.window);
             }
             before_change(slot, self.rows.row(slot));
-            push.rows.format().decode(line, &mut gradient);
+            push.rows.format().decode(encoded, &mut gradient);
             planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), gradient.fill(0.0));
             let (from, header) = self.step(at.index, slot, pushed, &gradient, push.lr, lr_scale);
-            self.traffic.worker_stats.observe_row(
+            self.push_stats.worker_stats.observe_row(
                 &self.staleness.tuning,
                 header.version,
                 header.samples as f32,
@@ -117,8 +117,8 @@ impl Table {
         let budgets = self.budgets();
         let probe = self.rows.probe(wanted.ids());
         let mut found = FoundRowsBuilder::new(wanted.format(), self.spec.dim, wanted.ids().len());
-        for (place, (id, held)) in wanted.iter().enumerate() {
-            let Some(slot) = self.rows.find(&probe, place, id) else {
+        for (i, (id, held)) in wanted.iter().enumerate() {
+            let Some(slot) = self.rows.find(&probe, i, id) else {
                 found.unwritten();
                 continue;
             };
@@ -136,17 +136,17 @@ impl Table {
     }
 
     /// Sets the rows of `block`: as changed by the entry `at`, or, with none, exactly as a scan found them.
-    pub fn load(&mut self, block: &RowBlock, at: Option<At>) -> Result<(), Malformed> {
+    pub fn load(&mut self, block: &RowBlock, at: Option<ApplyContext>) -> Result<(), Malformed> {
         let rows = block.rows(self.spec.row_floats())?;
         let ids = rows.clone().map(|row| row.header.id);
         if rows.clone().any(|row| Version(0) == { row.header.version }) {
             return Err(Malformed::Content("a stored row has version 0"));
         }
         let probe = self.rows.probe(ids.clone());
-        let done = at.map(|at| self.done_already(at, &probe, ids)).unwrap_or_default();
+        let done = at.map(|at| self.already_applied(at, &probe, ids)).unwrap_or_default();
         let mut windows = block.windows(window_floats(&self.spec));
-        for (place, given) in rows.enumerate().filter(|(place, _)| done.get(*place) != Some(&true)) {
-            let slot = self.rows.find_or_insert(&probe, place, given.header.id);
+        for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
+            let slot = self.rows.find_or_insert(&probe, i, given.header.id);
             let row = self.rows.row_mut(slot);
             if { given.header.version } <= { row.header.version } {
                 continue;
@@ -159,7 +159,8 @@ impl Table {
             if at.is_none() && WindowSlot::IN_BLOCK == { given.header.window } {
                 let (header, floats) =
                     windows.next().ok_or(Malformed::Content("a row's window is missing"))?;
-                row.header.window = self.windows.open(WindowSlot::NONE, slot, header, self.traffic.carried);
+                row.header.window =
+                    self.windows.open(WindowSlot::NONE, slot, header, self.push_stats.rows_pushed);
                 self.windows.floats_mut(row.header.window).as_mut_bytes().copy_from_slice(floats);
             }
         }
@@ -187,7 +188,7 @@ impl Table {
     /// A checksum of these rows that is the same on every replica, in whatever order they are named.
     pub fn digest(&self, ids: impl Iterator<Item = RowId> + Clone) -> u64 {
         let probe = self.rows.probe(ids.clone());
-        let slots = ids.enumerate().filter_map(|(place, id)| self.rows.find(&probe, place, id));
+        let slots = ids.enumerate().filter_map(|(i, id)| self.rows.find(&probe, i, id));
         slots.fold(0, |sum, slot| {
             let Row { header, floats } = self.rows.row(slot);
             let window = self.window(slot).map_or([0; 2], |(header, floats)| {
@@ -213,13 +214,13 @@ impl Table {
         let has_windows = !self.spec.optimizer.is_linear() && self.staleness.window_rows > 0;
         let Self { spec, windows, .. } = self;
         let row = self.rows.row_mut(slot);
-        let (from, carried) = (row.header.version, self.traffic.carried);
+        let (from, rows_pushed) = (row.header.version, self.push_stats.rows_pushed);
         if from == Version(0) {
             spec.create(pushed.id, row.floats);
         }
-        let open = windows.get(row.header.window, slot, carried);
+        let open = windows.get(row.header.window, slot, rows_pushed);
         let overlap = if pushed.read_at == from
-            && self.traffic.worker_stats.expects_overlap(&self.staleness.tuning, from, pushed.samples)
+            && self.push_stats.worker_stats.expects_overlap(&self.staleness.tuning, from, pushed.samples)
         {
             Overlap::Opens
         } else {
@@ -238,10 +239,10 @@ impl Table {
             (Overlap::Opens, _) if has_windows => {
                 let header = WindowHeader {
                     opened: from,
-                    lapses_at: carried + u64::from(self.staleness.window_rows),
+                    lapses_at: rows_pushed + u64::from(self.staleness.window_rows),
                     lr,
                 };
-                row.header.window = windows.open(row.header.window, slot, header, carried);
+                row.header.window = windows.open(row.header.window, slot, header, rows_pushed);
                 open_window(
                     &spec.optimizer,
                     row.floats,
@@ -266,11 +267,16 @@ impl Table {
     /// During a replay, whether each row has the entry `at` in it already. Otherwise empty.
     ///
     /// Decided for all rows before any changes, so an id that an entry names twice is treated alike in both.
-    fn done_already(&self, at: At, probe: &Probe, ids: impl Iterator<Item = RowId>) -> Vec<bool> {
+    fn already_applied(
+        &self,
+        at: ApplyContext,
+        probe: &SlotGuesses,
+        ids: impl Iterator<Item = RowId>,
+    ) -> Vec<bool> {
         if !at.is_replay {
             return Vec::new();
         }
-        let slots = ids.enumerate().map(|(place, id)| self.rows.find(probe, place, id));
+        let slots = ids.enumerate().map(|(i, id)| self.rows.find(probe, i, id));
         slots
             .map(|slot| slot.is_some_and(|slot| at.index <= { self.rows.row(slot).header.changed_at }))
             .collect()
@@ -278,6 +284,8 @@ impl Table {
 
     fn window(&self, slot: Slot) -> Option<(WindowHeader, &[f32])> {
         let at = self.rows.row(slot).header.window;
-        self.windows.get(at, slot, self.traffic.carried).map(|header| (header, self.windows.floats(at)))
+        self.windows
+            .get(at, slot, self.push_stats.rows_pushed)
+            .map(|header| (header, self.windows.floats(at)))
     }
 }

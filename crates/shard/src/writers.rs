@@ -27,7 +27,7 @@ pub enum WriterState {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Writer {
+pub(crate) struct OpenWriter {
     pub table: TableId,
     pub applied: Sequence,
     /// How many pushes its table had had at its latest.
@@ -36,7 +36,7 @@ pub(crate) struct Writer {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Writers {
-    open: BTreeMap<WriterId, Writer>,
+    open: BTreeMap<WriterId, OpenWriter>,
     tombstones: BTreeMap<WriterId, Sequence>,
     closing_order: VecDeque<WriterId>,
     /// Writers opened before this entry belong to an older history.
@@ -56,11 +56,11 @@ impl Writers {
         self.open.keys().copied()
     }
 
-    pub fn get(&self, id: WriterId) -> Option<&Writer> {
+    pub fn get(&self, id: WriterId) -> Option<&OpenWriter> {
         self.open.get(&id)
     }
 
-    pub fn get_mut(&mut self, id: WriterId) -> Option<&mut Writer> {
+    pub fn get_mut(&mut self, id: WriterId) -> Option<&mut OpenWriter> {
         self.open.get_mut(&id)
     }
 
@@ -69,7 +69,7 @@ impl Writers {
         if id.0 < self.history_began.0 { Refusal::HistoryChanged } else { Refusal::UnknownWriter }
     }
 
-    pub fn check_room(&self) -> Result<(), Refusal> {
+    pub fn check_capacity(&self) -> Result<(), Refusal> {
         if self.open.len() >= MAX_OPEN_WRITERS {
             return Err(Refusal::Full(format!("a shard takes at most {MAX_OPEN_WRITERS} writers")));
         }
@@ -77,13 +77,13 @@ impl Writers {
     }
 
     pub fn open(&mut self, index: LogIndex, table: TableId) -> Result<WriterId, Refusal> {
-        self.check_room()?;
-        self.open.insert(WriterId(index.0), Writer { table, applied: Sequence(0), last_push: 0 });
+        self.check_capacity()?;
+        self.open.insert(WriterId(index.0), OpenWriter { table, applied: Sequence(0), last_push: 0 });
         Ok(WriterId(index.0))
     }
 
     /// Closes a writer if it is open, and returns it.
-    pub fn close(&mut self, id: WriterId, max_tombstones: usize) -> Option<Writer> {
+    pub fn close(&mut self, id: WriterId, max_tombstones: usize) -> Option<OpenWriter> {
         let writer = self.open.remove(&id)?;
         self.tombstones.insert(id, writer.applied);
         self.closing_order.push_back(id);

@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use embank_store::{Command, Disk, DiskSettings, RealFs, Record};
+use embank_store::{Command, Disk, DiskConfig, RealFs, Record};
 use embank_wire::{Epoch, LogIndex};
 
 const RECORD_BYTES: usize = 128 << 10;
@@ -18,7 +18,7 @@ fn main() -> std::io::Result<()> {
     println!("records a sync   MiB/s   CPU ns per 256 bytes   sync ms: p50    p99");
     for group in [1, 8] {
         let folder = tempfile::tempdir_in(&parent)?;
-        let (mut disk, _) = Disk::open(RealFs::open(folder.path())?, DiskSettings::default())?;
+        let (mut disk, _) = Disk::open(RealFs::open(folder.path())?, DiskConfig::default())?;
         let payload = Bytes::from(vec![7; RECORD_BYTES]);
         let (began, cpu_before, mut waits) = (Instant::now(), cpu_ns(), Vec::new());
         for last in (0..bytes / RECORD_BYTES).step_by(group).map(|last| last as u64) {

@@ -7,6 +7,6 @@ mod disk;
 mod fs;
 mod memory;
 
-pub use disk::{Command, Completion, Disk, DiskSettings, MAX_PAYLOAD_BYTES, Record, Recovered, SegmentSpan};
+pub use disk::{Command, Completion, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Record, Recovered, SegmentSpan};
 pub use fs::{Fs, RealFs, SimFs};
-pub use memory::{Probe, Row, RowHeader, RowMut, RowStore, Slot, WindowHeader, WindowSlot, Windows};
+pub use memory::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};

@@ -4,13 +4,13 @@ use std::io;
 
 use bytes::Bytes;
 use embank_store::{
-    Command, Completion, Disk, DiskSettings, Fs, RealFs, Record, Recovered, SegmentSpan, SimFs,
+    Command, Completion, Disk, DiskConfig, Fs, RealFs, Record, Recovered, SegmentSpan, SimFs,
 };
 use embank_wire::{Epoch, LogIndex};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const SMALL: DiskSettings = DiskSettings { log_file_bytes: 300, reserve_bytes: 0 };
+const SMALL: DiskConfig = DiskConfig { log_file_bytes: 300, reserve_bytes: 0 };
 
 fn record(epoch: u64, index: u64) -> Record {
     let payload = format!("{epoch}/{index} ").repeat((index * 7 % 9) as usize).into();
@@ -22,10 +22,10 @@ fn append(epoch: u64, indices: impl IntoIterator<Item = u64>, committed: u64) ->
     Command::Append { records, committed: LogIndex(committed) }
 }
 
-fn segment(position: u64, settled: u64) -> Vec<Command> {
+fn segment(position: u64, consistent_at: u64) -> Vec<Command> {
     let mut commands = vec![Command::BeginSegment { position: LogIndex(position) }];
     commands.extend(blocks(LogIndex(position)).into_iter().map(Command::WriteBlock));
-    commands.push(Command::FinishSegment { settled: LogIndex(settled) });
+    commands.push(Command::FinishSegment { consistent_at: LogIndex(consistent_at) });
     commands
 }
 
@@ -86,7 +86,10 @@ fn a_real_folder_gives_back_what_a_simulated_one_does() {
     assert_eq!(found.records, (1..=11).map(|index| record(1 + index / 6, index)).collect::<Vec<_>>());
     assert_eq!(found.recovered.epochs, [(Epoch(1), LogIndex(1)), (Epoch(2), LogIndex(6))]);
     assert_eq!(found.recovered.committed, LogIndex(10));
-    assert_eq!(found.recovered.segment, Some(SegmentSpan { position: LogIndex(2), settled: LogIndex(4) }));
+    assert_eq!(
+        found.recovered.segment,
+        Some(SegmentSpan { position: LogIndex(2), consistent_at: LogIndex(4) })
+    );
     assert_eq!(found.blocks, Some(blocks(LogIndex(2))));
 }
 
@@ -135,7 +138,7 @@ fn a_file_cut_at_any_offset_is_noticed_or_leaves_a_true_prefix_of_the_log() {
 
 #[test]
 fn a_flip_in_records_that_were_never_synced_is_a_torn_tail() {
-    let (mut disk, _) = Disk::open(SimFs::default(), DiskSettings::default()).unwrap();
+    let (mut disk, _) = Disk::open(SimFs::default(), DiskConfig::default()).unwrap();
     disk.run_batch([append(1, 1..=2, 0), SYNC]).unwrap();
     let name = disk.fs_mut().list().unwrap().remove(0);
     let synced_bytes = disk.fs_mut().size(&name).unwrap() as usize;
@@ -238,7 +241,7 @@ impl Model {
             16..19 => {
                 let oldest = self.segment.map_or(self.log[0].1, |span| span.position).0;
                 let position = LogIndex(rng.random_range(oldest..=self.committed));
-                self.segment = Some(SegmentSpan { position, settled: LogIndex(self.committed) });
+                self.segment = Some(SegmentSpan { position, consistent_at: LogIndex(self.committed) });
                 [segment(position.0, self.committed), vec![Command::Trim { through: position }]].concat()
             }
             _ => {

@@ -30,7 +30,7 @@ pub enum Call {
     DropTable { table: TableId },
     /// Starts moving all shards off a server or, if not `drained`, lets it hold shards again.
     Drain { server: ServerId, drained: bool },
-    /// Restarts a shard that no replica can vouch for from its best remaining copy, in a new history.
+    /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
     /// For [`Answer::Catalog`].
     Catalog,

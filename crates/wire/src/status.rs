@@ -113,6 +113,6 @@ pub enum ShardCondition {
     Rebuilding,
     /// It does not serve: it is starting, changing hands, or waiting for a second machine.
     Waiting,
-    /// No running replica can vouch for it. Bring a missing server back, or accept the loss.
+    /// No running replica is known to hold all of it. Bring a missing server back, or accept the loss.
     Lost,
 }

@@ -4,10 +4,10 @@
 use std::io::{ErrorKind, IoSlice};
 
 use embank_fuzz::values;
-use embank_store::{Command, Completion, Disk, DiskSettings, Fs, Record, SimFs};
+use embank_store::{Command, Completion, Disk, DiskConfig, Fs, Record, SimFs};
 use embank_wire::{Epoch, LogIndex};
 
-const SETTINGS: DiskSettings = DiskSettings { log_file_bytes: 120, reserve_bytes: 0 };
+const SETTINGS: DiskConfig = DiskConfig { log_file_bytes: 120, reserve_bytes: 0 };
 
 #[derive(serde::Deserialize)]
 enum Harm {
@@ -27,12 +27,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     for index in 1..7 {
         disk.run_batch(append(Epoch(index / 3), LogIndex(index))).unwrap();
     }
-    let (position, settled, block) = (LogIndex(1), LogIndex(2), Command::WriteBlock("rows".into()));
+    let (position, consistent_at, block) = (LogIndex(1), LogIndex(2), Command::WriteBlock("rows".into()));
     disk.run_batch([
         Command::BeginSegment { position },
         block.clone(),
         block,
-        Command::FinishSegment { settled },
+        Command::FinishSegment { consistent_at },
     ])
     .unwrap();
 

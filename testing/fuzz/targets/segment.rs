@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     }
     let Ok(shard) = loader.finish(LogIndex(29)) else { return };
     shard.digest();
-    if shard.is_settled() {
+    if shard.is_consistent() {
         let mut scan = shard.scan();
         while shard.next_block(&mut scan, 100).is_some() {}
     }

@@ -46,7 +46,7 @@ impl Process {
                     env.send(host, from, Message::Map(core.map().clone()));
                 }
                 core.handle_report(now, report);
-                env.send(host, from, Message::Beacon(core.beacon(now)));
+                env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }
             (Input::Message(_, Message::Map(map)), core) => {
@@ -137,6 +137,9 @@ pub(crate) fn summary(shard: ShardId, placement: &Placement) -> String {
         pair.map(|pair| (pair.epoch.0, pair.members().map(|member| member.server.0).collect::<Vec<_>>()))
     };
     let learner = placement.learner.map(|learner| (learner.member.server.0, learner.replaces.0));
-    let (active, forming, settled) = (pair(placement.active), pair(placement.forming), placement.settled);
-    format!("shard {shard} active {active:?} forming {forming:?} learner {learner:?} settled {settled}")
+    let (active, forming, fully_replicated) =
+        (pair(placement.active), pair(placement.forming), placement.fully_replicated);
+    format!(
+        "shard {shard} active {active:?} forming {forming:?} learner {learner:?} fully replicated {fully_replicated}"
+    )
 }

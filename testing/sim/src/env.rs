@@ -5,7 +5,7 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{Beacon, ClusterMap, Report};
+use embank_placement::{ClusterMap, HeartbeatAck, Report};
 use embank_replica::PeerMessage;
 use embank_rows::ShardId;
 use embank_wire::{Reply, Request, ServerId, Time};
@@ -25,7 +25,7 @@ pub(crate) enum Message {
     Reply(Reply),
     Peer { from: ServerId, to: ServerId, message: PeerMessage },
     Report(Report),
-    Beacon(Beacon),
+    HeartbeatAck(HeartbeatAck),
     Map(Arc<ClusterMap>),
     Load,
     Swap(Arc<ClusterMap>),

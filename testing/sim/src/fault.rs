@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embank_placement::Change;
-use embank_replica::Room;
+use embank_replica::Headroom;
 
 /// A place where a process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +32,7 @@ pub enum Fault {
     /// Makes every batch on a server's disk take this much longer.
     SlowDisk(usize, Duration),
     /// Fills or frees a server's memory and disk.
-    SetRoom(usize, Room),
+    SetHeadroom(usize, Headroom),
     /// Kills a coordinator, or a worker, which starts again at once.
     Kill(Host),
     /// Starts a server or a coordinator that is not running.

@@ -31,7 +31,7 @@ impl World {
                 replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(writes));
             }
             Fault::SlowDisk(server, delay) => self.servers[server].disk_delay = delay,
-            Fault::SetRoom(server, room) => self.servers[server].room = room,
+            Fault::SetHeadroom(server, headroom) => self.servers[server].headroom = headroom,
             Fault::Kill(host) => {
                 self.paused.remove(&host);
                 match host {

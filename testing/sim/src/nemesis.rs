@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use embank_placement::{Change, Durability};
-use embank_replica::Room;
+use embank_replica::Headroom;
 use embank_wire::TableInfo;
 use rand::Rng;
 
@@ -126,8 +126,12 @@ fn slow_or_fill_disk(world: &mut World, victim: usize) {
         }
         1 => for_a_while(world, Fault::SlowDisk(victim, delay), Fault::SlowDisk(victim, Duration::ZERO)),
         _ => {
-            let room = Room { memory: has_memory, disk: !has_memory };
-            for_a_while(world, Fault::SetRoom(victim, room), Fault::SetRoom(victim, Room::AMPLE));
+            let headroom = Headroom { memory: has_memory, disk: !has_memory };
+            for_a_while(
+                world,
+                Fault::SetHeadroom(victim, headroom),
+                Fault::SetHeadroom(victim, Headroom::AMPLE),
+            );
         }
     }
 }

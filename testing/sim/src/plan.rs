@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use embank_placement::{Durability, Settings};
-use embank_replica::Config;
+use embank_placement::{ClusterSettings, Durability};
+use embank_replica::ReplicaConfig;
 use embank_rows::Format;
 use embank_wire::Staleness;
 use rand::rngs::SmallRng;
@@ -19,7 +19,7 @@ pub struct Plan {
     /// Whether to print what happens.
     pub trace: bool,
     /// The cluster's settings. Its `initial_servers` start at once.
-    pub settings: Settings,
+    pub settings: ClusterSettings,
     /// How many more servers there are, which may be started later.
     pub spare_servers: usize,
     /// Servers `2n` and `2n + 1` share a machine's name if this is 2.
@@ -37,7 +37,7 @@ pub struct Plan {
     /// The workers' caches.
     pub cache: embank_cache::CacheConfig,
     /// The replicas' bounds and paces.
-    pub replica: Config,
+    pub replica: ReplicaConfig,
     /// How many closed writers a shard remembers.
     pub tombstones: usize,
     /// The longest usual delay of a message.
@@ -56,7 +56,7 @@ impl Plan {
         Self {
             seed,
             trace: false,
-            settings: Settings::new(shards, servers),
+            settings: ClusterSettings::new(shards, servers),
             spare_servers: 0,
             servers_per_machine: 1,
             coordinators: 1,
@@ -78,9 +78,9 @@ impl Plan {
                 wire: Format::F32,
                 feed: true,
             },
-            replica: Config {
+            replica: ReplicaConfig {
                 uncommitted_bytes: 4096,
-                gather: Duration::from_millis(4),
+                group_commit_delay: Duration::from_millis(4),
                 held_bytes: 8192,
                 window_bytes: 2048,
                 recent_bytes: 4096,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, ReplicaReport, Reporter};
-use embank_replica::{ConnectionId, Output, Replica, Room};
+use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
-use embank_store::{Command, Disk, DiskSettings, SimFs};
+use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{LogIndex, Refusal, ServerId, Time};
 use rand::Rng;
 
@@ -18,7 +18,7 @@ use crate::fault::{Host, Stop};
 pub(crate) const ID_STRIDE: u32 = 100;
 /// A disk this large has room for the log, and none for a segment.
 const RESERVE_BYTES: u64 = 1 << 30;
-const DISK: DiskSettings = DiskSettings { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
+const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
 /// How long a server that is asked to stop waits for its shards to be taken.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,7 +31,7 @@ pub(crate) struct Server {
     pub folders: Folders,
     /// An earlier state of the disk.
     pub old_copy: Folders,
-    pub room: Room,
+    pub headroom: Headroom,
     pub disk_delay: Duration,
     stopped_cleanly: bool,
 }
@@ -66,7 +66,7 @@ impl Server {
             process: None,
             folders: Folders::new(),
             old_copy: Folders::new(),
-            room: Room::AMPLE,
+            headroom: Headroom::AMPLE,
             disk_delay: Duration::ZERO,
             stopped_cleanly: false,
         }
@@ -147,12 +147,12 @@ impl Server {
             Input::Message(from, message @ Message::Map(_)) => {
                 process.receive(now, from, message, env);
                 // A replica that retires must be gone before the next map names its shard again.
-                process.advance(now, self.room, self.disk_delay, env);
+                process.advance(now, self.headroom, self.disk_delay, env);
             }
             Input::Message(from, message) => process.receive(now, from, message, env),
             Input::Disk(shard) => {
                 let Some(hosted) = process.replicas.get_mut(&shard) else { return };
-                hosted.disk.fs_mut().set_capacity((!self.room.disk).then_some(RESERVE_BYTES));
+                hosted.disk.fs_mut().set_capacity((!self.headroom.disk).then_some(RESERVE_BYTES));
                 let Ok(completions) = hosted.disk.run_batch(std::mem::take(&mut hosted.queue)) else {
                     // After a failed sync, what was not on the disk may never get there.
                     env.count("disk errors", 1);
@@ -162,7 +162,7 @@ impl Server {
                 hosted.is_ready = true;
             }
             Input::Wake | Input::Disconnected(_) => {
-                process.advance(now, self.room, self.disk_delay, env);
+                process.advance(now, self.headroom, self.disk_delay, env);
                 let may_stop = || process.map.as_ref().is_some_and(|map| map.may_stop(self.id));
                 if process.leave_by.is_some_and(|deadline| env.now >= deadline || may_stop()) {
                     env.trace(format_args!("{host:?} has left"));
@@ -207,7 +207,9 @@ impl Process {
                     replica.handle_peer(now, from, message);
                 }
             }
-            (_, Message::Beacon(beacon)) => self.reporter.handle_beacon(now, beacon),
+            (_, Message::HeartbeatAck(heartbeat_ack)) => {
+                self.reporter.handle_heartbeat_ack(now, heartbeat_ack)
+            }
             (_, Message::Map(map)) if self.reporter.handle_map(now, &map) => {
                 for (shard, _) in map.placements() {
                     if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
@@ -229,13 +231,13 @@ impl Process {
         Some(&mut hosted.replica)
     }
 
-    fn advance(&mut self, now: Time, room: Room, disk_delay: Duration, env: &mut Env) {
+    fn advance(&mut self, now: Time, headroom: Headroom, disk_delay: Duration, env: &mut Env) {
         let host = host_of(self.member.server);
         self.replicas.retain(|&shard, hosted| {
             if !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;
             }
-            hosted.replica.set_room(room);
+            hosted.replica.set_headroom(headroom);
             hosted.replica.advance(now);
             hosted.check(shard, env);
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
@@ -245,7 +247,7 @@ impl Process {
         });
         let replicas: Vec<ReplicaReport> =
             self.replicas.values().map(|hosted| hosted.replica.report()).collect();
-        self.reporter.set_disk_full(!room.disk);
+        self.reporter.set_disk_full(!headroom.disk);
         if let Some(report) = self.reporter.poll_report(now, replicas) {
             for coordinator in 0..env.plan.coordinators {
                 env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone()));
@@ -299,7 +301,7 @@ impl Hosted {
 
     fn check(&mut self, shard: ShardId, env: &mut Env) {
         assert_eq!(self.replica.stats().digests_mismatched, 0, "diverged: a backup's digest differs");
-        let Some(state) = self.replica.shard().filter(|state| state.is_settled()) else { return };
+        let Some(state) = self.replica.shard().filter(|state| state.is_consistent()) else { return };
         let applied = state.applied();
         if std::mem::replace(&mut self.checked, applied) != applied {
             env.oracle.check_committed(shard, self.replica.report().committed);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_placement::{Change, Pair, ReplicaReport, ServerState};
-use embank_replica::Room;
+use embank_replica::Headroom;
 use embank_rows::{Format, ShardId, Version};
 use embank_wire::{Found, Read, RequestId, Sequence, ServerId, TableInfo, WantedRowsBuilder};
 
@@ -51,7 +51,7 @@ impl World {
             self.inject(Fault::Resume(host));
         }
         for server in &mut self.servers {
-            (server.room, server.disk_delay) = (Room::AMPLE, Duration::ZERO);
+            (server.headroom, server.disk_delay) = (Headroom::AMPLE, Duration::ZERO);
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
             replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }
@@ -59,7 +59,7 @@ impl World {
 
         let deadline = self.now() + RECOVERY_TIMEOUT;
         let (mut revision, mut changed) = (0, self.now());
-        while !(self.is_settled() && self.now() >= changed + QUIET_PERIOD) {
+        while !(self.is_consistent() && self.now() >= changed + QUIET_PERIOD) {
             assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
             // A server may yet stop because it was asked to.
             for host in self.stopped_hosts() {
@@ -103,7 +103,7 @@ impl World {
         })
     }
 
-    fn is_settled(&self) -> bool {
+    fn is_consistent(&self) -> bool {
         let has_no_strays = self.servers.iter().flat_map(|server| &server.process).all(|process| {
             process.replicas.keys().all(|&shard| self.map.names(shard, process.member.server))
         });

@@ -126,7 +126,7 @@ impl World {
         self.servers[server].process.is_some()
     }
 
-    /// Whether a coordinator finds that nobody can vouch for a shard.
+    /// Whether a coordinator finds that no server is known to hold all of a shard.
     pub fn is_lost(&self, shard: u32) -> bool {
         self.coordinators
             .iter()
@@ -138,7 +138,7 @@ impl World {
     /// Whether every shard has an active epoch whose members run and have all the rows, in truth.
     pub fn is_fully_replicated(&self) -> bool {
         self.map.placements().all(|(shard, placement)| {
-            let Some(pair) = placement.active.filter(|_| placement.settled) else { return false };
+            let Some(pair) = placement.active.filter(|_| placement.fully_replicated) else { return false };
             let is_ready =
                 |report: ReplicaReport| report.rows == RowsHeld::Ready && report.tip.epoch == pair.epoch;
             pair.members().all(|member| self.replica_of(member, shard).is_some_and(|r| is_ready(r.report())))

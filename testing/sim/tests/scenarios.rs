@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use embank_placement::{Change, Durability, RowsHeld};
-use embank_replica::Room;
+use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
 use embank_sim::{Counters, DiskFault, Fault, Plan, Stop, World};
@@ -236,9 +236,9 @@ fn a_failed_sync_stops_the_server_and_its_peer_takes_over() {
 
 #[test]
 fn a_full_holder_refuses_writes_clearly_and_keeps_what_it_has() {
-    for room in [Room { memory: false, disk: true }, Room { memory: true, disk: false }] {
+    for headroom in [Headroom { memory: false, disk: true }, Headroom { memory: true, disk: false }] {
         stage(2, as_is, |world, primary, backup| {
-            world.inject(Fault::SetRoom(if room.memory { backup } else { primary }, room));
+            world.inject(Fault::SetHeadroom(if headroom.memory { backup } else { primary }, headroom));
             world.run_for(seconds(5.0));
             let (refused, unknown) = world.updates_lost();
             assert!(refused > 0 && unknown == 0 && world.is_fully_replicated());
@@ -248,14 +248,14 @@ fn a_full_holder_refuses_writes_clearly_and_keeps_what_it_has() {
 
 #[test]
 fn a_disk_that_stays_full_is_relieved_unless_all_are_full() {
-    let full = Room { memory: true, disk: false };
+    let full = Headroom { memory: true, disk: false };
     stage(3, as_is, |world, primary, _| {
-        world.inject(Fault::SetRoom(primary, full));
+        world.inject(Fault::SetHeadroom(primary, full));
         assert!(trains(world, 4.0) && !world.holders(0).contains(&primary));
     });
     stage(3, as_is, |world, primary, backup| {
         for server in [primary, backup, 3 - primary - backup] {
-            world.inject(Fault::SetRoom(server, full));
+            world.inject(Fault::SetHeadroom(server, full));
             world.run_for(seconds(0.2));
         }
         world.run_for(seconds(10.0));

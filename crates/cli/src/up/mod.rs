@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use embank_admin::{Operator, Options};
 use embank_link::SecurityArgs;
-use embank_node::{Folder, Wish, Wishes, wished};
+use embank_node::{LockedDir, RunState, RunStateReceiver, run_state_reaches};
 use embank_wire::status::{ShardCondition, Status};
 
 use self::child::{Children, Flags};
@@ -48,7 +48,7 @@ pub(crate) struct Args {
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=9))]
     coordinators: u32,
     #[command(flatten)]
-    founding: NewClusterArgs,
+    new_cluster: NewClusterArgs,
     #[command(flatten)]
     resources: ResourceArgs,
     #[command(flatten)]
@@ -61,14 +61,14 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
     ensure!(args.coordinators == 1 || !args.etcd.etcd.is_empty(), "several coordinators need --etcd");
-    let folder = Folder::open(&args.data, ADDRESS_FILE)?;
+    let folder = LockedDir::open(&args.data, ADDRESS_FILE)?;
     let last_address = folder.read(ADDRESS_FILE)?.unwrap_or_default();
     folder.replace(ADDRESS_FILE, &last_address)?;
-    args.shutdown.run(async |wishes: Wishes| {
+    args.shutdown.run(async |run_state: RunStateReceiver| {
         let mut children = Children::new(respawn, folder.path().join("logs"), args.common_flags(logs))?;
         let outcome = tokio::select! {
             failure = args.supervise(&folder, &last_address, &mut children) => failure,
-            () = wished(&wishes, Wish::HandOver) => Ok(()),
+            () = run_state_reaches(&run_state, RunState::HandOver) => Ok(()),
         };
         children.stop().await;
         outcome
@@ -77,7 +77,12 @@ pub(crate) fn run(args: Args, respawn: &Respawn, logs: LogArgs) -> Result<()> {
 
 impl Args {
     /// Returns only if the cluster cannot be started.
-    async fn supervise(&self, folder: &Folder, last_address: &[u8], children: &mut Children) -> Result<()> {
+    async fn supervise(
+        &self,
+        folder: &LockedDir,
+        last_address: &[u8],
+        children: &mut Children,
+    ) -> Result<()> {
         let last_address = String::from_utf8_lossy(last_address);
         let mut last_ports = last_address.trim().split(',').map(|one| one.rsplit(':').next()?.parse().ok());
         for number in 0..self.coordinators {
@@ -91,7 +96,7 @@ impl Args {
 
         // Any server of an earlier run may hold shards, whatever the flags say now.
         let has_run = |number: &u32| folder.path().join(format!("server-{number}")).exists();
-        let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(self.founding.servers);
+        let servers = (0..2048).rfind(has_run).map_or(0, |last| last + 1).max(self.new_cluster.servers);
         for name in (0..servers).map(|number| format!("server-{number}")) {
             let flags = Flags::default()
                 .with("data", folder.path().join(&name))
@@ -153,13 +158,13 @@ impl Args {
         let is_free = |port: &u16| std::net::TcpListener::bind(format!("{host}:{port}")).is_ok();
         let chosen = self.listen.clone().filter(|listen| number == 0 && !listen.ends_with(":0"));
         let listen = chosen.unwrap_or_else(|| format!("{host}:{}", last_port.filter(is_free).unwrap_or(0)));
-        let (founding, etcd) = (&self.founding, &self.etcd);
+        let (new_cluster, etcd) = (&self.new_cluster, &self.etcd);
         Flags::default()
             .with("listen", listen)
-            .with("servers", founding.servers.to_string())
-            .with_any("shards", founding.shards.map(|shards| shards.to_string()))
-            .with_any("durability", &founding.durability)
-            .with_any("failure-timeout", founding.failure_timeout.map(|it| it.as_secs_f64().to_string()))
+            .with("servers", new_cluster.servers.to_string())
+            .with_any("shards", new_cluster.shards.map(|shards| shards.to_string()))
+            .with_any("durability", &new_cluster.durability)
+            .with_any("failure-timeout", new_cluster.failure_timeout.map(|it| it.as_secs_f64().to_string()))
             .with_any("etcd", &etcd.etcd)
             .with("etcd-prefix", &etcd.etcd_prefix)
             .with_any("etcd-user", &etcd.etcd_user)

@@ -11,14 +11,14 @@ use embank_wire::status::Status;
 use embank_wire::{Role, Routes};
 
 use super::Coordinator;
-use super::keeper::Failure;
+use super::map_sync::Failure;
 use crate::host;
 
 /// The status is wanted most when the store is in trouble.
-const PATIENCE_WITH_STORE: Duration = Duration::from_secs(1);
-const BETWEEN_SIGNS_OF_LIFE: Duration = Duration::from_millis(500);
+const STORE_TIMEOUT: Duration = Duration::from_secs(1);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     loop {
         let call: Call = link.receiver.receive().await?;
         let answer = match call {
@@ -40,7 +40,7 @@ pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<
 /// Reads the map first, or a caller that asks two coordinators in turn could see time run backwards.
 async fn fresh_status(coordinator: &Coordinator) -> Status {
     if coordinator.is_current() {
-        let _ = tokio::time::timeout(PATIENCE_WITH_STORE, coordinator.jobs.change(|_| None)).await;
+        let _ = tokio::time::timeout(STORE_TIMEOUT, coordinator.jobs.change(|_| None)).await;
     }
     coordinator.status()
 }
@@ -50,14 +50,14 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     routes.mark_changed();
     let reporting = coordinator.workers.join(link.peer);
     loop {
-        let news = tokio::select! {
-            news = tokio::time::timeout(BETWEEN_SIGNS_OF_LIFE, routes.changed()) => news,
+        let changed = tokio::select! {
+            changed = tokio::time::timeout(KEEPALIVE_INTERVAL, routes.changed()) => changed,
             report = link.receiver.receive() => {
                 reporting.add(report?, coordinator.map().settings.shards);
                 continue;
             }
         };
-        let answer = match news {
+        let answer = match changed {
             Ok(_) => Answer::Routes(Routes::clone(&routes.borrow_and_update())),
             Err(_) if coordinator.is_current() => Answer::Alive,
             // Silence sends the worker on to a coordinator that may know better.

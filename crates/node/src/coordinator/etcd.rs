@@ -13,11 +13,11 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 
 use super::register::{Found, Register, Revision};
 
-const CALL_PATIENCE: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How to reach etcd. It has no `Debug`, because it may hold a password.
 #[derive(Clone, Default)]
-pub struct EtcdSettings {
+pub struct EtcdConfig {
     /// The members' client URLs.
     pub urls: Vec<String>,
     /// What this cluster's keys begin with.
@@ -41,16 +41,16 @@ pub(super) struct EtcdRegister {
 }
 
 impl EtcdRegister {
-    pub(super) fn new(settings: EtcdSettings) -> Result<EtcdRegister> {
-        let key = BASE64_STANDARD.encode(format!("{}/map", settings.prefix.trim_end_matches('/')));
-        Ok(EtcdRegister { gateway: Gateway::new(settings)?, key })
+    pub(super) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
+        let key = BASE64_STANDARD.encode(format!("{}/map", config.prefix.trim_end_matches('/')));
+        Ok(EtcdRegister { gateway: Gateway::new(config)?, key })
     }
 }
 
 impl Register for EtcdRegister {
     fn read(&mut self, known: Revision) -> Result<Found> {
-        let glance = self.gateway.call("kv/range", &json!({"key": self.key, "keys_only": true}))?;
-        if known != 0 && number(&glance["kvs"][0]["mod_revision"]) == known {
+        let metadata = self.gateway.call("kv/range", &json!({"key": self.key, "keys_only": true}))?;
+        if known != 0 && number(&metadata["kvs"][0]["mod_revision"]) == known {
             return Ok(Found::Unchanged);
         }
         let stored = &self.gateway.call("kv/range", &json!({"key": self.key}))?["kvs"][0];
@@ -78,16 +78,16 @@ fn number(value: &Value) -> u64 {
 /// Calls one member until it fails, then the next, and logs in when it has to.
 struct Gateway {
     agent: ureq::Agent,
-    settings: EtcdSettings,
+    config: EtcdConfig,
     member: usize,
     token: Option<String>,
 }
 
 impl Gateway {
-    fn new(mut settings: EtcdSettings) -> Result<Gateway> {
-        ensure!(!settings.urls.is_empty(), "--etcd needs at least one URL");
-        let secured = settings.authority.is_some() || settings.identity.is_some();
-        for url in &mut settings.urls {
+    fn new(mut config: EtcdConfig) -> Result<Gateway> {
+        ensure!(!config.urls.is_empty(), "--etcd needs at least one URL");
+        let secured = config.authority.is_some() || config.identity.is_some();
+        for url in &mut config.urls {
             if !url.contains("://") {
                 url.insert_str(0, if secured { "https://" } else { "http://" });
             }
@@ -101,23 +101,23 @@ impl Gateway {
                 "{url} is https: name its authority with --etcd-ca"
             );
         }
-        let config = ureq::Agent::config_builder()
-            .timeout_global(Some(CALL_PATIENCE))
+        let agent = ureq::Agent::config_builder()
+            .timeout_global(Some(CALL_TIMEOUT))
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None)
-            .tls_config(tls(&settings)?);
-        Ok(Gateway { agent: config.build().into(), settings, member: 0, token: None })
+            .tls_config(tls(&config)?);
+        Ok(Gateway { agent: agent.build().into(), config, member: 0, token: None })
     }
 
     /// Every call that we make is safe to repeat: a repeated swap fails, and its caller reads again.
     fn call(&mut self, method: &str, request: &Value) -> Result<Value> {
-        let mut attempts_left = self.settings.urls.len();
+        let mut attempts_left = self.config.urls.len();
         loop {
             match self.call_member(method, request) {
                 Ok(reply) => return Ok(reply),
                 Err(error) => {
-                    self.member = (self.member + 1) % self.settings.urls.len();
+                    self.member = (self.member + 1) % self.config.urls.len();
                     attempts_left -= 1;
                     if attempts_left == 0 || !error.is::<Unreachable>() {
                         return Err(error);
@@ -128,7 +128,7 @@ impl Gateway {
     }
 
     fn call_member(&mut self, method: &str, request: &Value) -> Result<Value> {
-        if let (None, Some((name, password))) = (&self.token, &self.settings.login) {
+        if let (None, Some((name, password))) = (&self.token, &self.config.login) {
             let reply = self.post("auth/authenticate", &json!({"name": name, "password": password}))?;
             self.token = reply["token"].as_str().map(str::to_owned);
         }
@@ -137,7 +137,7 @@ impl Gateway {
     }
 
     fn post(&self, method: &str, request: &Value) -> Result<Value> {
-        let url = self.settings.urls[self.member].trim_end_matches('/');
+        let url = self.config.urls[self.member].trim_end_matches('/');
         let mut post = self.agent.post(format!("{url}/v3/{method}"));
         if let Some(token) = &self.token {
             post = post.header("Authorization", token);
@@ -163,7 +163,7 @@ impl Gateway {
     }
 }
 
-fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
+fn tls(config: &EtcdConfig) -> Result<TlsConfig> {
     let read =
         |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     let certificates = |path: &PathBuf| -> Result<Vec<Certificate<'static>>> {
@@ -173,14 +173,14 @@ fn tls(settings: &EtcdSettings) -> Result<TlsConfig> {
         ensure!(!found.is_empty(), "{} holds no certificate", path.display());
         Ok(found)
     };
-    let authorities = settings.authority.as_ref().map(certificates).transpose()?.unwrap_or_default();
-    let mut config = TlsConfig::builder()
+    let authorities = config.authority.as_ref().map(certificates).transpose()?.unwrap_or_default();
+    let mut tls = TlsConfig::builder()
         .unversioned_rustls_crypto_provider(embank_link::crypto_provider())
         .root_certs(RootCerts::new_with_certs(&authorities));
-    if let Some((chain, key)) = &settings.identity {
+    if let Some((chain, key)) = &config.identity {
         let key =
             PrivateKey::from_pem(&read(key)?).with_context(|| format!("no key in {}", key.display()))?;
-        config = config.client_cert(Some(ClientCert::new_with_certs(&certificates(chain)?, key)));
+        tls = tls.client_cert(Some(ClientCert::new_with_certs(&certificates(chain)?, key)));
     }
-    Ok(config.build())
+    Ok(tls.build())
 }

@@ -1,15 +1,15 @@
 //! The coordinator: it hears the servers, changes the map, and tells everyone.
 //!
-//! Connections are tasks on one thread, and never wait for the register. The `keeper` has a thread
+//! Connections are tasks on one thread, and never wait for the register. `map_sync` has a thread
 //! of its own for that, so an outage of etcd stops changes to the map and nothing else.
 
 mod callers;
 mod etcd;
-mod keeper;
-mod observe;
+mod map_store;
+mod map_sync;
 mod register;
 mod servers;
-mod stored;
+mod status;
 mod workers;
 
 use std::collections::HashMap;
@@ -24,19 +24,19 @@ use embank_wire::{Role, Routes, ServerId, frame};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-pub use self::etcd::EtcdSettings;
-use self::keeper::Jobs;
+pub use self::etcd::EtcdConfig;
+use self::map_store::MapStore;
+use self::map_sync::Jobs;
 use self::register::{FileRegister, Register};
-use self::stored::MapStore;
-use crate::doors::{Addresses, Doors};
-use crate::{Wish, Wishes, host, http, wished};
+use crate::listeners::{Addresses, Listeners};
+use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 
 /// How to run a coordinator.
-pub struct CoordinatorSettings {
+pub struct CoordinatorConfig {
     /// Where the map is kept.
-    pub home: Home,
+    pub map_location: MapLocation,
     /// What the cluster should be like.
-    pub founding: Founding,
+    pub new_cluster: NewClusterConfig,
     /// Where to listen.
     pub addresses: Addresses,
     /// Tokens and certificates.
@@ -44,16 +44,16 @@ pub struct CoordinatorSettings {
 }
 
 /// Where a cluster's map is kept.
-pub enum Home {
+pub enum MapLocation {
     /// In this folder, for the only coordinator.
     Folder(PathBuf),
     /// In etcd, for any number.
-    Etcd(EtcdSettings),
+    Etcd(EtcdConfig),
 }
 
 /// The settings for a new cluster. One that exists must agree with those that are given.
 #[derive(Clone, Copy, Debug)]
-pub struct Founding {
+pub struct NewClusterConfig {
     /// How many servers to wait for before placing the shards. An existing cluster ignores it.
     pub servers: u32,
     /// By default, two for each of those servers.
@@ -64,7 +64,7 @@ pub struct Founding {
     pub failure_timeout: Option<Duration>,
 }
 
-/// What the tasks and the keeper share.
+/// What the tasks and the map-sync thread share.
 struct Coordinator {
     placement: Mutex<embank_placement::Coordinator>,
     map: watch::Sender<Arc<ClusterMap>>,
@@ -73,32 +73,37 @@ struct Coordinator {
     jobs: Jobs,
     /// Why the register cannot be used, if it cannot.
     trouble: Mutex<Option<String>>,
-    seats: Mutex<HashMap<ServerId, servers::Seat>>,
+    registrations: Mutex<HashMap<ServerId, servers::Registration>>,
     workers: workers::Workers,
 }
 
-/// Runs a coordinator until it is wished to stop. `ready` is told its address once it answers there.
-pub async fn run(settings: CoordinatorSettings, wishes: Wishes, ready: impl FnOnce(&str)) -> Result<()> {
+/// Runs a coordinator until it is asked to stop. `ready` is told its address once it answers there.
+pub async fn run(
+    settings: CoordinatorConfig,
+    run_state: RunStateReceiver,
+    ready: impl FnOnce(&str),
+) -> Result<()> {
     tokio::select! {
         result = serve(settings, ready) => result,
-        () = wished(&wishes, Wish::HandOver) => Ok(()),
+        () = run_state_reaches(&run_state, RunState::HandOver) => Ok(()),
     }
 }
 
-async fn serve(settings: CoordinatorSettings, ready: impl FnOnce(&str)) -> Result<()> {
-    let register: Box<dyn Register> = match settings.home {
-        Home::Folder(path) => Box::new(FileRegister::open(&path)?),
-        Home::Etcd(etcd) => Box::new(etcd::EtcdRegister::new(etcd)?),
+async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<()> {
+    let register: Box<dyn Register> = match settings.map_location {
+        MapLocation::Folder(path) => Box::new(FileRegister::open(&path)?),
+        MapLocation::Etcd(etcd) => Box::new(etcd::EtcdRegister::new(etcd)?),
     };
-    let mut doors = Doors::open(&settings.addresses, &settings.security).await?;
-    let endpoints = http::start(doors.http)?;
+    let mut listeners = Listeners::open(&settings.addresses, &settings.security).await?;
+    let endpoints = http::start(listeners.http)?;
     let (opened, store) = oneshot::channel();
-    std::thread::spawn(move || opened.send(MapStore::open(register, settings.founding)).is_ok());
+    std::thread::spawn(move || opened.send(MapStore::open(register, settings.new_cluster)).is_ok());
     let store = store.await??;
 
     let map = store.map().clone();
     // The same after a restart, so that a coordinator that comes straight back still leads.
-    let id = CoordinatorId(frame::checksum(format!("{} {}", host::name(), doors.address).as_bytes()).into());
+    let id =
+        CoordinatorId(frame::checksum(format!("{} {}", host::name(), listeners.address).as_bytes()).into());
     let (jobs, queue) = Jobs::new();
     let coordinator = Arc::new(Coordinator {
         placement: Mutex::new(embank_placement::Coordinator::new(id, map.clone(), host::now())),
@@ -106,27 +111,33 @@ async fn serve(settings: CoordinatorSettings, ready: impl FnOnce(&str)) -> Resul
         map: watch::Sender::new(map.clone()),
         jobs,
         trouble: Mutex::default(),
-        seats: Mutex::default(),
+        registrations: Mutex::default(),
         workers: workers::Workers::default(),
     });
-    keeper::start(coordinator.clone(), store, queue)?;
+    map_sync::start(coordinator.clone(), store, queue)?;
     endpoints.show(coordinator.clone());
     let (cluster, shards) = (map.cluster.0, map.settings.shards);
-    tracing::info!(address = doors.address, metrics = doors.metrics_url, cluster, shards, "coordinating");
-    ready(&doors.address);
+    tracing::info!(
+        address = listeners.address,
+        metrics = listeners.metrics_url,
+        cluster,
+        shards,
+        "coordinating"
+    );
+    ready(&listeners.address);
 
     let mut ticks = tokio::time::interval(map.settings.heartbeat() / 2);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             _ = ticks.tick() => coordinator.placement.lock().tick(host::now()),
-            link = doors.links.accept() => {
+            link = listeners.links.accept() => {
                 let coordinator = coordinator.clone();
                 tokio::spawn(async move {
                     let peer = link.peer;
                     let ended = match link.role {
-                        Role::Node => servers::attend(&coordinator, link).await,
-                        Role::Worker | Role::Operator => callers::attend(&coordinator, link).await,
+                        Role::Node => servers::serve_connection(&coordinator, link).await,
+                        Role::Worker | Role::Operator => callers::serve_connection(&coordinator, link).await,
                     };
                     tracing::debug!(%peer, ?ended, "a connection ended");
                 });
@@ -142,6 +153,6 @@ impl Coordinator {
 
     /// Whether the map was read from the register a moment ago.
     fn is_current(&self) -> bool {
-        self.placement.lock().beacon(host::now()).able
+        self.placement.lock().heartbeat_ack(host::now()).reaches_store
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
-use crate::folder::Folder;
+use crate::locked_dir::LockedDir;
 
 /// Names one stored value. Only equality means anything, and zero means that nothing is stored.
 pub(super) type Revision = u64;
@@ -31,7 +31,7 @@ pub(super) trait Register: Send {
 
 /// The register of a cluster with one coordinator: a file in a folder that it has locked.
 pub(super) struct FileRegister {
-    folder: Folder,
+    folder: LockedDir,
     revision: Revision,
 }
 
@@ -39,7 +39,7 @@ const FILE: &str = "cluster-map";
 
 impl FileRegister {
     pub(super) fn open(path: &Path) -> Result<FileRegister> {
-        let folder = Folder::open(path, FILE)?;
+        let folder = LockedDir::open(path, FILE)?;
         let revision = folder.read(FILE)?.is_some().into();
         Ok(FileRegister { folder, revision })
     }

@@ -9,72 +9,74 @@ use embank_wire::status::Usage;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Coordinator;
-use super::keeper::Failure;
+use super::map_sync::Failure;
 use crate::host;
-use crate::messages::{Identity, Join, Joined, News, Word};
+use crate::messages::{CoordinatorMessage, Identity, Join, Joined, ServerMessage};
 
-/// A connection is closed after this many failure timeouts of silence, which frees its seat.
-const SILENCE_ALLOWED: u32 = 3;
+/// A connection is closed after this many failure timeouts of silence, which frees its server's id.
+const SILENCE_TIMEOUTS: u32 = 3;
 
 /// A server id is used by one process at a time. Two would mean that a data folder was copied.
-pub(super) struct Seat {
+pub(super) struct Registration {
     incarnation: Incarnation,
     /// Alive while that process has a connection open.
     connections: Weak<()>,
     pub usage: Usage,
 }
 
-impl Seat {
+impl Registration {
     pub fn is_taken_by(&self, incarnation: Incarnation) -> bool {
         self.incarnation == incarnation && self.connections.strong_count() > 0
     }
 }
 
-pub(super) async fn attend(coordinator: &Coordinator, mut link: Link) -> Result<()> {
-    let patience = coordinator.map().settings.failure_timeout * SILENCE_ALLOWED;
-    let join: Join = timeout(patience, link.receiver.receive()).await??;
-    let (identity, _seated) = match admit(coordinator, &join).await {
+pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
+    let silence_timeout = coordinator.map().settings.failure_timeout * SILENCE_TIMEOUTS;
+    let join: Join = timeout(silence_timeout, link.receiver.receive()).await??;
+    let (identity, _connection) = match admit(coordinator, &join).await {
         Ok(admitted) => admitted,
         Err(Failure::Unavailable(why)) => bail!(why),
         Err(Failure::Refused(why)) => {
             tracing::warn!(peer = %link.peer, why, "refused a server");
-            return Ok(link.sender.send(&News::Refused(why)).await?);
+            return Ok(link.sender.send(&CoordinatorMessage::Refused(why)).await?);
         }
     };
-    link.sender.send(&News::Joined(Joined { identity, shards: coordinator.map().settings.shards })).await?;
+    link.sender
+        .send(&CoordinatorMessage::Joined(Joined { identity, shards: coordinator.map().settings.shards }))
+        .await?;
 
     let member = Member { server: identity.server, incarnation: join.incarnation };
     let mut maps = coordinator.map.subscribe();
     maps.mark_changed();
     let mut heard = Instant::now();
     loop {
-        let news = tokio::select! {
+        let message = tokio::select! {
             biased;
-            _ = maps.changed() => News::Map(maps.borrow_and_update().clone()),
-            word = tokio::time::timeout_at(heard + patience, link.receiver.receive()) => {
-                let (report, usage) = match word?? {
-                    Word::Heartbeat(report, usage) => (*report, usage),
-                    Word::NewerMap(map) => {
+            _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
+            received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
+                let (report, usage) = match received?? {
+                    ServerMessage::Heartbeat(report, usage) => (*report, usage),
+                    ServerMessage::NewerMap(map) => {
                         coordinator.jobs.offer(map);
                         continue;
                     }
                 };
                 ensure!(report.member == member, "a server reported under another's name");
                 heard = Instant::now();
-                coordinator.seats.lock().entry(member.server).and_modify(|seat| seat.usage = usage);
+                coordinator.registrations.lock().entry(member.server).and_modify(|registration| registration.usage = usage);
                 let mut placement = coordinator.placement.lock();
                 placement.handle_report(host::now(), report);
-                News::Beacon(placement.beacon(host::now()))
+                CoordinatorMessage::HeartbeatAck(placement.heartbeat_ack(host::now()))
             }
         };
-        timeout(patience, link.sender.send(&news)).await??;
+        timeout(silence_timeout, link.sender.send(&message)).await??;
     }
 }
 
 async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<()>), Failure> {
     let map = coordinator.map();
     let identity = match join.identity {
-        None => Identity { cluster: map.cluster, server: coordinator.jobs.enrol().await? },
+        None => Identity { cluster: map.cluster, server: coordinator.jobs.assign_server_id().await? },
         Some(identity) if identity.cluster == map.cluster => identity,
         Some(Identity { cluster, .. }) => {
             return Err(Failure::Refused(format!(
@@ -84,11 +86,11 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
             )));
         }
     };
-    // An earlier run on a machine that lost power keeps its seat until its silence is noticed.
-    let deadline = Instant::now() + map.settings.failure_timeout * (SILENCE_ALLOWED + 1);
+    // An earlier run on a machine that lost power keeps its registration until its silence is noticed.
+    let deadline = Instant::now() + map.settings.failure_timeout * (SILENCE_TIMEOUTS + 1);
     while Instant::now() < deadline {
-        if let Some(seated) = take_seat(coordinator, identity, join.incarnation) {
-            return Ok((identity, seated));
+        if let Some(connection) = register_server(coordinator, identity, join.incarnation) {
+            return Ok((identity, connection));
         }
         sleep(map.settings.heartbeat() / 4).await;
     }
@@ -98,15 +100,20 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
     )))
 }
 
-fn take_seat(coordinator: &Coordinator, identity: Identity, incarnation: Incarnation) -> Option<Arc<()>> {
-    let mut seats = coordinator.seats.lock();
-    if let Some(seat) = seats.get(&identity.server)
-        && let Some(connections) = seat.connections.upgrade()
+fn register_server(
+    coordinator: &Coordinator,
+    identity: Identity,
+    incarnation: Incarnation,
+) -> Option<Arc<()>> {
+    let mut registrations = coordinator.registrations.lock();
+    if let Some(registration) = registrations.get(&identity.server)
+        && let Some(connections) = registration.connections.upgrade()
     {
-        return (seat.incarnation == incarnation).then_some(connections);
+        return (registration.incarnation == incarnation).then_some(connections);
     }
-    let seated = Arc::new(());
-    let seat = Seat { incarnation, connections: Arc::downgrade(&seated), usage: Usage::default() };
-    seats.insert(identity.server, seat);
-    Some(seated)
+    let connection = Arc::new(());
+    let registration =
+        Registration { incarnation, connections: Arc::downgrade(&connection), usage: Usage::default() };
+    registrations.insert(identity.server, registration);
+    Some(connection)
 }

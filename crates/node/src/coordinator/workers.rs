@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use embank_wire::activity::{Activity, Holdings, WorkerReport};
 use parking_lot::Mutex;
 
-use crate::metrics::Page;
+use crate::metrics::MetricsPage;
 
 /// What the workers that follow this coordinator have reported.
 #[derive(Default)]
@@ -32,7 +32,7 @@ impl Workers {
         WorkerReport { done: self.done.lock().clone(), held }
     }
 
-    pub fn describe(&self, page: &mut Page) -> fmt::Result {
+    pub fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
         let WorkerReport { done, held } = self.sum();
         page.gauge("embank_workers", "Workers that report to this coordinator.", held.workers)?;
         page.gauge("embank_worker_updates_unacknowledged", "Updates not yet saved.", held.unacknowledged)?;

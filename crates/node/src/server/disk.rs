@@ -9,17 +9,17 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
 use embank_rows::ShardId;
-use embank_store::{Command, Completion, Disk, DiskSettings, RealFs};
+use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
 
 use super::Server;
-use super::disk_queue::{DiskQueue, Ending, Order};
-use super::hosted::Hosted;
+use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
+use super::hosted::HostedReplica;
 
 /// Opens the replica of `shard`, or makes an empty one, and lists it with the server.
 pub(super) fn start(server: Arc<Server>, shard: ShardId) {
     let work = move || {
-        if let Err(error) = keep(&server, shard) {
-            let folder = server.home.replica_path(shard);
+        if let Err(error) = run_disk(&server, shard) {
+            let folder = server.data_dir.replica_path(shard);
             tracing::error!(%error, ?folder, "the disk failed, so the server stops");
             std::process::exit(1);
         }
@@ -27,30 +27,30 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
     std::thread::Builder::new().name(format!("disk-{shard}")).spawn(work).expect("a thread can be had");
 }
 
-fn keep(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
-    let fs = RealFs::open(server.home.replica_path(shard))?;
+fn run_disk(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
+    let fs = RealFs::open(server.data_dir.replica_path(shard))?;
     let settings =
-        DiskSettings { reserve_bytes: server.capacity.segment_reserve_bytes(), ..Default::default() };
+        DiskConfig { reserve_bytes: server.capacity.segment_reserve_bytes(), ..Default::default() };
     let (mut disk, found) = Disk::open(fs, settings)?;
     match &found.damage {
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
     }
-    let (queue, orders) = channel();
-    let hosted = Hosted::start(server.clone(), shard, found, DiskQueue(queue));
+    let (queue, requests) = channel();
+    let hosted = HostedReplica::start(server.clone(), shard, found, DiskQueue(queue));
     server.replicas.write().insert(shard, Some(hosted.clone()));
     server.opened.notify_waiters();
-    server.news.notify_one();
+    server.report_due.notify_one();
 
-    match run_orders(server, &hosted, &mut disk, &orders)? {
-        Ending::Stop(done) => {
+    match run_requests(server, &hosted, &mut disk, &requests)? {
+        Shutdown::Stop(done) => {
             disk.run(Command::Sync { ticket: 0 })?;
             let _ = done.send(());
         }
-        Ending::Retire(replica) => {
+        Shutdown::Retire(replica) => {
             server.replicas.write().insert(shard, None);
             drop((replica, disk));
-            server.home.retire(shard)?;
+            server.data_dir.retire(shard)?;
             tracing::info!(shard = shard.0, "deleted a replica that is no longer needed");
             server.replicas.write().remove(&shard);
             server.open_all_in_map();
@@ -59,28 +59,28 @@ fn keep(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
     Ok(())
 }
 
-fn run_orders(
+fn run_requests(
     server: &Server,
-    hosted: &Hosted,
+    hosted: &HostedReplica,
     disk: &mut Disk<RealFs>,
-    orders: &Receiver<Order>,
-) -> io::Result<Ending> {
+    requests: &Receiver<DiskRequest>,
+) -> io::Result<Shutdown> {
     loop {
-        let (mut commands, mut ending) = (Vec::new(), None);
-        let first = orders.recv().expect("a queue ends with its last order");
-        for order in std::iter::once(first).chain(orders.try_iter()) {
-            match order {
-                Order::Run(command) => commands.push(command),
-                Order::Last(last) => ending = Some(last),
+        let (mut commands, mut shutdown) = (Vec::new(), None);
+        let first = requests.recv().expect("a queue ends with its last request");
+        for request in std::iter::once(first).chain(requests.try_iter()) {
+            match request {
+                DiskRequest::Run(command) => commands.push(command),
+                DiskRequest::Last(last) => shutdown = Some(last),
             }
         }
         let began = Instant::now();
         let completions = disk.run_batch(commands)?;
         if completions.iter().any(|completion| matches!(completion, Completion::Synced { .. })) {
-            server.meters.sync_seconds.observe(began.elapsed().as_secs_f64());
+            server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
         }
-        if let Some(ending) = ending {
-            return Ok(ending);
+        if let Some(shutdown) = shutdown {
+            return Ok(shutdown);
         }
         if !completions.is_empty() {
             hosted.drive(|replica, now| completions.into_iter().for_each(|it| replica.handle_disk(now, it)));

@@ -1,4 +1,4 @@
-//! How a replica gives orders to its disk's thread.
+//! How a replica sends requests to its disk's thread.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Instant;
@@ -6,12 +6,12 @@ use std::time::Instant;
 use embank_replica::Replica;
 use embank_store::Command;
 
-pub(super) enum Order {
+pub(super) enum DiskRequest {
     Run(Command),
-    Last(Ending),
+    Last(Shutdown),
 }
 
-pub(super) enum Ending {
+pub(super) enum Shutdown {
     /// Sync, then hang up on this.
     Stop(Sender<()>),
     /// Free the rows here, where it keeps nobody waiting, and delete the folder.
@@ -19,28 +19,28 @@ pub(super) enum Ending {
 }
 
 /// Has no bound of its own, since the replica bounds the bytes that it leaves unanswered.
-pub(super) struct DiskQueue(pub Sender<Order>);
+pub(super) struct DiskQueue(pub Sender<DiskRequest>);
 
 /// A last sync that is under way.
 pub(super) struct Synced(Receiver<()>);
 
 impl DiskQueue {
     pub fn run(&self, command: Command) {
-        self.send(Order::Run(command));
+        self.send(DiskRequest::Run(command));
     }
 
     pub fn stop(self) -> Synced {
         let (done, synced) = channel();
-        self.send(Order::Last(Ending::Stop(done)));
+        self.send(DiskRequest::Last(Shutdown::Stop(done)));
         Synced(synced)
     }
 
     pub fn retire(self, replica: Replica) {
-        self.send(Order::Last(Ending::Retire(Box::new(replica))));
+        self.send(DiskRequest::Last(Shutdown::Retire(Box::new(replica))));
     }
 
-    fn send(&self, order: Order) {
-        assert!(self.0.send(order).is_ok(), "a disk thread outlives its queue");
+    fn send(&self, request: DiskRequest) {
+        assert!(self.0.send(request).is_ok(), "a disk thread outlives its queue");
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use embank_placement::{ClusterMap, ReplicaReport};
-use embank_replica::{Output, Replica, Stats};
+use embank_replica::{Output, Replica, ReplicaStats};
 use embank_rows::ShardId;
 use embank_shard::LogEntry;
 use embank_store::Recovered;
@@ -17,13 +17,13 @@ use super::disk_queue::{DiskQueue, Synced};
 use super::peers::Peers;
 use crate::host;
 
-pub(super) struct Hosted {
+pub(super) struct HostedReplica {
     pub shard: ShardId,
     server: Arc<Server>,
     /// `None` once the replica has retired, or the server is stopping.
     running: Mutex<Option<Running>>,
     summary: Mutex<Summary>,
-    /// Rung when the replica wants waking sooner than its timer is set for.
+    /// Notified when the replica wants waking sooner than its timer is set for.
     sooner: Notify,
 }
 
@@ -31,7 +31,7 @@ pub(super) struct Hosted {
 #[derive(Clone, Copy)]
 pub(super) struct Summary {
     pub report: ReplicaReport,
-    pub stats: Stats,
+    pub stats: ReplicaStats,
     pub is_serving: bool,
     pub memory_bytes: u64,
 }
@@ -47,9 +47,14 @@ struct Running {
     last_ticket: u64,
 }
 
-impl Hosted {
+impl HostedReplica {
     /// Starts the replica that `found` describes.
-    pub fn start(server: Arc<Server>, shard: ShardId, found: Recovered, disk: DiskQueue) -> Arc<Hosted> {
+    pub fn start(
+        server: Arc<Server>,
+        shard: ShardId,
+        found: Recovered,
+        disk: DiskQueue,
+    ) -> Arc<HostedReplica> {
         let settings = embank_shard::ShardConfig::new(shard, server.shards, rand::random());
         let replica = Replica::new(settings, server.member, server.config.clone(), found, host::now());
         let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
@@ -65,8 +70,8 @@ impl Hosted {
             last_ticket: 0,
         };
         let running = Mutex::new(Some(running));
-        let hosted = Arc::new(Hosted { shard, server, running, summary, sooner: Notify::new() });
-        hosted.server.data_threads.spawn(hosted.clone().keep_time());
+        let hosted = Arc::new(HostedReplica { shard, server, running, summary, sooner: Notify::new() });
+        hosted.server.data_threads.spawn(hosted.clone().run_timer());
         hosted
     }
 
@@ -109,12 +114,12 @@ impl Hosted {
                 running.peers.follow(&map);
             }
         }
-        running.replica.set_room(self.server.capacity.room());
+        running.replica.set_headroom(self.server.capacity.headroom());
         let result = input(running, host::now());
         // The lease is judged by this reading, so it has to be taken after the input arrived.
         running.replica.advance(host::now());
 
-        let has_retired = self.carry_out(running);
+        let has_retired = self.handle_outputs(running);
         let mut summary = Summary::of(&running.replica);
         if running.replica.next_wake() < running.timer_set_for || has_retired {
             running.timer_set_for = running.replica.next_wake();
@@ -129,7 +134,7 @@ impl Hosted {
     }
 
     /// Returns whether the replica has retired. Its outputs are queued under its lock, to keep their order.
-    fn carry_out(&self, running: &mut Running) -> bool {
+    fn handle_outputs(&self, running: &mut Running) -> bool {
         let mut has_retired = false;
         while let Some(output) = running.replica.poll_output() {
             match output {
@@ -149,7 +154,7 @@ impl Hosted {
         let before = std::mem::replace(&mut *self.summary.lock(), summary);
         self.server.capacity.count_memory(before.memory_bytes, summary.memory_bytes);
         if summary.report.is_news_since(&before.report) {
-            self.server.news.notify_one();
+            self.server.report_due.notify_one();
         }
         if summary.stats.digests_mismatched > before.stats.digests_mismatched {
             tracing::error!(
@@ -160,7 +165,7 @@ impl Hosted {
     }
 
     /// Runs the replica whenever it wants to be woken, and whenever there is a new map.
-    async fn keep_time(self: Arc<Self>) {
+    async fn run_timer(self: Arc<Self>) {
         let mut maps = self.server.map.subscribe();
         while self.drive(|_, _| ()).is_some() {
             let Some(wake) = self.running.lock().as_mut().map(Running::set_timer) else { return };

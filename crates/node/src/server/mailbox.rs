@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-/// A frame takes messages until it has this many bytes. With the largest message it is still lawful.
+/// A frame takes messages until it has this many bytes. With the largest message it is still within the limit.
 const FRAME_BYTES: usize = 4 << 20;
 /// Counted for every message, so that tiny ones are bounded too.
 const OVERHEAD_BYTES: usize = 128;
@@ -13,7 +13,7 @@ const OVERHEAD_BYTES: usize = 128;
 /// Posting never waits, so each kind of poster has its own way of bounding [`Mailbox::bytes`].
 pub(super) struct Mailbox<T> {
     contents: Mutex<Contents<T>>,
-    bell: Notify,
+    notify: Notify,
 }
 
 struct Contents<T> {
@@ -23,7 +23,7 @@ struct Contents<T> {
 
 impl<T> Mailbox<T> {
     pub fn new() -> Self {
-        Self { contents: Mutex::new(Contents { messages: VecDeque::new(), bytes: 0 }), bell: Notify::new() }
+        Self { contents: Mutex::new(Contents { messages: VecDeque::new(), bytes: 0 }), notify: Notify::new() }
     }
 
     /// Adds a message, and wakes whoever waits in [`Self::filled`].
@@ -32,7 +32,7 @@ impl<T> Mailbox<T> {
         contents.messages.push_back((message, bytes + OVERHEAD_BYTES));
         contents.bytes += bytes + OVERHEAD_BYTES;
         drop(contents);
-        self.bell.notify_one();
+        self.notify.notify_one();
     }
 
     pub fn bytes(&self) -> usize {
@@ -51,7 +51,7 @@ impl<T> Mailbox<T> {
     /// Returns once there are `count` messages.
     pub async fn holds(&self, count: usize) {
         while self.contents.lock().messages.len() < count {
-            self.bell.notified().await;
+            self.notify.notified().await;
         }
     }
 

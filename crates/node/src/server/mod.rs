@@ -12,16 +12,16 @@
 //! that took it off the socket. The control thread takes none of those locks and never waits for a
 //! disk: a server that is merely busy is not taken for dead.
 
+mod capacity;
+mod data_dir;
 mod disk;
 mod disk_queue;
 mod hosted;
-mod identity;
 mod mailbox;
-mod observe;
+mod metrics;
 mod operators;
 mod peers;
 mod reports;
-mod room;
 mod workers;
 
 use std::collections::BTreeMap;
@@ -33,25 +33,25 @@ use anyhow::{Result, ensure};
 use embank_checkpoint::{CheckpointRoots, TransferService};
 use embank_link::{Listener, Security};
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Reporter};
-use embank_replica::Config;
+use embank_replica::ReplicaConfig;
 use embank_rows::ShardId;
 use embank_wire::Role;
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
-use self::hosted::Hosted;
-use self::identity::Home;
-use self::observe::Meters;
-use self::room::Capacity;
-use crate::doors::{Addresses, Doors};
+use self::capacity::Capacity;
+use self::data_dir::DataDir;
+use self::hosted::HostedReplica;
+use self::metrics::ServerMetrics;
+use crate::listeners::{Addresses, Listeners};
 use crate::messages::{Identity, Join, Joined};
-use crate::{Wish, Wishes, http, wished};
+use crate::{RunState, RunStateReceiver, http, run_state_reaches};
 
-const LAST_SYNC_PATIENCE: Duration = Duration::from_secs(15);
+const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How to run a server.
-pub struct ServerSettings {
+pub struct ServerConfig {
     /// Its data folder.
     pub data: PathBuf,
     /// Every coordinator's `host:port`.
@@ -81,28 +81,32 @@ struct Server {
     identity: Identity,
     member: Member,
     shards: u32,
-    config: Config,
-    home: Home,
+    config: ReplicaConfig,
+    data_dir: DataDir,
     security: Security,
     data_threads: Handle,
     /// The newest map that replicas may obey: none until one names this run of the server.
     map: watch::Sender<Option<Arc<ClusterMap>>>,
     /// `None` for a replica whose disk is being opened.
-    replicas: RwLock<BTreeMap<ShardId, Option<Arc<Hosted>>>>,
-    /// Rung when a replica has been opened.
+    replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
+    /// Notified when a replica has been opened.
     opened: Notify,
-    /// Rung when a replica has something new to tell the coordinators.
-    news: Notify,
+    /// Notified when a replica has something new to tell the coordinators.
+    report_due: Notify,
     workers: workers::Mailboxes,
     transfers: Arc<TransferService>,
     capacity: Capacity,
-    meters: Meters,
+    metrics: ServerMetrics,
 }
 
-/// Runs a server until it is wished to stop. `ready` is told its address once it listens there.
+/// Runs a server until it is asked to stop. `ready` is told its address once it listens there.
 ///
 /// The process should end when this returns. It ends by itself if a disk fails.
-pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&str)) -> Result<()> {
+pub async fn run(
+    settings: ServerConfig,
+    run_state: RunStateReceiver,
+    ready: impl FnOnce(&str),
+) -> Result<()> {
     // Nothing is gained by tearing the threads down, and dropping terabytes of rows takes long.
     let runtime: &Runtime = Box::leak(Box::new(
         tokio::runtime::Builder::new_multi_thread()
@@ -111,26 +115,26 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
             .enable_all()
             .build()?,
     ));
-    let mut home = Home::open(&settings.data, settings.machine)?;
+    let mut data_dir = DataDir::open(&settings.data, settings.machine)?;
     let (addresses, security) = (settings.addresses, settings.security.clone());
-    let doors = runtime.spawn(async move { Doors::open(&addresses, &security).await }).await??;
-    let endpoints = http::start(doors.http)?;
-    ready(&doors.address);
+    let listeners = runtime.spawn(async move { Listeners::open(&addresses, &security).await }).await??;
+    let endpoints = http::start(listeners.http)?;
+    ready(&listeners.address);
 
     // The folder stays as it is until a coordinator has agreed that it is this cluster's.
     let incarnation = Incarnation(rand::random());
-    let join = Join { identity: home.identity(), incarnation };
+    let join = Join { identity: data_dir.identity(), incarnation };
     let Joined { identity, shards } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
-        () = wished(&wishes, Wish::HandOver) => return Ok(()),
+        () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
     };
-    let clean_start = home.begin_run(identity)?;
+    let clean_start = data_dir.begin_run(identity)?;
     let contact = Contact {
-        machine: home.machine(identity.server, &doors.address),
-        address: doors.address,
-        metrics: doors.metrics_url,
+        machine: data_dir.machine(identity.server, &listeners.address),
+        address: listeners.address,
+        metrics: listeners.metrics_url,
         pid: std::process::id(),
-        data: home.path().display().to_string(),
+        data: data_dir.path().display().to_string(),
     };
     let Contact { address, machine, metrics, .. } = &contact;
     let (memory_budget, threads) = (settings.memory_budget_bytes, settings.threads);
@@ -139,43 +143,43 @@ pub async fn run(settings: ServerSettings, wishes: Wishes, ready: impl FnOnce(&s
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
-        capacity: Capacity::new(home.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
+        capacity: Capacity::new(data_dir.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
         shards,
-        config: Config { copy_bytes_per_s: settings.copy_bytes_per_s, ..Config::default() },
-        home,
+        config: ReplicaConfig { copy_bytes_per_s: settings.copy_bytes_per_s, ..ReplicaConfig::default() },
+        data_dir,
         security: settings.security,
         data_threads: runtime.handle().clone(),
         map: watch::Sender::new(None),
         replicas: RwLock::default(),
         opened: Notify::new(),
-        news: Notify::new(),
+        report_due: Notify::new(),
         workers: workers::Mailboxes::default(),
         transfers: TransferService::start(settings.checkpoint_roots)?,
-        meters: Meters::default(),
+        metrics: ServerMetrics::default(),
     });
     endpoints.show(server.clone());
-    room::watch_disk(server.clone())?;
-    runtime.spawn(accept(server.clone(), doors.links));
+    capacity::watch_disk(server.clone())?;
+    runtime.spawn(accept(server.clone(), listeners.links));
 
     let mut reporter = Reporter::new(server.member, contact, clean_start);
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, &wishes).await;
+        reports::run(&server, &settings.coordinators, &mut reporter, &run_state).await;
         anyhow::Ok(())
     };
     let overdue = async {
-        wished(&wishes, Wish::HandOver).await;
+        run_state_reaches(&run_state, RunState::HandOver).await;
         tokio::time::sleep(settings.handover_timeout).await;
     };
     tokio::select! {
         handed_over = work => handed_over?,
         () = overdue => tracing::warn!("stopping before the handover has ended"),
-        () = wished(&wishes, Wish::Stop) => {}
+        () = run_state_reaches(&run_state, RunState::Stop) => {}
     }
     server.stop()?;
     if reporter.can_stop_cleanly() {
-        server.home.end_run()?;
+        server.data_dir.end_run()?;
     }
     tracing::info!("stopped");
     Ok(())
@@ -187,9 +191,9 @@ async fn accept(server: Arc<Server>, mut listener: Listener) {
         tokio::spawn(async move {
             let (peer, role) = (link.peer, link.role);
             let ended = match role {
-                Role::Worker => workers::attend(&server, link).await,
-                Role::Operator => operators::attend(&server, link).await,
-                Role::Node => peers::attend(&server, link).await,
+                Role::Worker => workers::serve_connection(&server, link).await,
+                Role::Operator => operators::serve_connection(&server, link).await,
+                Role::Node => peers::serve_connection(&server, link).await,
             };
             match ended {
                 Err(embank_link::Error::Malformed(error)) => tracing::warn!(%peer, ?role, %error, "hung up"),
@@ -204,16 +208,16 @@ impl Server {
         self.map.borrow().clone()
     }
 
-    fn replica(&self, shard: ShardId) -> Option<Arc<Hosted>> {
+    fn replica(&self, shard: ShardId) -> Option<Arc<HostedReplica>> {
         self.replicas.read().get(&shard)?.clone()
     }
 
-    fn all_replicas(&self) -> Vec<Arc<Hosted>> {
+    fn all_replicas(&self) -> Vec<Arc<HostedReplica>> {
         self.replicas.read().values().flatten().cloned().collect()
     }
 
     /// The replica of `shard`, once there is one.
-    async fn replica_when_open(&self, shard: ShardId) -> Arc<Hosted> {
+    async fn replica_when_open(&self, shard: ShardId) -> Arc<HostedReplica> {
         loop {
             let opened = self.opened.notified();
             match self.replica(shard) {
@@ -224,7 +228,7 @@ impl Server {
     }
 
     async fn open_all_on_disk(self: &Arc<Self>) -> Result<()> {
-        let shards = self.home.shards()?;
+        let shards = self.data_dir.shards()?;
         shards.iter().for_each(|&shard| self.open(shard));
         for shard in shards {
             self.replica_when_open(shard).await;
@@ -247,13 +251,13 @@ impl Server {
         });
     }
 
-    /// Takes no more input, and syncs every log, so that the next run can vouch for them.
+    /// Takes no more input, and syncs every log, so that the next run can trust them.
     fn stop(&self) -> Result<()> {
         // Keeping this lock keeps any further replica from opening.
         let replicas = self.replicas.write();
         let syncs: Vec<_> = replicas.values().flatten().filter_map(|hosted| hosted.stop()).collect();
         std::mem::forget(replicas);
-        let deadline = Instant::now() + LAST_SYNC_PATIENCE;
+        let deadline = Instant::now() + LAST_SYNC_TIMEOUT;
         ensure!(
             syncs.iter().all(|sync| sync.ends_by(deadline)),
             "stopped while the disk still had logs to sync"

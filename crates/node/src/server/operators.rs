@@ -12,9 +12,9 @@ use embank_wire::{ClusterId, Refusal};
 use tokio::runtime::Handle;
 
 use super::Server;
-use super::hosted::Hosted;
+use super::hosted::HostedReplica;
 
-pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error> {
+pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     loop {
         let outcome = match link.receiver.receive().await? {
             ServerCall::TableStats { cluster, shard, table } => {
@@ -53,20 +53,22 @@ async fn transfer(
     shard: ShardId,
     call: TransferRequest,
 ) -> Result<ServerAnswer, Refusal> {
-    let (transfers, primary) =
-        (server.transfers.clone(), Arc::new(Blocking(replica(server, cluster, shard)?, Handle::current())));
+    let (transfers, primary) = (
+        server.transfers.clone(),
+        Arc::new(BlockingReplica(replica(server, cluster, shard)?, Handle::current())),
+    );
     tokio::task::spawn_blocking(move || transfers.answer(shard, primary, call))
         .await
         .map_err(|_| Refusal::Busy)
 }
 
 /// A replica for the threads of a transfer, which wait instead of awaiting.
-struct Blocking(Arc<Hosted>, Handle);
+struct BlockingReplica(Arc<HostedReplica>, Handle);
 
-impl PrimaryReplica for Blocking {
+impl PrimaryReplica for BlockingReplica {
     fn visit(&self, visit: &mut dyn FnMut(&mut Shard)) {
         let _runtime = self.1.enter();
-        self.0.drive(|replica, _| replica.shard_mut().filter(|shard| shard.is_settled()).map(visit));
+        self.0.drive(|replica, _| replica.shard_mut().filter(|shard| shard.is_consistent()).map(visit));
     }
 
     fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
@@ -74,12 +76,16 @@ impl PrimaryReplica for Blocking {
     }
 }
 
-fn replica(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<Hosted>, Refusal> {
+fn replica(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<HostedReplica>, Refusal> {
     server.replica(shard).filter(|_| cluster == server.identity.cluster).ok_or(Refusal::NotPrimary)
 }
 
 /// The replica of `shard`, once a commit has shown that it holds all that was acknowledged before now.
-async fn proven_primary(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<Arc<Hosted>, Refusal> {
+async fn proven_primary(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+) -> Result<Arc<HostedReplica>, Refusal> {
     let hosted = replica(server, cluster, shard)?;
     hosted.submit(LogEntry::Epoch).await?;
     Ok(hosted)

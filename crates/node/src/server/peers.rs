@@ -18,16 +18,16 @@ use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::mailbox::Mailbox;
-use crate::messages::{Identity, Introduction};
+use crate::messages::{Identity, PeerHello};
 
 /// Well above what a replica has in flight, unless it is sending again to a peer that has stopped reading.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
-const DIAL_PATIENCE: Duration = Duration::from_secs(3);
-const BETWEEN_DIALS: Duration = Duration::from_millis(50);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A link that carries nothing for this long is closed, until it is next needed.
 const MAX_IDLE: Duration = Duration::from_secs(60);
 /// How long messages wait for this server to get the map that their sender already has.
-const MAP_PATIENCE: Duration = Duration::from_millis(100);
+const MAP_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// One replica's outgoing links.
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub(super) struct Peers(HashMap<ServerId, Peer>);
 struct Peer {
     incarnation: Incarnation,
     messages: Arc<Mailbox<PeerMessage>>,
-    carrier: AbortHandle,
+    sender_task: AbortHandle,
 }
 
 impl Peers {
@@ -62,54 +62,54 @@ impl Peer {
     fn start(server: &Arc<Server>, to: ServerId, shard: ShardId) -> Option<Peer> {
         let entry = server.map()?.servers.get(&to)?.clone();
         let to = Identity { server: to, ..server.identity };
-        let introduction = Introduction { from: server.identity.server, to, shard };
+        let hello = PeerHello { from: server.identity.server, to, shard };
         let messages = Arc::new(Mailbox::new());
-        let carry = carry(server.clone(), entry.contact.address, introduction, messages.clone());
+        let send_loop = send_loop(server.clone(), entry.contact.address, hello, messages.clone());
         Some(Peer {
             incarnation: entry.incarnation,
             messages,
-            carrier: server.data_threads.spawn(carry).abort_handle(),
+            sender_task: server.data_threads.spawn(send_loop).abort_handle(),
         })
     }
 }
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        self.carrier.abort();
+        self.sender_task.abort();
     }
 }
 
-async fn carry(
+async fn send_loop(
     server: Arc<Server>,
     address: String,
-    introduction: Introduction,
+    hello: PeerHello,
     messages: Arc<Mailbox<PeerMessage>>,
 ) {
-    let mut has_complained = false;
+    let mut has_warned = false;
     loop {
         messages.filled().await;
-        let Err(error) = carry_once(&server, &address, &introduction, &messages).await else { continue };
-        if !std::mem::replace(&mut has_complained, true) {
-            tracing::warn!(shard = introduction.shard.0, address, %error, "lost the link to a peer");
+        let Err(error) = send_until_broken(&server, &address, &hello, &messages).await else { continue };
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(shard = hello.shard.0, address, %error, "lost the link to a peer");
         }
         while messages.take_frame().is_some() {}
-        sleep(BETWEEN_DIALS).await;
+        sleep(REDIAL_DELAY).await;
     }
 }
 
-async fn carry_once(
+async fn send_until_broken(
     server: &Server,
     address: &str,
-    introduction: &Introduction,
+    hello: &PeerHello,
     messages: &Mailbox<PeerMessage>,
 ) -> Result<(), Error> {
     let mut link = dial(address, &server.security).await?;
-    link.sender.queue(introduction)?;
+    link.sender.queue(hello)?;
     loop {
         while let Some(frame) = messages.take_frame() {
             link.sender.queue(&frame)?;
             drop(frame);
-            server.meters.peers.count_sent(link.sender.queued_bytes());
+            server.metrics.peers.count_sent(link.sender.queued_bytes());
             link.sender.flush().await?;
         }
         tokio::select! {
@@ -122,14 +122,14 @@ async fn carry_once(
 
 /// Connects to another node. It gives up early, since a new attempt gets through a healed network sooner.
 pub(super) async fn dial(address: &str, security: &embank_link::Security) -> Result<Link, Error> {
-    timeout(DIAL_PATIENCE, embank_link::connect(address, security, Role::Node))
+    timeout(DIAL_TIMEOUT, embank_link::connect(address, security, Role::Node))
         .await
         .map_err(std::io::Error::from)?
 }
 
 /// Takes the messages of one peer's replica.
-pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error> {
-    let Introduction { from, to, shard } = link.receiver.receive().await?;
+pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
+    let PeerHello { from, to, shard } = link.receiver.receive().await?;
     if to != server.identity {
         return Err(Error::Denied("the peer meant another server".into()));
     }
@@ -137,13 +137,13 @@ pub(super) async fn attend(server: &Server, mut link: Link) -> Result<(), Error>
     loop {
         let messages: Vec<PeerMessage> = link.receiver.receive().await?;
         let bytes = link.receiver.bytes_received();
-        server.meters.peers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
+        server.metrics.peers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
         if messages.iter().any(|message| message.shard != shard) {
             return Err(Malformed::Content("a message about another shard").into());
         }
         // Dropping the first messages of a new epoch would cost a heartbeat at every failover.
         if let Some(epoch) = messages.last().map(|message| message.epoch).filter(|epoch| *epoch > awaited) {
-            let _ = timeout(MAP_PATIENCE, catch_up(server, shard, epoch)).await;
+            let _ = timeout(MAP_TIMEOUT, catch_up(server, shard, epoch)).await;
             awaited = epoch;
         }
         if let Some(hosted) = server.replica(shard) {

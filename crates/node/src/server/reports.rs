@@ -5,22 +5,22 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use embank_link::{Error, Link, Security};
-use embank_placement::{Reporter, Settings};
+use embank_placement::{ClusterSettings, Reporter};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
 use super::peers::dial;
-use crate::messages::{Join, Joined, News, Word};
-use crate::{Wish, Wishes, host, wished};
+use crate::messages::{CoordinatorMessage, Join, Joined, ServerMessage};
+use crate::{RunState, RunStateReceiver, host, run_state_reaches};
 
-const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
-const BETWEEN_COMPLAINTS: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// Joining may take a write to etcd, or a wait for an earlier run's connection to time out.
-const JOIN_PATIENCE: Duration = Duration::from_secs(30);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A link is dialled anew after this many failure timeouts of silence.
-const SILENCE_ALLOWED: u32 = 2;
+const SILENCE_TIMEOUTS: u32 = 2;
 
 /// Waits for any coordinator to confirm the server's identity or to give it one. A refusal is an error.
 pub(super) async fn first_contact(
@@ -28,25 +28,25 @@ pub(super) async fn first_contact(
     security: &Security,
     join: &Join,
 ) -> Result<Joined> {
-    let mut complaints = Complaints::after(Duration::from_secs(2));
+    let mut warnings = Warnings::after(Duration::from_secs(2));
     // One at a time, or each would give out an id.
     for address in coordinators.iter().cycle() {
         match join_at(address, security, join).await {
             Ok((_, joined)) => return Ok(joined),
             Err(Error::Denied(why)) => bail!(why),
-            Err(error) => complaints.make(address, &error.into()),
+            Err(error) => warnings.make(address, &error.into()),
         }
-        sleep(BETWEEN_ATTEMPTS).await;
+        sleep(RETRY_DELAY).await;
     }
     bail!("a server needs at least one coordinator")
 }
 
-/// Reports, and passes maps on to the replicas. Returns once a handover was wished for and is done.
+/// Reports, and passes maps on to the replicas. Returns once a handover was asked for and is done.
 pub(super) async fn run(
     server: &Arc<Server>,
     coordinators: &[String],
     reporter: &mut Reporter,
-    wishes: &Wishes,
+    run_state: &RunStateReceiver,
 ) {
     // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
     let heartbeats = watch::Sender::new(None);
@@ -59,34 +59,39 @@ pub(super) async fn run(
     let mut is_leaving = false;
     loop {
         let replicas = server.all_replicas().iter().map(|hosted| hosted.summary().report).collect();
-        reporter.set_disk_full(!server.capacity.room().disk);
+        reporter.set_disk_full(!server.capacity.headroom().disk);
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
-            heartbeats.send_replace(Some(Arc::new(Word::Heartbeat(report.into(), server.capacity.usage()))));
+            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
+                report.into(),
+                server.capacity.usage(),
+            ))));
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return;
         }
         tokio::select! {
             () = sleep(reporter.next_wake() - host::now()) => {}
-            () = server.news.notified() => {}
-            Some(news) = told.recv() => take_news(server, reporter, news),
-            () = wished(wishes, Wish::HandOver), if !is_leaving => {
+            () = server.report_due.notified() => {}
+            Some(message) = told.recv() => handle_message(server, reporter, message),
+            () = run_state_reaches(run_state, RunState::HandOver), if !is_leaving => {
                 tracing::info!("handing over");
                 is_leaving = true;
-                server.meters.note_leaving();
+                server.metrics.note_leaving();
                 reporter.leave();
             }
         }
     }
 }
 
-fn take_news(server: &Arc<Server>, reporter: &mut Reporter, news: News) {
-    match news {
-        News::Beacon(beacon) => reporter.handle_beacon(host::now(), beacon),
-        News::Map(map)
+fn handle_message(server: &Arc<Server>, reporter: &mut Reporter, message: CoordinatorMessage) {
+    match message {
+        CoordinatorMessage::HeartbeatAck(heartbeat_ack) => {
+            reporter.handle_heartbeat_ack(host::now(), heartbeat_ack)
+        }
+        CoordinatorMessage::Map(map)
             if map.cluster == server.identity.cluster && reporter.handle_map(host::now(), &map) =>
         {
-            server.meters.note_map(&map, server.member);
+            server.metrics.note_map(&map, server.member);
             server.map.send_replace(Some(map));
             server.open_all_in_map();
         }
@@ -94,32 +99,32 @@ fn take_news(server: &Arc<Server>, reporter: &mut Reporter, news: News) {
     }
 }
 
-type Heartbeats = watch::Receiver<Option<Arc<Word>>>;
+type Heartbeats = watch::Receiver<Option<Arc<ServerMessage>>>;
 
 /// Even a refusal does not stop a server that has started: its shards work on without coordinators.
 async fn keep_link(
     server: Arc<Server>,
     address: String,
     mut heartbeats: Heartbeats,
-    tell: mpsc::Sender<News>,
+    tell: mpsc::Sender<CoordinatorMessage>,
 ) {
-    let mut complaints = Complaints::after(Duration::ZERO);
+    let mut warnings = Warnings::after(Duration::ZERO);
     loop {
-        let Err(error) = converse(&server, &address, &mut heartbeats, &tell).await;
-        complaints.make(&address, &error);
-        sleep(BETWEEN_ATTEMPTS).await;
+        let Err(error) = exchange_messages(&server, &address, &mut heartbeats, &tell).await;
+        warnings.make(&address, &error);
+        sleep(RETRY_DELAY).await;
     }
 }
 
-async fn converse(
+async fn exchange_messages(
     server: &Server,
     address: &str,
     heartbeats: &mut Heartbeats,
-    tell: &mpsc::Sender<News>,
+    tell: &mpsc::Sender<CoordinatorMessage>,
 ) -> Result<std::convert::Infallible> {
     let join = Join { identity: Some(server.identity), incarnation: server.member.incarnation };
     let (mut link, _) = join_at(address, &server.security, &join).await?;
-    let mut patience = Settings::new(0, 0).failure_timeout * SILENCE_ALLOWED;
+    let mut silence_timeout = ClusterSettings::new(0, 0).failure_timeout * SILENCE_TIMEOUTS;
     let mut heard = Instant::now();
     heartbeats.mark_changed();
     loop {
@@ -128,18 +133,18 @@ async fn converse(
             changed = heartbeats.changed() => {
                 changed?;
                 let Some(heartbeat) = heartbeats.borrow_and_update().clone() else { continue };
-                timeout(patience, link.sender.send(&heartbeat)).await??;
+                timeout(silence_timeout, link.sender.send(&heartbeat)).await??;
             }
-            news = timeout_at(heard + patience, link.receiver.receive()) => {
-                let news = news.map_err(|_| anyhow!("it has fallen silent"))??;
-                if let News::Map(map) = &news {
-                    patience = map.settings.failure_timeout * SILENCE_ALLOWED;
+            message = timeout_at(heard + silence_timeout, link.receiver.receive()) => {
+                let message = message.map_err(|_| anyhow!("it has fallen silent"))??;
+                if let CoordinatorMessage::Map(map) = &message {
+                    silence_timeout = map.settings.failure_timeout * SILENCE_TIMEOUTS;
                     if let Some(ours) = server.map().filter(|ours| ours.revision > map.revision) {
-                        timeout(patience, link.sender.send(&Word::NewerMap(ours))).await??;
+                        timeout(silence_timeout, link.sender.send(&ServerMessage::NewerMap(ours))).await??;
                     }
                 }
                 heard = Instant::now();
-                tell.send(news).await?;
+                tell.send(message).await?;
             }
         }
     }
@@ -148,17 +153,17 @@ async fn converse(
 async fn join_at(address: &str, security: &Security, join: &Join) -> Result<(Link, Joined), Error> {
     let mut link = dial(address, security).await?;
     link.sender.send(join).await?;
-    match timeout(JOIN_PATIENCE, link.receiver.receive()).await.map_err(std::io::Error::from)?? {
-        News::Joined(joined) => Ok((link, joined)),
-        News::Refused(why) => Err(Error::Denied(why)),
-        _ => Err(embank_wire::Malformed::Content("news before the answer to a join").into()),
+    match timeout(JOIN_TIMEOUT, link.receiver.receive()).await.map_err(std::io::Error::from)?? {
+        CoordinatorMessage::Joined(joined) => Ok((link, joined)),
+        CoordinatorMessage::Refused(why) => Err(Error::Denied(why)),
+        _ => Err(embank_wire::Malformed::Content("a message before the answer to a join").into()),
     }
 }
 
 /// Says now and then that a coordinator cannot be reached.
-struct Complaints(Instant);
+struct Warnings(Instant);
 
-impl Complaints {
+impl Warnings {
     fn after(grace: Duration) -> Self {
         Self(Instant::now() + grace)
     }
@@ -166,7 +171,7 @@ impl Complaints {
     fn make(&mut self, coordinator: &str, error: &anyhow::Error) {
         if Instant::now() >= self.0 {
             tracing::warn!(coordinator, %error, "cannot reach a coordinator");
-            *self = Self::after(BETWEEN_COMPLAINTS);
+            *self = Self::after(WARNING_INTERVAL);
         }
     }
 }

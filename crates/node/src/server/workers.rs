@@ -21,12 +21,12 @@ use super::mailbox::Mailbox;
 use crate::planted_bugs::stall_all;
 
 /// Replies wait for each other only with this many workers connected, and only while they are small.
-const CROWD: usize = 64;
+const MANY_WORKERS: usize = 64;
 const SMALL_FRAME_BYTES: usize = 64 << 10;
 /// They wait for at most this fraction of the worker's step, and not at all if no commit is that quick.
 const STEP_SHARE: u32 = 8;
-const MIN_PATIENCE: Duration = Duration::from_millis(2);
-const MAX_PATIENCE: Duration = Duration::from_millis(20);
+const MIN_BATCH_DELAY: Duration = Duration::from_millis(2);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
 
 /// Where replicas leave their replies, for each open connection.
 #[derive(Default)]
@@ -53,7 +53,10 @@ impl Mailboxes {
     }
 }
 
-pub(super) async fn attend(server: &Server, Link { sender, receiver, .. }: Link) -> Result<(), Error> {
+pub(super) async fn serve_connection(
+    server: &Server,
+    Link { sender, receiver, .. }: Link,
+) -> Result<(), Error> {
     let id = ConnectionId(server.workers.last_id.fetch_add(1, Relaxed));
     let replies = Arc::new(Mailbox::new());
     server.workers.open.write().insert(id, replies.clone());
@@ -77,7 +80,7 @@ impl Connection<'_> {
         loop {
             let replies_due = async {
                 match owed {
-                    Some((count, patience)) => drop(timeout(patience, self.replies.holds(count)).await),
+                    Some((count, batch_delay)) => drop(timeout(batch_delay, self.replies.holds(count)).await),
                     None => self.replies.filled().await,
                 }
             };
@@ -89,12 +92,12 @@ impl Connection<'_> {
                 biased;
                 requests = next_frame => {
                     let (requests, bytes) = (requests?, receiver.bytes_received());
-                    self.server.meters.workers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
+                    self.server.metrics.workers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
                     let has_push = requests.iter().any(|request| matches!(request.body, RequestBody::Push(_)));
                     let step = has_push.then(|| last_push.replace(Instant::now())).flatten().map(|at| at.elapsed());
                     let count = requests.len();
                     self.handle_frame(requests).await?;
-                    step.and_then(|step| self.patience(step)).map(|patience| (count, patience))
+                    step.and_then(|step| self.batch_delay(step)).map(|batch_delay| (count, batch_delay))
                 }
                 () = replies_due => None,
             };
@@ -107,10 +110,11 @@ impl Connection<'_> {
     /// How long a step's rows may wait for its acknowledgements, to share a frame with them.
     ///
     /// In a large job frames cost more than the few rows in them, and a step lasts many commits.
-    fn patience(&self, step: Duration) -> Option<Duration> {
-        let patience = (step / STEP_SHARE).min(MAX_PATIENCE);
-        let is_crowded = self.server.workers.count() >= CROWD && self.replies.bytes() < SMALL_FRAME_BYTES;
-        (is_crowded && patience >= MIN_PATIENCE).then_some(patience)
+    fn batch_delay(&self, step: Duration) -> Option<Duration> {
+        let batch_delay = (step / STEP_SHARE).min(MAX_BATCH_DELAY);
+        let has_many_workers =
+            self.server.workers.count() >= MANY_WORKERS && self.replies.bytes() < SMALL_FRAME_BYTES;
+        (has_many_workers && batch_delay >= MIN_BATCH_DELAY).then_some(batch_delay)
     }
 
     async fn handle_frame(&mut self, requests: Vec<Request>) -> Result<(), Error> {
@@ -121,7 +125,7 @@ impl Connection<'_> {
                 self.send_replies().await?;
             }
         }
-        self.server.meters.frame_seconds.observe(began.elapsed().as_secs_f64());
+        self.server.metrics.frame_seconds.observe(began.elapsed().as_secs_f64());
         Ok(())
     }
 
@@ -143,7 +147,7 @@ impl Connection<'_> {
         while let Some(frame) = self.replies.take_frame() {
             self.sender.queue(&frame)?;
             drop(frame);
-            self.server.meters.workers.count_sent(self.sender.queued_bytes());
+            self.server.metrics.workers.count_sent(self.sender.queued_bytes());
             self.sender.flush().await?;
         }
         Ok(())

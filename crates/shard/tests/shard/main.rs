@@ -12,7 +12,7 @@ const TABLE: TableId = TableId(1);
 const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
 const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0 };
 
-fn settings() -> ShardConfig {
+fn config() -> ShardConfig {
     ShardConfig::new(ShardId(0), 1, 0)
 }
 
@@ -28,8 +28,8 @@ struct Logged {
 }
 
 impl Logged {
-    fn new(settings: ShardConfig, optimizer: Optimizer, staleness: Staleness) -> Self {
-        let mut logged = Self { shard: Shard::new(settings), log: Vec::new() };
+    fn new(config: ShardConfig, optimizer: Optimizer, staleness: Staleness) -> Self {
+        let mut logged = Self { shard: Shard::new(config), log: Vec::new() };
         logged.change_catalog(|catalog| catalog.tables.push(table(TABLE, optimizer, staleness)));
         logged
     }

@@ -5,7 +5,7 @@ use embank_shard::{LogEntry, Outcome, ShardConfig, WriterState};
 use embank_staleness::Staleness;
 use embank_wire::{Feed, Found, History, LogIndex, Read, Refusal, RequestId, Sequence, WantedRowsBuilder};
 
-use crate::{ADAGRAD, Logged, SGD, TABLE, push, settings};
+use crate::{ADAGRAD, Logged, SGD, TABLE, config, push};
 
 fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
     let mut rows = WantedRowsBuilder::default();
@@ -18,16 +18,14 @@ fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
 fn row(logged: &Logged, id: u64) -> (u64, f32) {
     let rows = logged.shard.read(TABLE, &read(&[id], None)).unwrap().rows;
     match rows.iter(Format::F32, 2).next().unwrap() {
-        Found::Row { version, values: line, .. } => {
-            (version.0, f32::from_le_bytes(*line.first_chunk().unwrap()))
-        }
+        Found::Row { version, values, .. } => (version.0, f32::from_le_bytes(*values.first_chunk().unwrap())),
         _ => (0, 0.0),
     }
 }
 
 #[test]
 fn a_push_counts_once_and_only_in_its_turn() {
-    let mut logged = Logged::new(settings(), SGD, Staleness::default());
+    let mut logged = Logged::new(config(), SGD, Staleness::default());
     let writer = logged.open(TABLE);
     let acknowledged = |applied| Outcome::Acknowledged { writer, applied: Sequence(applied) };
     let mut send = |sequence| logged.apply(push(TABLE, writer, sequence, &[(u64::MAX, 0, 1.0)]));
@@ -43,7 +41,7 @@ fn a_push_counts_once_and_only_in_its_turn() {
 
 #[test]
 fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
-    let mut logged = Logged::new(ShardConfig { tombstones: 1, ..settings() }, SGD, Staleness::default());
+    let mut logged = Logged::new(ShardConfig { tombstones: 1, ..config() }, SGD, Staleness::default());
     let (writer, other) = (logged.open(TABLE), logged.open(TABLE));
     logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
     let closed = Outcome::Closed { writer, applied: Sequence(1) };
@@ -61,7 +59,7 @@ fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
 
 #[test]
 fn no_retry_crosses_into_a_new_history() {
-    let mut logged = Logged::new(settings(), SGD, Staleness::default());
+    let mut logged = Logged::new(config(), SGD, Staleness::default());
     let writer = logged.open(TABLE);
     logged.change_catalog(|catalog| catalog.history = History(1));
     assert_eq!(logged.shard.check_history(History(0)), Err(Refusal::HistoryChanged));
@@ -75,7 +73,7 @@ fn no_retry_crosses_into_a_new_history() {
 #[test]
 fn overlapping_pushes_make_one_step_until_their_window_lapses() {
     let after = |window_rows, pushes: &[(u64, u64, f32)]| {
-        let mut logged = Logged::new(settings(), ADAGRAD, Staleness { window_rows, ..Staleness::default() });
+        let mut logged = Logged::new(config(), ADAGRAD, Staleness { window_rows, ..Staleness::default() });
         let writer = logged.open(TABLE);
         for (sequence, &pushed) in (1..).zip(pushes) {
             logged.apply(push(TABLE, writer, sequence, &[pushed]));
@@ -96,7 +94,7 @@ fn overlapping_pushes_make_one_step_until_their_window_lapses() {
 #[test]
 fn the_feed_announces_a_row_before_a_copy_can_pass_the_read_bound() {
     let mut logged =
-        Logged::new(settings(), SGD, Staleness { read_bound: 9, adaptive: false, ..Staleness::default() });
+        Logged::new(config(), SGD, Staleness { read_bound: 9, adaptive: false, ..Staleness::default() });
     let writer = logged.open(TABLE);
     let (mut copy, mut announcements) = (0, 0);
     for version in 1..=100 {
@@ -113,7 +111,7 @@ fn the_feed_announces_a_row_before_a_copy_can_pass_the_read_bound() {
 
 #[test]
 fn the_feed_lapses_over_a_time_when_too_many_workers_made_it_not_worth_keeping() {
-    let mut logged = Logged::new(settings(), SGD, Staleness { read_bound: 3, ..Staleness::default() });
+    let mut logged = Logged::new(config(), SGD, Staleness { read_bound: 3, ..Staleness::default() });
     let (first, second) = (logged.open(TABLE), logged.open(TABLE));
     let feed = |logged: &Logged, cursor| logged.shard.read(TABLE, &read(&[], Some(cursor))).unwrap().feed;
     logged.apply(push(TABLE, first, 1, &[(7, 0, 1.0)]));

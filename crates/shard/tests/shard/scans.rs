@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::{ADAGRAD, Logged, TABLE, push, settings, table};
+use crate::{ADAGRAD, Logged, TABLE, config, push, table};
 
 /// Windows that lapse all the time.
 fn staleness() -> Staleness {
@@ -47,11 +47,11 @@ fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
 fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut logged = Logged::new(settings(), ADAGRAD, staleness());
+        let mut logged = Logged::new(config(), ADAGRAD, staleness());
         (0..rng.random_range(0..40)).for_each(|_| churn(&mut logged, &mut rng, 80));
 
         let mut scan = logged.shard.scan();
-        let mut loader = Loader::new(ShardConfig { hash_seed: seed, ..settings() });
+        let mut loader = Loader::new(ShardConfig { hash_seed: seed, ..config() });
         while let Some(block) = logged.shard.next_block(&mut scan, 300) {
             loader.add(&block).unwrap();
             (0..rng.random_range(0..4)).for_each(|_| churn(&mut logged, &mut rng, 80));
@@ -62,7 +62,7 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
             for entry in &logged.log[copy.applied().0 as usize..] {
                 copy.apply(copy.applied().next(), entry);
             }
-            assert!(copy.is_settled());
+            assert!(copy.is_consistent());
             assert_eq!(copy.digest(), logged.shard.digest(), "seed {seed}");
             assert_eq!(
                 copy.table_stats(TABLE).unwrap().versions,
@@ -75,7 +75,7 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
 #[test]
 fn replicas_that_differ_in_one_gradient_soon_differ_in_a_digest() {
     let digests = |first_gradient| {
-        let mut logged = Logged::new(settings(), ADAGRAD, staleness());
+        let mut logged = Logged::new(config(), ADAGRAD, staleness());
         let writer = logged.open(TABLE);
         logged.apply(push(TABLE, writer, 1, &[(7, 0, first_gradient)]));
         let apply = |sequence| {
@@ -109,7 +109,7 @@ fn all_rows(shard: &mut Shard) -> Rows {
 #[test]
 fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut logged = Logged::new(settings(), ADAGRAD, staleness());
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
     let (mut restored, mut since) = (Rows::new(), LogIndex(0));
     for entries_before in [25, 0, 3] {
         (0..entries_before).for_each(|_| churn(&mut logged, &mut rng, 100_000));
@@ -127,7 +127,7 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
 
 #[test]
 fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
-    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..settings() }, ADAGRAD, staleness());
+    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
     let writer = logged.open(TABLE);
     let touch = |sequence, ids: std::ops::Range<u64>| {
         push(TABLE, writer, sequence, &ids.map(|id| (id, u64::MAX, 1.0)).collect::<Vec<_>>())
@@ -146,12 +146,12 @@ fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
 
 #[test]
 fn a_snapshot_fails_rather_than_mix_states() {
-    let mut logged = Logged::new(settings(), ADAGRAD, staleness());
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
     let writer = logged.open(TABLE);
     logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
     assert!(logged.shard.snapshot(&[(TableId(9), LogIndex(0))]).is_err());
     let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
-    assert_eq!(Shard::new(settings()).next_rows(&snapshot), Err(SnapshotError::Reloaded));
+    assert_eq!(Shard::new(config()).next_rows(&snapshot), Err(SnapshotError::Reloaded));
     logged.change_catalog(|catalog| catalog.tables.clear());
     assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Dropped));
 }

@@ -13,23 +13,23 @@ use embank_wire::{Epoch, LogIndex};
 use zerocopy::IntoBytes;
 
 use super::checked::{DRAFT_SUFFIX, damage};
-use super::log_file::{LogFile, Progress};
+use super::log_file::{LogFile, Watermarks};
 use super::{Record, Recovered, SegmentSpan};
 use crate::Fs;
 
 /// The most that spare files may hold. They are kept only while the disk has this much free, too.
 const MAX_SPARE_BYTES: u64 = 1 << 30;
 
-pub(super) struct Log {
+pub(super) struct DiskLog {
     /// Synced and full, oldest first.
     closed: VecDeque<LogFile>,
     newest: LogFile,
     /// Each one's name and length. They pass for drafts, so a restart removes them.
     spares: Vec<(String, u64)>,
-    progress: Progress,
+    watermarks: Watermarks,
 }
 
-impl Log {
+impl DiskLog {
     /// Checks every record, cuts off a torn tail and syncs the rest.
     pub fn open(fs: &mut impl Fs) -> io::Result<(Self, Recovered)> {
         let serials = serials(fs)?;
@@ -47,9 +47,9 @@ impl Log {
         }
         let newest =
             closed.pop_back().map_or_else(|| LogFile::create(fs, 0, Default::default(), None), Ok)?;
-        let mut log = Self { closed, newest, spares: Vec::new(), progress: Progress::default() };
+        let mut log = Self { closed, newest, spares: Vec::new(), watermarks: Watermarks::default() };
         let (base, last) = (log.base(), log.newest.last());
-        log.progress.committed = committed.clamp(base.1, last.1);
+        log.watermarks.committed = committed.clamp(base.1, last.1);
         log.cut_newest(fs)?;
         remove_all(fs, leftovers)?;
 
@@ -59,7 +59,7 @@ impl Log {
                 epochs.push(record);
             }
         }
-        let (committed, log_bytes) = (log.progress.committed, log.files().map(LogFile::bytes).sum());
+        let (committed, log_bytes) = (log.watermarks.committed, log.files().map(LogFile::bytes).sum());
         Ok((log, Recovered { base, last, epochs, committed, log_bytes, ..Recovered::default() }))
     }
 
@@ -72,12 +72,14 @@ impl Log {
             closed: VecDeque::new(),
             spares: Vec::new(),
             newest,
-            progress: Progress { synced: base.1, committed: base.1 },
+            watermarks: Watermarks { synced: base.1, committed: base.1 },
         })
     }
 
     pub fn covers(&self, span: SegmentSpan) -> bool {
-        self.base().1 <= span.position && span.position <= span.settled && span.settled <= self.last()
+        self.base().1 <= span.position
+            && span.position <= span.consistent_at
+            && span.consistent_at <= self.last()
     }
 
     pub fn append(
@@ -93,22 +95,22 @@ impl Log {
             let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last(), spare)?;
             self.closed.push_back(std::mem::replace(&mut self.newest, next));
         }
-        self.yield_room(fs)?;
+        self.free_spares_if_disk_is_low(fs)?;
         let offset = self.newest.bytes();
         let mut headers = Vec::with_capacity(records.len());
         for record in records {
             // A replica that is catching up may hear of commits beyond what it has.
-            self.progress.committed = self.progress.committed.max(committed.min(record.index));
-            headers.push(self.newest.add(record, self.progress));
+            self.watermarks.committed = self.watermarks.committed.max(committed.min(record.index));
+            headers.push(self.newest.add(record, self.watermarks));
         }
-        self.progress.committed = self.progress.committed.max(committed.min(self.last()));
+        self.watermarks.committed = self.watermarks.committed.max(committed.min(self.last()));
         let parts =
             headers.iter().zip(records).flat_map(|(header, record)| [header.as_bytes(), &record.payload]);
         fs.write(&self.newest.name, offset, &mut parts.map(IoSlice::new).collect::<Vec<_>>())
     }
 
     pub fn sync(&mut self, fs: &mut impl Fs) -> io::Result<()> {
-        if self.progress.synced == self.last() {
+        if self.watermarks.synced == self.last() {
             return Ok(());
         }
         self.sync_and_seal(fs)
@@ -118,7 +120,7 @@ impl Log {
         if after >= self.last() {
             return Ok(());
         }
-        assert!(after >= self.progress.committed, "committed records are never truncated");
+        assert!(after >= self.watermarks.committed, "committed records are never truncated");
         while self.newest.base().1 > after {
             // One at a time, or a crash could leave a gap with the wrong files after it.
             fs.remove(&self.newest.name)?;
@@ -144,11 +146,11 @@ impl Log {
         }
         // A spare's old name must not come back once it has been written over.
         fs.sync_names()?;
-        self.yield_room(fs)
+        self.free_spares_if_disk_is_low(fs)
     }
 
     /// Removes the spare files if the disk is getting full.
-    pub fn yield_room(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+    pub fn free_spares_if_disk_is_low(&mut self, fs: &mut impl Fs) -> io::Result<()> {
         if !self.spares.is_empty() && fs.free_bytes()? < MAX_SPARE_BYTES {
             self.remove_spares(fs)?;
         }
@@ -187,8 +189,8 @@ impl Log {
 
     fn sync_and_seal(&mut self, fs: &mut impl Fs) -> io::Result<()> {
         fs.sync(&self.newest.name)?;
-        self.progress.synced = self.last();
-        let seal = self.newest.seal(self.progress);
+        self.watermarks.synced = self.last();
+        let seal = self.newest.seal(self.watermarks);
         match fs.write(&self.newest.name, self.newest.bytes(), &mut [IoSlice::new(seal.as_bytes())]) {
             // A server must be able to start on a full disk, and nothing rests on a seal being there.
             Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),

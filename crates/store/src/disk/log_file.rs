@@ -3,7 +3,7 @@
 //! A file is a header and then records. Each record's header holds the checksum of the one before and is
 //! salted with the file's own, so stale bytes never pass. It also says how far the log had been *synced*
 //! when it was written. Damage is a torn write only if no later header says that it had been synced. After
-//! each sync a *seal*, a header with no record, is left at the end to vouch for the last records too; the
+//! each sync a *seal*, a header with no record, is left at the end to cover the last records too; the
 //! next record overwrites it.
 
 use std::io::{self, IoSlice};
@@ -47,7 +47,7 @@ pub(super) struct RecordHeader {
 
 /// How far the log had got when a header was written.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Progress {
+pub(super) struct Watermarks {
     pub synced: LogIndex,
     pub committed: LogIndex,
 }
@@ -114,11 +114,11 @@ impl LogFile {
         }
         let last = file.last().1.0;
         let rest = &bytes[file.bytes() as usize..];
-        let vouches_for_more = |header: RecordHeader| {
+        let claims_later_sync = |header: RecordHeader| {
             let (synced, index) = (header.synced.get(), header.index.get());
             last < synced && synced < index && index - last <= rest.len() as u64 && file.is_intact(&header)
         };
-        if rest.windows(RECORD_HEADER_BYTES).flat_map(RecordHeader::read_from_bytes).any(vouches_for_more) {
+        if rest.windows(RECORD_HEADER_BYTES).flat_map(RecordHeader::read_from_bytes).any(claims_later_sync) {
             return Err(damage(format_args!("record {} in {name} was synced but is corrupt", last + 1)));
         }
         Ok(file)
@@ -152,18 +152,18 @@ impl LogFile {
     }
 
     /// Counts `record` as the file's next, and returns the header to write before it.
-    pub fn add(&mut self, record: &Record, progress: Progress) -> RecordHeader {
+    pub fn add(&mut self, record: &Record, watermarks: Watermarks) -> RecordHeader {
         assert_eq!(record.index.0, self.last().1.0 + 1, "the log has no gaps");
         assert!(record.payload.len() <= MAX_PAYLOAD_BYTES);
         let header =
-            self.header(record.epoch, record.payload.len() as u32, checksum(&[&record.payload]), progress);
+            self.header(record.epoch, record.payload.len() as u32, checksum(&[&record.payload]), watermarks);
         self.push(&header);
         header
     }
 
     /// The header to write after the last record once that is synced.
-    pub fn seal(&self, progress: Progress) -> RecordHeader {
-        self.header(self.end().epoch, SEAL, 0, progress)
+    pub fn seal(&self, watermarks: Watermarks) -> RecordHeader {
+        self.header(self.end().epoch, SEAL, 0, watermarks)
     }
 
     /// Forgets the records after `last`.
@@ -219,7 +219,13 @@ impl LogFile {
         });
     }
 
-    fn header(&self, epoch: Epoch, length: u32, payload_checksum: u32, progress: Progress) -> RecordHeader {
+    fn header(
+        &self,
+        epoch: Epoch,
+        length: u32,
+        payload_checksum: u32,
+        watermarks: Watermarks,
+    ) -> RecordHeader {
         let mut header = RecordHeader {
             checksum: U32::ZERO,
             previous_checksum: self.end().chain.into(),
@@ -227,8 +233,8 @@ impl LogFile {
             length: length.into(),
             epoch: epoch.0.into(),
             index: (self.last().1.0 + 1).into(),
-            synced: progress.synced.0.into(),
-            committed: progress.committed.0.into(),
+            synced: watermarks.synced.0.into(),
+            committed: watermarks.committed.0.into(),
         };
         header.checksum = self.checksum_of(&header).into();
         header

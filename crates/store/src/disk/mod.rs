@@ -15,7 +15,7 @@ use embank_wire::{Epoch, LogIndex};
 
 pub use self::checked::MAX_PAYLOAD_BYTES;
 use self::checked::is_damage;
-use self::log::Log;
+use self::log::DiskLog;
 use self::segment::{SegmentReader, SegmentWriter};
 use crate::Fs;
 
@@ -74,7 +74,7 @@ pub enum Command {
     /// or [`Completion::SegmentAbandoned`].
     FinishSegment {
         /// The log position at which its scan ended. The log must reach it.
-        settled: LogIndex,
+        consistent_at: LogIndex,
     },
     /// Gives up the new segment, if there is one.
     AbandonSegment,
@@ -123,7 +123,7 @@ pub struct SegmentSpan {
     /// Replay starts after this position.
     pub position: LogIndex,
     /// Once replay reaches this position, the state is exact. The log is committed this far.
-    pub settled: LogIndex,
+    pub consistent_at: LogIndex,
 }
 
 /// What a disk was found to hold. All of it is durable.
@@ -148,14 +148,14 @@ pub struct Recovered {
 
 /// The sizes that a disk works in.
 #[derive(Clone, Copy, Debug)]
-pub struct DiskSettings {
+pub struct DiskConfig {
     /// The log starts a new file once one is this large.
     pub log_file_bytes: u64,
     /// A new segment is abandoned rather than leave less than this free, which the log needs more.
     pub reserve_bytes: u64,
 }
 
-impl Default for DiskSettings {
+impl Default for DiskConfig {
     fn default() -> Self {
         Self { log_file_bytes: 32 << 20, reserve_bytes: 64 << 20 }
     }
@@ -164,9 +164,9 @@ impl Default for DiskSettings {
 /// One replica's files.
 pub struct Disk<F> {
     fs: F,
-    settings: DiskSettings,
+    config: DiskConfig,
     /// `None` while the files are damaged.
-    log: Option<Log>,
+    log: Option<DiskLog>,
     writer: Option<SegmentWriter>,
     reader: Option<SegmentReader>,
 }
@@ -174,7 +174,7 @@ pub struct Disk<F> {
 impl<F: Fs> Disk<F> {
     /// Finds what the last process left, cutting off a torn write. The segment's blocks are checked as
     /// they are loaded.
-    pub fn open(mut fs: F, settings: DiskSettings) -> io::Result<(Self, Recovered)> {
+    pub fn open(mut fs: F, config: DiskConfig) -> io::Result<(Self, Recovered)> {
         let (log, recovered) = match recover(&mut fs) {
             Ok((log, recovered)) => (Some(log), recovered),
             Err(error) if is_damage(&error) => {
@@ -182,16 +182,16 @@ impl<F: Fs> Disk<F> {
             }
             Err(error) => return Err(error),
         };
-        Ok((Self { fs, settings, log, writer: None, reader: None }, recovered))
+        Ok((Self { fs, config, log, writer: None, reader: None }, recovered))
     }
 
     /// Carries out one command.
     pub fn run(&mut self, command: Command) -> io::Result<Option<Completion>> {
-        let settings = self.settings;
+        let config = self.config;
         match command {
             Command::Append { records, committed } => {
                 let (log, fs) = self.usable_log()?;
-                log.append(fs, &records, committed, settings.log_file_bytes)?;
+                log.append(fs, &records, committed, config.log_file_bytes)?;
             }
             Command::Truncate { after } => {
                 if let Some(log) = &mut self.log {
@@ -212,11 +212,11 @@ impl<F: Fs> Disk<F> {
             Command::Reset { after } => self.reset(after)?,
             Command::BeginSegment { position } => {
                 let (log, fs) = self.usable_log()?;
-                log.yield_room(fs)?;
+                log.free_spares_if_disk_is_low(fs)?;
                 self.writer = Some(SegmentWriter::begin(&mut self.fs, position)?);
             }
             Command::WriteBlock(block) => return self.write_block(&block).map(Some),
-            Command::FinishSegment { settled } => return self.finish_segment(settled).map(Some),
+            Command::FinishSegment { consistent_at } => return self.finish_segment(consistent_at).map(Some),
             Command::AbandonSegment => self.abandon_segment()?,
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
@@ -272,14 +272,14 @@ impl<F: Fs> Disk<F> {
         self.fs
     }
 
-    fn usable_log(&mut self) -> io::Result<(&mut Log, &mut F)> {
+    fn usable_log(&mut self) -> io::Result<(&mut DiskLog, &mut F)> {
         if self.log.is_none() {
             self.reset(Default::default())?;
         }
         Ok((self.log.as_mut().expect("a reset makes a log"), &mut self.fs))
     }
 
-    /// The segment goes first, since a log without a segment is a lawful state and the reverse is not.
+    /// The segment goes first, since a log without a segment is a valid state and the reverse is not.
     fn reset(&mut self, after: (Epoch, LogIndex)) -> io::Result<()> {
         self.abandon_segment()?;
         self.reader = None;
@@ -287,16 +287,16 @@ impl<F: Fs> Disk<F> {
         if let Some(log) = &mut self.log {
             log.remove_spares(&mut self.fs)?;
         }
-        self.log = Some(Log::start_anew(&mut self.fs, after)?);
+        self.log = Some(DiskLog::start_anew(&mut self.fs, after)?);
         Ok(())
     }
 
     fn write_block(&mut self, block: &[u8]) -> io::Result<Completion> {
         let Some(writer) = &mut self.writer else { return Ok(Completion::SegmentAbandoned) };
         if let Some(log) = &mut self.log {
-            log.yield_room(&mut self.fs)?;
+            log.free_spares_if_disk_is_low(&mut self.fs)?;
         }
-        if self.fs.free_bytes()? >= self.settings.reserve_bytes + block.len() as u64 {
+        if self.fs.free_bytes()? >= self.config.reserve_bytes + block.len() as u64 {
             match writer.write(&mut self.fs, block) {
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
                 result => return result.map(|()| Completion::BlockWritten),
@@ -305,14 +305,14 @@ impl<F: Fs> Disk<F> {
         self.abandon_segment().map(|()| Completion::SegmentAbandoned)
     }
 
-    fn finish_segment(&mut self, settled: LogIndex) -> io::Result<Completion> {
+    fn finish_segment(&mut self, consistent_at: LogIndex) -> io::Result<Completion> {
         let Some(writer) = self.writer.take() else { return Ok(Completion::SegmentAbandoned) };
         self.reader = None;
         let (log, fs) = self.usable_log()?;
-        let span = SegmentSpan { position: writer.position(), settled };
+        let span = SegmentSpan { position: writer.position(), consistent_at };
         assert!(log.covers(span), "the log must cover the segment's {span:?}");
         log.sync(fs)?;
-        writer.finish(fs, settled).map(|()| Completion::SegmentFinished)
+        writer.finish(fs, consistent_at).map(|()| Completion::SegmentFinished)
     }
 
     fn abandon_segment(&mut self) -> io::Result<()> {
@@ -339,7 +339,7 @@ impl<F: Fs> Disk<F> {
     }
 }
 
-fn recover(fs: &mut impl Fs) -> io::Result<(Log, Recovered)> {
+fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, Recovered)> {
     // A process that died may have left names that the disk does not hold yet.
     fs.sync_names()?;
     for name in fs.list()?.iter().filter(|name| name.ends_with(checked::DRAFT_SUFFIX)) {
@@ -349,12 +349,12 @@ fn recover(fs: &mut impl Fs) -> io::Result<(Log, Recovered)> {
         Err(error) if is_damage(&error) => None,
         result => result?.map(|reader| reader.span()),
     };
-    let (log, mut recovered) = Log::open(fs)?;
+    let (log, mut recovered) = DiskLog::open(fs)?;
     if let Some(span) = segment {
         if !log.covers(span) {
             return Err(checked::damage("the log does not cover the segment"));
         }
-        recovered.committed = recovered.committed.max(span.settled);
+        recovered.committed = recovered.committed.max(span.consistent_at);
     }
     Ok((log, Recovered { segment, ..recovered }))
 }

@@ -26,7 +26,7 @@ const SYNC_EVERY_BYTES: u64 = 32 << 20;
 #[repr(C)]
 struct Header {
     position: U64,
-    settled: U64,
+    consistent_at: U64,
     file_bytes: U64,
 }
 
@@ -38,12 +38,12 @@ struct BlockHeader {
 }
 
 /// A place between two blocks.
-struct Cursor {
+struct BlockBoundary {
     offset: u64,
     chain: u32,
 }
 
-impl Cursor {
+impl BlockBoundary {
     fn start(position: LogIndex) -> Self {
         Self { offset: HEADER_BYTES as u64, chain: checksum(&[&position.0.to_le_bytes()]) }
     }
@@ -56,14 +56,14 @@ impl Cursor {
 
 pub(super) struct SegmentWriter {
     position: LogIndex,
-    cursor: Cursor,
+    cursor: BlockBoundary,
     synced_bytes: u64,
 }
 
 impl SegmentWriter {
     pub fn begin(fs: &mut impl Fs, position: LogIndex) -> io::Result<Self> {
         fs.create(DRAFT)?;
-        Ok(Self { position, cursor: Cursor::start(position), synced_bytes: 0 })
+        Ok(Self { position, cursor: BlockBoundary::start(position), synced_bytes: 0 })
     }
 
     pub fn position(&self) -> LogIndex {
@@ -83,9 +83,9 @@ impl SegmentWriter {
         fs.write_behind(DRAFT)
     }
 
-    pub fn finish(self, fs: &mut impl Fs, settled: LogIndex) -> io::Result<()> {
-        let (position, settled) = (self.position.0.into(), settled.0.into());
-        let header = Header { position, settled, file_bytes: self.cursor.offset.into() };
+    pub fn finish(self, fs: &mut impl Fs, consistent_at: LogIndex) -> io::Result<()> {
+        let (position, consistent_at) = (self.position.0.into(), consistent_at.0.into());
+        let header = Header { position, consistent_at, file_bytes: self.cursor.offset.into() };
         fs.write(DRAFT, 0, &mut [IoSlice::new(&checked::wrap(header.as_bytes()))])?;
         fs.publish(DRAFT, SEGMENT)
     }
@@ -97,7 +97,7 @@ impl SegmentWriter {
 
 pub(super) struct SegmentReader {
     header: Header,
-    cursor: Cursor,
+    cursor: BlockBoundary,
 }
 
 impl SegmentReader {
@@ -111,13 +111,13 @@ impl SegmentReader {
         if fs.size(SEGMENT)? != header.file_bytes.get() {
             return Err(damage("the segment has the wrong length"));
         }
-        Ok(Some(Self { cursor: Cursor::start(LogIndex(header.position.get())), header }))
+        Ok(Some(Self { cursor: BlockBoundary::start(LogIndex(header.position.get())), header }))
     }
 
     pub fn span(&self) -> SegmentSpan {
         SegmentSpan {
             position: LogIndex(self.header.position.get()),
-            settled: LogIndex(self.header.settled.get()),
+            consistent_at: LogIndex(self.header.consistent_at.get()),
         }
     }
 

@@ -13,7 +13,7 @@ const MAX_OPEN_FILES: usize = 4;
 /// Freeing a file of this size takes long enough to delay the log's next sync noticeably.
 const SLOW_TO_FREE_BYTES: u64 = 16 << 20;
 
-const BETWEEN_TRIES_WHEN_FULL: std::time::Duration = std::time::Duration::from_millis(100);
+const FULL_DISK_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// A folder on a real disk. A write that finds the disk full waits for room.
 #[derive(Debug)]
@@ -102,7 +102,7 @@ impl Fs for RealFs {
                 Err(error)
                     if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
                 {
-                    std::thread::sleep(BETWEEN_TRIES_WHEN_FULL);
+                    std::thread::sleep(FULL_DISK_RETRY_DELAY);
                 }
                 Err(error) => return Err(error),
             }

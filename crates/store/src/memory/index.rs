@@ -106,7 +106,7 @@ impl Index {
         while self.occupancy[self.partition_of(tag) as usize].entries >= SPLIT_AT {
             self.split(tag);
         }
-        self.place(tag, slot);
+        self.file_under(tag, slot);
     }
 
     pub fn bytes(&self) -> u64 {
@@ -114,7 +114,7 @@ impl Index {
     }
 
     #[inline(always)]
-    fn place(&mut self, tag: Tag, slot: u32) {
+    fn file_under(&mut self, tag: Tag, slot: u32) {
         let number = self.partition_of(tag);
         self.occupancy[number as usize].entries += 1;
         let partition = self.partition_mut(number);
@@ -149,7 +149,7 @@ impl Index {
         self.partitions.get_mut(old).fill(0);
         for bucket in &buckets {
             for (&tag, &slot) in bucket.tags.iter().zip(&bucket.slots).take_while(|(tag, _)| **tag != 0) {
-                self.place(Tag(tag), slot);
+                self.file_under(Tag(tag), slot);
             }
         }
     }

@@ -24,7 +24,7 @@ const ROWS_AHEAD: usize = 16;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
-/// A row's place in its table, in order of creation.
+/// A row's position in its table, in order of creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(pub u32);
 
@@ -62,15 +62,15 @@ pub struct RowMut<'a> {
 }
 
 /// The likely slots of a batch of ids.
-pub struct Probe {
+pub struct SlotGuesses {
     guesses: Vec<Option<Slot>>,
 }
 
-impl Probe {
-    /// The likely slot of the batch's id at `place`. Good for prefetching only.
+impl SlotGuesses {
+    /// The likely slot of the batch's id at `i`. Good for prefetching only.
     #[inline(always)]
-    pub fn guess(&self, place: usize) -> Option<Slot> {
-        *self.guesses.get(place)?
+    pub fn guess(&self, i: usize) -> Option<Slot> {
+        *self.guesses.get(i)?
     }
 }
 
@@ -107,33 +107,33 @@ impl RowStore {
     }
 
     /// Starts looking up `ids`. Follow with [`Self::find`] or [`Self::find_or_insert`] for each, in order.
-    pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> Probe {
+    pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> SlotGuesses {
         let tags: Vec<Tag> = ids.map(|id| self.tag(id)).collect();
         tags.iter().take(BUCKETS_AHEAD).for_each(|&tag| self.index.prefetch(tag));
-        let guesses = tags.iter().enumerate().map(|(place, &tag)| {
-            if let Some(&ahead) = tags.get(place + BUCKETS_AHEAD) {
+        let guesses = tags.iter().enumerate().map(|(i, &tag)| {
+            if let Some(&ahead) = tags.get(i + BUCKETS_AHEAD) {
                 self.index.prefetch(ahead);
             }
             self.index.find(tag, |_| true).map(Slot)
         });
-        let probe = Probe { guesses: guesses.collect() };
-        (0..ROWS_AHEAD).for_each(|place| self.prefetch(&probe, place));
+        let probe = SlotGuesses { guesses: guesses.collect() };
+        (0..ROWS_AHEAD).for_each(|i| self.prefetch(&probe, i));
         probe
     }
 
-    /// The slot that `id`, which was at `place` in the probed batch, had at the time of the probe.
+    /// The slot that `id`, which was at `i` in the probed batch, had at the time of the probe.
     #[inline(always)]
-    pub fn find(&self, probe: &Probe, place: usize, id: RowId) -> Option<Slot> {
-        self.prefetch(probe, place + ROWS_AHEAD);
-        let guess = probe.guess(place)?;
+    pub fn find(&self, probe: &SlotGuesses, i: usize, id: RowId) -> Option<Slot> {
+        self.prefetch(probe, i + ROWS_AHEAD);
+        let guess = probe.guess(i)?;
         if self.holds(guess, id) { Some(guess) } else { self.search(id) }
     }
 
     /// As [`Self::find`], but a missing row is made: at version 0, with all its floats zero.
     #[inline(always)]
-    pub fn find_or_insert(&mut self, probe: &Probe, place: usize, id: RowId) -> Slot {
-        // The search finds a row that an earlier place in this batch made.
-        self.find(probe, place, id).or_else(|| self.search(id)).unwrap_or_else(|| {
+    pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> Slot {
+        // The search finds a row that an earlier id in this batch made.
+        self.find(probe, i, id).or_else(|| self.search(id)).unwrap_or_else(|| {
             let slot = Slot(self.rows.push());
             self.row_mut(slot).header.id = id;
             self.index.insert(self.tag(id), slot.0);
@@ -162,8 +162,8 @@ impl RowStore {
     }
 
     #[inline(always)]
-    fn prefetch(&self, probe: &Probe, place: usize) {
-        if let Some(slot) = probe.guess(place) {
+    fn prefetch(&self, probe: &SlotGuesses, i: usize) {
+        if let Some(slot) = probe.guess(i) {
             let row = self.raw(slot);
             prefetch(&row[..row.len().min(MAX_PREFETCH_BYTES)]);
         }
@@ -191,7 +191,7 @@ mod tests {
 
     fn insert_all(store: &mut RowStore, ids: &[RowId]) -> Vec<Slot> {
         let probe = store.probe(ids.iter().copied());
-        ids.iter().enumerate().map(|(place, &id)| store.find_or_insert(&probe, place, id)).collect()
+        ids.iter().enumerate().map(|(i, &id)| store.find_or_insert(&probe, i, id)).collect()
     }
 
     #[test]
@@ -205,9 +205,9 @@ mod tests {
         let asked: Vec<_> = ids.iter().copied().chain((500_000..1_000_000).map(RowId)).collect();
         let probe = store.probe(asked.iter().copied());
         let mut wrong_guesses = 0;
-        for (place, &id) in asked.iter().enumerate() {
-            assert_eq!(store.find(&probe, place, id), slots.get(place).copied());
-            wrong_guesses += usize::from(probe.guess(place) != slots.get(place).copied());
+        for (i, &id) in asked.iter().enumerate() {
+            assert_eq!(store.find(&probe, i, id), slots.get(i).copied());
+            wrong_guesses += usize::from(probe.guess(i) != slots.get(i).copied());
         }
         assert!(wrong_guesses > 0);
     }

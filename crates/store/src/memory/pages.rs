@@ -37,12 +37,12 @@ enum Pages {
 
 /// Where one slab gets its chunks.
 #[derive(Default)]
-pub(super) struct Supply {
+pub(super) struct ChunkAllocator {
     ahead: VecDeque<JoinHandle<MmapMut>>,
     has_begun: bool,
 }
 
-impl Supply {
+impl ChunkAllocator {
     /// The first two chunks are not touched beforehand, so a small table pays only for the pages that it uses.
     pub fn next(&mut self) -> MmapMut {
         // The lead grows while chunks are needed before they are ready, and shrinks back to one otherwise.
@@ -64,8 +64,8 @@ impl Supply {
 }
 
 fn choose() -> Pages {
-    let is_too_dear = HUGE_COST.load(Relaxed) > HUGE_PAGES_WORTH * SMALL_COST.load(Relaxed);
-    if is_too_dear && !CHUNKS_MADE.fetch_add(1, Relaxed).is_multiple_of(RETRY_EVERY) {
+    let is_too_slow = HUGE_COST.load(Relaxed) > HUGE_PAGES_WORTH * SMALL_COST.load(Relaxed);
+    if is_too_slow && !CHUNKS_MADE.fetch_add(1, Relaxed).is_multiple_of(RETRY_EVERY) {
         Pages::Small
     } else {
         Pages::Huge

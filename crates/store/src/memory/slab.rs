@@ -2,7 +2,7 @@
 
 use memmap2::MmapMut;
 
-use super::pages::{CHUNK_BYTES, Supply};
+use super::pages::{CHUNK_BYTES, ChunkAllocator};
 
 /// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
@@ -10,13 +10,13 @@ pub(crate) struct Slab {
     slots_a_chunk: u32,
     len: u32,
     chunks: Vec<MmapMut>,
-    supply: Supply,
+    allocator: ChunkAllocator,
 }
 
 impl Slab {
     pub fn new(slot_bytes: usize) -> Self {
         let slots_a_chunk = (CHUNK_BYTES / slot_bytes) as u32;
-        Self { slot_bytes, slots_a_chunk, len: 0, chunks: Vec::new(), supply: Supply::default() }
+        Self { slot_bytes, slots_a_chunk, len: 0, chunks: Vec::new(), allocator: ChunkAllocator::default() }
     }
 
     pub fn len(&self) -> u32 {
@@ -29,7 +29,7 @@ impl Slab {
         let slot = self.len;
         self.len = slot.checked_add(1).expect("a slab holds fewer than 2^32 slots");
         if slot.is_multiple_of(self.slots_a_chunk) {
-            self.chunks.push(self.supply.next());
+            self.chunks.push(self.allocator.next());
         }
         slot
     }

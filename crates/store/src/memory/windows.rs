@@ -2,7 +2,7 @@
 //!
 //! Whether a window is open depends on its row and the log alone: it lapses once the log has carried a set
 //! number of rows. Which slot it has, and when a lapsed slot is reused, can then differ between replicas
-//! without their results differing. A sweeping hand reuses lapsed slots, so the table stays within
+//! without their results differing. A CLOCK hand reuses lapsed slots, so the table stays within
 //! about 8/7 of the most windows that were open at once.
 
 use embank_rows::{Version, prefetch};
@@ -13,7 +13,7 @@ use super::slab::Slab;
 use super::{MAX_PREFETCH_BYTES, Slot};
 
 /// How many slots the hand tries before the table grows instead.
-const SWEEP: usize = 8;
+const CLOCK_TRIES: usize = 8;
 
 /// Where a row's window may be: one more than its slot, or 0. Another row may have taken the slot since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -69,17 +69,17 @@ impl Windows {
         self.floats.bytes() + size_of_val(&self.headers[..]) as u64
     }
 
-    /// The window of `row`, if it is still open now that the log has `carried` so many rows.
+    /// The window of `row`, if it is still open now that the log has carried `rows_pushed` rows.
     #[inline]
-    pub fn get(&self, at: WindowSlot, row: Slot, carried: u64) -> Option<WindowHeader> {
+    pub fn get(&self, at: WindowSlot, row: Slot, rows_pushed: u64) -> Option<WindowHeader> {
         let header = self.headers[self.owned(at, row)?].1;
-        (carried < header.lapses_at).then_some(header)
+        (rows_pushed < header.lapses_at).then_some(header)
     }
 
     /// Gives `row` a new window in place of any that it had `at`. The caller fills its floats.
     #[inline]
-    pub fn open(&mut self, at: WindowSlot, row: Slot, header: WindowHeader, carried: u64) -> WindowSlot {
-        let slot = self.owned(at, row).unwrap_or_else(|| self.vacant(carried));
+    pub fn open(&mut self, at: WindowSlot, row: Slot, header: WindowHeader, rows_pushed: u64) -> WindowSlot {
+        let slot = self.owned(at, row).unwrap_or_else(|| self.vacant(rows_pushed));
         self.headers[slot] = (row, header);
         WindowSlot(slot as u32 + 1)
     }
@@ -119,10 +119,10 @@ impl Windows {
         at.slot().map(|slot| slot as usize).filter(|&slot| self.headers[slot].0 == row)
     }
 
-    fn vacant(&mut self, carried: u64) -> usize {
-        for _ in 0..SWEEP.min(self.headers.len()) {
+    fn vacant(&mut self, rows_pushed: u64) -> usize {
+        for _ in 0..CLOCK_TRIES.min(self.headers.len()) {
             self.hand = if self.hand + 1 < self.headers.len() { self.hand + 1 } else { 0 };
-            if self.headers[self.hand].1.lapses_at <= carried {
+            if self.headers[self.hand].1.lapses_at <= rows_pushed {
                 return self.hand;
             }
         }
@@ -138,14 +138,15 @@ mod tests {
     #[test]
     fn an_endless_stream_of_windows_reuses_lapsed_slots_and_no_others() {
         let mut windows = Windows::new(1);
-        let mut places = Vec::new();
-        for carried in 0..200_000u64 {
-            let header = WindowHeader { opened: Version(carried), lapses_at: carried + 1000, lr: 1.0 };
-            places.push(windows.open(WindowSlot::NONE, Slot(carried as u32), header, carried));
+        let mut slots = Vec::new();
+        for rows_pushed in 0..200_000u64 {
+            let header =
+                WindowHeader { opened: Version(rows_pushed), lapses_at: rows_pushed + 1000, lr: 1.0 };
+            slots.push(windows.open(WindowSlot::NONE, Slot(rows_pushed as u32), header, rows_pushed));
             for (age, is_open) in [(999, true), (1000, false), (5000, false)] {
-                if let Some(row) = carried.checked_sub(age) {
+                if let Some(row) = rows_pushed.checked_sub(age) {
                     assert_eq!(
-                        windows.get(places[row as usize], Slot(row as u32), carried).is_some(),
+                        windows.get(slots[row as usize], Slot(row as u32), rows_pushed).is_some(),
                         is_open
                     );
                 }

@@ -10,7 +10,7 @@ use embank_wire::{Catalog, ClusterId, Refusal, Request, RequestBody};
 use crate::Core;
 use crate::caller::Caller;
 use crate::interface::{ConnectionId, Outbox};
-use crate::lead::Lead;
+use crate::primary::Primary;
 use crate::queue::Write;
 use crate::reads::Reads;
 use crate::writes::Writes;
@@ -18,7 +18,7 @@ use crate::writes::Writes;
 /// Counted for each held request on top of its rows.
 const REQUEST_OVERHEAD: usize = 256;
 
-pub(crate) struct Service {
+pub(crate) struct WorkerService {
     cluster: ClusterId,
     /// The map's catalog, and the last revision of it that we logged.
     catalog: Catalog,
@@ -27,13 +27,13 @@ pub(crate) struct Service {
     reads: Reads,
 }
 
-impl Service {
+impl WorkerService {
     pub fn new(map: &ClusterMap) -> Self {
         let (writes, reads) = Default::default();
         Self { cluster: map.cluster, catalog: map.catalog.clone(), catalog_logged: 0, writes, reads }
     }
 
-    pub fn obey(&mut self, map: &ClusterMap) {
+    pub fn handle_map(&mut self, map: &ClusterMap) {
         if map.catalog.revision > self.catalog.revision {
             self.catalog = map.catalog.clone();
         }
@@ -60,7 +60,7 @@ impl Service {
             RequestBody::Close(writer) => self.take_write(caller, LogEntry::Close { writer }, core),
             RequestBody::Read(read) => {
                 if let Some(writer) = read.writer {
-                    self.writes.hear(writer, core.now);
+                    self.writes.note_alive(writer, core.now);
                 }
                 self.reads.hold(caller, read.rows.bytes() + REQUEST_OVERHEAD, read, core);
             }
@@ -77,20 +77,20 @@ impl Service {
     }
 
     /// Answers what has been applied, and takes up what was held.
-    pub fn advance(&mut self, lead: &mut Lead, core: &mut Core) {
+    pub fn advance(&mut self, primary: &mut Primary, core: &mut Core) {
         self.writes.answer_applied(core);
-        if let Some(shard) = core.state.shard().filter(|_| lead.is_open(core)) {
+        if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if shard.catalog().revision >= self.catalog.revision {
                 // Reads first: they keep a worker waiting, and no write admitted now could change them.
-                self.reads.answer(lead, core);
+                self.reads.answer(primary, core);
                 // A read that is still held may be waiting for one of these writes.
-                if self.reads.held_bytes > 0 || !self.writes.is_gathering(core) {
-                    self.writes.admit(lead, core);
+                if self.reads.held_bytes > 0 || !self.writes.is_batching(core) {
+                    self.writes.admit(primary, core);
                 }
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;
-                lead.log(&LogEntry::Catalog(self.catalog.clone()), core);
+                primary.log(&LogEntry::Catalog(self.catalog.clone()), core);
             }
         }
         self.writes.give_up_if_stuck(core);

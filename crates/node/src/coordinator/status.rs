@@ -8,8 +8,8 @@ use embank_wire::ServerId;
 use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 use prometheus_client::metrics::MetricType::Gauge;
 
-use super::{Coordinator, stored};
-use crate::metrics::{Observable, Page};
+use super::{Coordinator, map_store};
+use crate::metrics::{MetricsPage, Observable};
 
 impl Coordinator {
     pub(super) fn status(&self) -> Status {
@@ -23,7 +23,7 @@ impl Coordinator {
             cluster: map.cluster,
             revision: map.revision,
             history: map.catalog.history,
-            durability: stored::durability(&map.settings),
+            durability: map_store::durability(&map.settings),
             redundant: map.is_redundant(),
             trouble: self.readiness().err(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
@@ -38,9 +38,9 @@ impl Coordinator {
         };
         let replicas = count(&|shard, _| map.names(shard, id));
         // An old copy may be the only whole one until its successor has all the rows.
-        let is_needed = replicas > 0 || count(&|_, placement| !placement.settled) > 0;
+        let is_needed = replicas > 0 || count(&|_, placement| !placement.fully_replicated) > 0;
         let contact = entry.contact.clone();
-        let usage = self.seats.lock().get(&id).map(|seat| seat.usage);
+        let usage = self.registrations.lock().get(&id).map(|registration| registration.usage);
         ServerStatus {
             id,
             address: contact.address,
@@ -67,7 +67,7 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
     let placement = map.placement(id);
     let serves = placement.forming.is_none()
         && placement.active.is_some_and(|pair| pair.members().all(|member| map.is_running(member)));
-    let state = match (serves, placement.settled) {
+    let state = match (serves, placement.fully_replicated) {
         (true, true) if placement.learner.is_none() => ShardCondition::Healthy,
         (true, true) => ShardCondition::Moving,
         _ if coordinator.is_lost(id) => ShardCondition::Lost,
@@ -90,7 +90,7 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
 }
 
 impl Observable for Coordinator {
-    fn describe(&self, page: &mut Page) -> fmt::Result {
+    fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
         use {ServerCondition::*, ShardCondition::*};
         let status = self.status();
         let name = |state: &dyn fmt::Debug| format!("{state:?}").to_lowercase();
@@ -147,7 +147,7 @@ pub(super) fn log_changes(before: &ClusterMap, map: &ClusterMap) {
             backup = pair.backup.map(|backup| backup.server.0),
             learner = new.learner.map(|learner| learner.member.server.0),
             active = new.forming.is_none(),
-            settled = new.settled,
+            fully_replicated = new.fully_replicated,
             "a shard changed"
         );
     }

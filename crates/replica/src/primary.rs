@@ -4,24 +4,24 @@
 //! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
 //! makes the epoch active. Only then is anything committed, or any worker answered.
 
-use embank_placement::{Follower, Learner, Member, Pair, RowsHeld};
+use embank_placement::{FollowerStatus, Learner, Member, Pair, RowsHeld};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
 use embank_wire::{Epoch, LogIndex, Refusal, ServerId};
 
 use crate::Core;
+use crate::message::Headroom;
 use crate::message::Message;
-use crate::message::Room;
 use crate::progress::Progress;
 
 /// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
 const LEASE_TRUSTED: u32 = 9;
 
-pub(crate) struct Lead {
+pub(crate) struct Primary {
     pub epoch: Epoch,
     is_active: bool,
-    /// A log without rows may be paired with a keeper on its own machine, but only to hand over.
+    /// A log without rows may be paired with a retiring replica on its own machine, but only to hand over.
     is_spread: bool,
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
@@ -31,7 +31,7 @@ pub(crate) struct Lead {
     replaces: Option<ServerId>,
 }
 
-impl Lead {
+impl Primary {
     pub fn new(pair: Pair, is_spread: bool, core: &mut Core) -> Self {
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
         Self {
@@ -46,7 +46,7 @@ impl Lead {
     }
 
     /// Takes in what can change within an epoch.
-    pub fn obey(&mut self, is_active: bool, learner: Option<Learner>, core: &mut Core) {
+    pub fn handle_map(&mut self, is_active: bool, learner: Option<Learner>, core: &mut Core) {
         (self.is_active, self.replaces) = (is_active, learner.map(|learner| learner.replaces));
         let learner = learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
@@ -74,15 +74,15 @@ impl Lead {
     /// Opens the epoch if it is time, and commits what both holders have saved.
     pub fn commit(&mut self, core: &mut Core) {
         if self.start.is_none() {
-            let grant = core.grant.filter(|&(_, until)| core.now < until);
-            planted!(Bug::NoLeaseWait, let grant = None);
-            match grant {
+            let granted_lease = core.granted_lease.filter(|&(_, until)| core.now < until);
+            planted!(Bug::NoLeaseWait, let granted_lease = None);
+            match granted_lease {
                 Some((_, until)) => core.wake_by(until),
                 // So whoever finds this entry in a log knows that all earlier leases are over.
                 None => self.start = Some(self.log(&LogEntry::Epoch, core)),
             }
         }
-        if self.is_active && self.is_level(core) {
+        if self.is_active && self.is_caught_up(core) {
             let backup = self.backup.as_ref();
             planted!(Bug::NoWaitForBackup, let backup = None);
             core.log.commit(backup.map_or(core.log.saved, |backup| backup.saved.min(core.log.saved)));
@@ -101,7 +101,7 @@ impl Lead {
     /// Sends the followers what is due. `reads_waiting` is the last read that needs confirming.
     pub fn replicate(&mut self, reads_waiting: u64, core: &mut Core) {
         if let Some(backup) = &mut self.backup {
-            // A keeper that is back to relieve it has the rows already, so copying them would be wasted.
+            // A retiring replica that is back to relieve it has the rows already, so copying them would be wasted.
             let has_relief = self.replaces == Some(backup.member.server)
                 && self
                     .learner
@@ -135,17 +135,17 @@ impl Lead {
     }
 
     /// Whether writes must wait for a follower to catch up.
-    pub fn is_held_back(&self, core: &Core) -> bool {
+    pub fn is_throttled(&self, core: &Core) -> bool {
         let mut followers = self.backup.iter().chain(&self.learner);
         followers.any(|progress| {
-            progress.lag.holds_back_writes(core) && !progress.is_silent(core) && !progress.is_stuck(core)
+            progress.lag.throttles_writes(core) && !progress.is_silent(core) && !progress.is_stuck(core)
         })
     }
 
     /// Refuses if either holder is short of memory or disk.
-    pub fn check_room(&self, core: &Core) -> Result<(), Refusal> {
-        let backup = self.backup.iter().map(|backup| (backup.member.server, backup.room));
-        for (server, Room { memory, disk }) in backup.chain([(core.me.server, core.room)]) {
+    pub fn check_headroom(&self, core: &Core) -> Result<(), Refusal> {
+        let backup = self.backup.iter().map(|backup| (backup.member.server, backup.headroom));
+        for (server, Headroom { memory, disk }) in backup.chain([(core.me.server, core.headroom)]) {
             if !memory {
                 return Err(Refusal::Full(format!(
                     "server {server} has reached its memory budget: raise it, add servers or drop a table"
@@ -165,20 +165,20 @@ impl Lead {
     }
 
     /// What to tell the coordinators about the backup and the learner.
-    pub fn verdicts(&self, core: &Core) -> (Follower, Option<(Member, Follower)>) {
-        let verdict = |is_stalled, is_level| match (is_stalled, is_level) {
-            (true, _) => Follower::Stalled,
-            (false, true) => Follower::Level,
-            (false, false) => Follower::Behind,
+    pub fn follower_statuses(&self, core: &Core) -> (FollowerStatus, Option<(Member, FollowerStatus)>) {
+        let status = |is_stalled, is_caught_up| match (is_stalled, is_caught_up) {
+            (true, _) => FollowerStatus::Stalled,
+            (false, true) => FollowerStatus::CaughtUp,
+            (false, false) => FollowerStatus::Behind,
         };
         let is_stalled =
             self.backup.as_ref().is_some_and(|backup| backup.is_silent(core) || backup.is_stuck(core));
-        let learner = self.learner.as_ref().map(|it| (it.member, verdict(it.is_stuck(core), it.keeps_up())));
-        (verdict(is_stalled, self.is_level(core)), learner)
+        let learner = self.learner.as_ref().map(|it| (it.member, status(it.is_stuck(core), it.keeps_up())));
+        (status(is_stalled, self.is_caught_up(core)), learner)
     }
 
     /// Whether both holders have saved the epoch's first entry.
-    fn is_level(&self, core: &Core) -> bool {
+    fn is_caught_up(&self, core: &Core) -> bool {
         let saved = self.backup.iter().map(|backup| backup.saved).fold(core.log.saved, LogIndex::min);
         self.start.is_some_and(|start| saved >= start)
     }

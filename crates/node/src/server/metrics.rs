@@ -10,7 +10,7 @@ use prometheus_client::metrics::histogram::Histogram;
 
 use super::Server;
 use super::hosted::Summary;
-use crate::metrics::{Observable, Page, durations};
+use crate::metrics::{MetricsPage, Observable, durations};
 
 type PerShard = (MetricType, &'static str, &'static str, fn(&Summary) -> u64);
 
@@ -38,10 +38,10 @@ const PER_SHARD: &[PerShard] = &[
     (Counter, "embank_logged_bytes", "Added to the log.", |it| it.stats.bytes_logged),
 ];
 
-/// The figures that no replica keeps.
-pub(super) struct Meters {
-    pub workers: Traffic,
-    pub peers: Traffic,
+/// The statistics that no replica keeps.
+pub(super) struct ServerMetrics {
+    pub workers: LinkCounters,
+    pub peers: LinkCounters,
     pub frame_seconds: Histogram,
     pub sync_seconds: Histogram,
     has_caught_up: AtomicBool,
@@ -49,14 +49,14 @@ pub(super) struct Meters {
 }
 
 #[derive(Default)]
-pub(super) struct Traffic {
+pub(super) struct LinkCounters {
     frames_received: AtomicU64,
     bytes_received: AtomicU64,
     frames_sent: AtomicU64,
     bytes_sent: AtomicU64,
 }
 
-impl Default for Meters {
+impl Default for ServerMetrics {
     fn default() -> Self {
         let (workers, peers, has_caught_up, is_leaving) = Default::default();
         Self {
@@ -70,7 +70,7 @@ impl Default for Meters {
     }
 }
 
-impl Meters {
+impl ServerMetrics {
     /// A rolling update stops the next server as soon as this one is ready, so this one is not until no
     /// shard anywhere is short of a copy. After that, another's failure does not make it unready.
     pub fn note_map(&self, map: &ClusterMap, me: Member) {
@@ -82,7 +82,7 @@ impl Meters {
     }
 }
 
-impl Traffic {
+impl LinkCounters {
     pub fn count_received(&self, bytes: u64) {
         self.frames_received.fetch_add(1, Relaxed);
         self.bytes_received.fetch_add(bytes, Relaxed);
@@ -95,23 +95,23 @@ impl Traffic {
 }
 
 impl Observable for Server {
-    fn describe(&self, page: &mut Page) -> fmt::Result {
-        let (usage, meters) = (self.capacity.usage(), &self.meters);
+    fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
+        let (usage, metrics) = (self.capacity.usage(), &self.metrics);
         page.gauge("embank_server_id", "The id by which commands know this server.", self.member.server.0)?;
         page.gauge("embank_memory_bytes", "What all replicas take.", usage.memory_bytes)?;
         page.gauge("embank_memory_budget_bytes", "What they may take.", usage.memory_budget_bytes)?;
         page.gauge("embank_disk_free_bytes", "What is left on the disk.", usage.disk_free_bytes)?;
         page.gauge("embank_full", "1 while writes are refused for lack of room.", usage.full)?;
         page.gauge("embank_worker_connections", "Workers connected.", self.workers.count())?;
-        page.single("embank_frame_seconds", "Handling one frame of a worker's.", &meters.frame_seconds)?;
+        page.single("embank_frame_seconds", "Handling one frame of a worker's.", &metrics.frame_seconds)?;
         page.single(
             "embank_sync_seconds",
             "Writing and syncing one group of entries.",
-            &meters.sync_seconds,
+            &metrics.sync_seconds,
         )?;
 
-        let mut traffic = |name, help, count: fn(&Traffic) -> &AtomicU64| {
-            let links = [("worker", &meters.workers), ("peer", &meters.peers)];
+        let mut traffic = |name, help, count: fn(&LinkCounters) -> &AtomicU64| {
+            let links = [("worker", &metrics.workers), ("peer", &metrics.peers)];
             page.family(
                 Counter,
                 (name, help),
@@ -125,17 +125,17 @@ impl Observable for Server {
         traffic("embank_sent_bytes", "Bytes in those frames.", |it| &it.bytes_sent)?;
 
         let summaries: Vec<_> = self.all_replicas().iter().map(|hosted| hosted.summary()).collect();
-        PER_SHARD.iter().try_for_each(|&(kind, name, help, figure)| {
-            page.family(kind, (name, help), "shard", summaries.iter().map(|it| (it.report.shard, figure(it))))
+        PER_SHARD.iter().try_for_each(|&(kind, name, help, value)| {
+            page.family(kind, (name, help), "shard", summaries.iter().map(|it| (it.report.shard, value(it))))
         })
     }
 
     fn readiness(&self) -> Result<(), String> {
-        if self.meters.is_leaving.load(Relaxed) {
+        if self.metrics.is_leaving.load(Relaxed) {
             Err("handing over".into())
         } else if self.map().is_none() {
             Err("not yet in the cluster's map".into())
-        } else if !self.meters.has_caught_up.load(Relaxed) {
+        } else if !self.metrics.has_caught_up.load(Relaxed) {
             Err("waiting until every shard has all its copies".into())
         } else {
             Ok(())

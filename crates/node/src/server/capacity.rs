@@ -9,14 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use embank_replica::Room;
+use embank_replica::Headroom;
 use embank_wire::status::Usage;
 
 use super::Server;
 use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
-const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+const DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Capacity {
     memory_budget_bytes: u64,
@@ -31,8 +31,8 @@ impl Capacity {
         Ok(Capacity { memory_budget_bytes, disk_reserve_bytes, memory_bytes: 0.into(), disk_free_bytes })
     }
 
-    pub fn room(&self) -> Room {
-        Room {
+    pub fn headroom(&self) -> Headroom {
+        Headroom {
             memory: self.memory_bytes.load(Relaxed) < self.memory_budget_bytes,
             disk: self.disk_free_bytes.load(Relaxed) > self.disk_reserve_bytes,
         }
@@ -43,7 +43,7 @@ impl Capacity {
             memory_bytes: self.memory_bytes.load(Relaxed),
             memory_budget_bytes: self.memory_budget_bytes,
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
-            full: self.room() != Room::AMPLE,
+            full: self.headroom() != Headroom::AMPLE,
         }
     }
 
@@ -63,22 +63,25 @@ impl Capacity {
 /// Keeps the figure for the disk fresh, on a thread of its own because a sick disk can block the question.
 pub(super) fn watch_disk(server: Arc<Server>) -> Result<()> {
     let watch = move || {
-        let (capacity, mut had) = (&server.capacity, Room::AMPLE);
+        let (capacity, mut had) = (&server.capacity, Headroom::AMPLE);
         loop {
-            capacity.disk_free_bytes.store(host::free_disk_bytes(server.home.path()).unwrap_or(0), Relaxed);
-            let (room, Usage { memory_bytes, disk_free_bytes, .. }) = (capacity.room(), capacity.usage());
-            match room {
-                _ if room == had => {}
-                Room::AMPLE => tracing::info!(memory_bytes, disk_free_bytes, "there is room again"),
-                Room { disk: false, .. } => {
+            capacity
+                .disk_free_bytes
+                .store(host::free_disk_bytes(server.data_dir.path()).unwrap_or(0), Relaxed);
+            let (headroom, Usage { memory_bytes, disk_free_bytes, .. }) =
+                (capacity.headroom(), capacity.usage());
+            match headroom {
+                _ if headroom == had => {}
+                Headroom::AMPLE => tracing::info!(memory_bytes, disk_free_bytes, "there is room again"),
+                Headroom { disk: false, .. } => {
                     tracing::error!(disk_free_bytes, "the disk is full: refusing writes")
                 }
                 _ => tracing::error!(memory_bytes, "the memory budget is spent: refusing writes"),
             }
-            had = room;
-            std::thread::sleep(BETWEEN_LOOKS);
+            had = headroom;
+            std::thread::sleep(DISK_POLL_INTERVAL);
         }
     };
-    std::thread::Builder::new().name("room".into()).spawn(watch)?;
+    std::thread::Builder::new().name("disk-space".into()).spawn(watch)?;
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The map as the register holds it: its format, its founding, and the guard against going back in time.
+//! The map as the register holds it: its format, its creation, and the guard against going back in time.
 //!
 //! ```text
 //! "embank map 1\n" | CRC-32C of the body: u32 | body (postcard)
@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use embank_placement::{ClusterMap, Settings};
+use embank_placement::{ClusterMap, ClusterSettings};
 use embank_wire::{ClusterId, ServerId, frame};
 use serde::{Deserialize, Serialize};
 
-use super::Founding;
+use super::NewClusterConfig;
 use super::etcd::Unreachable;
 use super::register::{Found, Register, Revision};
 
@@ -21,7 +21,7 @@ const MAGIC: &[u8] = b"embank map 1\n";
 const MAX_BYTES: usize = 1 << 20;
 /// No register gets this far, so with it no swap succeeds before a read has.
 const UNKNOWN: Revision = i64::MAX as Revision;
-const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -38,15 +38,15 @@ pub(super) struct MapStore {
 }
 
 impl MapStore {
-    /// Loads the map or founds the cluster, waiting as long as it takes for etcd to answer.
-    pub fn open(mut register: Box<dyn Register>, founding: Founding) -> Result<MapStore> {
+    /// Loads the map or creates the cluster, waiting as long as it takes for etcd to answer.
+    pub fn open(mut register: Box<dyn Register>, new_cluster: NewClusterConfig) -> Result<MapStore> {
         loop {
-            match load_or_found(&mut *register, founding) {
+            match load_or_create(&mut *register, new_cluster) {
                 Ok(Some((revision, stored))) => return Ok(MapStore { register, revision, stored }),
                 Ok(None) => {}
                 Err(error) if error.is::<Unreachable>() => {
                     tracing::warn!(%error, "waiting for etcd");
-                    std::thread::sleep(BETWEEN_ATTEMPTS);
+                    std::thread::sleep(RETRY_DELAY);
                 }
                 Err(error) => return Err(error),
             }
@@ -108,7 +108,7 @@ impl MapStore {
     }
 
     /// Takes an id for a new server, unless another change came first.
-    pub fn enrol(&mut self) -> Result<Option<ServerId>> {
+    pub fn assign_server_id(&mut self) -> Result<Option<ServerId>> {
         let last_server = self.stored.last_server.next();
         Ok(self.swap(Stored { map: self.map().clone(), last_server })?.then_some(last_server))
     }
@@ -122,14 +122,17 @@ impl MapStore {
     }
 }
 
-/// `None` if another coordinator founded the cluster meanwhile.
-fn load_or_found(register: &mut dyn Register, founding: Founding) -> Result<Option<(Revision, Stored)>> {
+/// `None` if another coordinator created the cluster meanwhile.
+fn load_or_create(
+    register: &mut dyn Register,
+    new_cluster: NewClusterConfig,
+) -> Result<Option<(Revision, Stored)>> {
     if let Found::Value(revision, bytes) = register.read(0)? {
         let stored = decode(&bytes)?;
         let has = stored.map.settings;
         ensure!(
-            founding.over(has) == has,
-            "this cluster was founded with --shards {} --durability {} --failure-timeout {}, which cannot \
+            new_cluster.over(has) == has,
+            "this cluster was created with --shards {} --durability {} --failure-timeout {}, which cannot \
              be changed: leave them out, or checkpoint it and restore into a new cluster",
             has.shards,
             durability(&has),
@@ -137,7 +140,7 @@ fn load_or_found(register: &mut dyn Register, founding: Founding) -> Result<Opti
         );
         return Ok(Some((revision, stored)));
     }
-    let settings = founding.over(Settings::new(2 * founding.servers, founding.servers));
+    let settings = new_cluster.over(ClusterSettings::new(2 * new_cluster.servers, new_cluster.servers));
     // Few enough bits to survive every reader of JSON.
     let map = Arc::new(ClusterMap::new(ClusterId(rand::random_range(1..1 << 53)), settings));
     let stored = Stored { map, last_server: ServerId(0) };
@@ -145,13 +148,13 @@ fn load_or_found(register: &mut dyn Register, founding: Founding) -> Result<Opti
 }
 
 /// The cluster's durability, as its flag spells it.
-pub(super) fn durability(settings: &Settings) -> String {
+pub(super) fn durability(settings: &ClusterSettings) -> String {
     format!("{:?}", settings.durability).to_lowercase()
 }
 
-impl Founding {
-    fn over(self, base: Settings) -> Settings {
-        Settings {
+impl NewClusterConfig {
+    fn over(self, base: ClusterSettings) -> ClusterSettings {
+        ClusterSettings {
             shards: self.shards.unwrap_or(base.shards),
             durability: self.durability.unwrap_or(base.durability),
             failure_timeout: self.failure_timeout.unwrap_or(base.failure_timeout),
@@ -186,7 +189,8 @@ mod tests {
 
     use super::*;
 
-    const FOUNDING: Founding = Founding { servers: 2, shards: None, durability: None, failure_timeout: None };
+    const NEW_CLUSTER: NewClusterConfig =
+        NewClusterConfig { servers: 2, shards: None, durability: None, failure_timeout: None };
 
     /// Every value ever stored, and whether to lose the replies to the next swaps.
     #[derive(Clone, Default)]
@@ -210,7 +214,7 @@ mod tests {
     }
 
     fn open(register: &Memory) -> MapStore {
-        MapStore::open(Box::new(register.clone()), FOUNDING).unwrap()
+        MapStore::open(Box::new(register.clone()), NEW_CLUSTER).unwrap()
     }
 
     fn successor(store: &MapStore) -> ClusterMap {
@@ -222,11 +226,11 @@ mod tests {
         let register = Memory::default();
         let mut one = open(&register);
         let mut other = open(&Memory(register.0.clone(), [true].into()));
-        assert_eq!(one.enrol().unwrap(), Some(ServerId(1)));
-        assert_eq!(other.enrol().unwrap(), None);
-        assert!(other.enrol().is_err());
-        assert_eq!(other.enrol().unwrap(), None);
-        assert_eq!(other.enrol().unwrap(), Some(ServerId(3)));
+        assert_eq!(one.assign_server_id().unwrap(), Some(ServerId(1)));
+        assert_eq!(other.assign_server_id().unwrap(), None);
+        assert!(other.assign_server_id().is_err());
+        assert_eq!(other.assign_server_id().unwrap(), None);
+        assert_eq!(other.assign_server_id().unwrap(), Some(ServerId(3)));
     }
 
     #[test]
@@ -251,10 +255,11 @@ mod tests {
     }
 
     #[test]
-    fn a_cluster_keeps_the_shards_that_it_was_founded_with() {
+    fn a_cluster_keeps_the_shards_that_it_was_created_with() {
         let register = Memory::default();
         assert_eq!(open(&register).map().settings.shards, 4);
-        let refusal = MapStore::open(Box::new(register), Founding { shards: Some(5), ..FOUNDING }).err();
+        let refusal =
+            MapStore::open(Box::new(register), NewClusterConfig { shards: Some(5), ..NEW_CLUSTER }).err();
         assert!(refusal.unwrap().to_string().contains("--shards 4"));
     }
 

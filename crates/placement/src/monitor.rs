@@ -6,30 +6,30 @@ use std::time::Duration;
 use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
+use crate::eligibility::{self, Candidate};
 use crate::map::{ClusterMap, Member, Pair, Position, ServerEntry, ServerState};
-use crate::report::{Follower, ReplicaReport, Report};
-use crate::vouch::{self, Witness};
+use crate::report::{FollowerStatus, ReplicaReport, Report};
 
 const MAX_RETIRED: usize = 256;
 
 // The rest are in failure timeouts.
 /// When most servers fall silent at once, the fault is more likely ours: wait this long instead.
-const MASS_SILENCE: u32 = 5;
+const MASS_SILENCE_TIMEOUTS: u32 = 5;
 /// How long a server must have been reporting before shards are moved to it by choice.
-const PROBATION: u32 = 2;
+const PROBATION_TIMEOUTS: u32 = 2;
 /// How long a disk may be full before its shards are taken elsewhere.
-const FULL_PATIENCE: u32 = 2;
+const DISK_FULL_TIMEOUTS: u32 = 2;
 /// How long two servers are kept apart after one could not replicate to the other.
-const CUT_REMEMBERED: u32 = 10;
+const BROKEN_LINK_TIMEOUTS: u32 = 10;
 
 #[derive(Debug)]
-pub(crate) struct Watch {
+pub(crate) struct Monitor {
     timeout: Duration,
-    servers: BTreeMap<ServerId, Heard>,
+    servers: BTreeMap<ServerId, LastReport>,
     /// When a primary last complained of a follower that we could hear. The lower member comes first.
-    cuts: BTreeMap<(Member, Member), Time>,
+    broken_links: BTreeMap<(Member, Member), Time>,
     /// The highest commit reported for each shard.
-    floors: BTreeMap<ShardId, Position>,
+    known_committed: BTreeMap<ShardId, Position>,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
     /// When another coordinator was last the leader.
@@ -40,7 +40,7 @@ pub(crate) struct Watch {
 }
 
 #[derive(Debug)]
-struct Heard {
+struct LastReport {
     report: Report,
     at: Time,
     /// The start of its current unbroken run of reports.
@@ -48,13 +48,22 @@ struct Heard {
     /// When it last had our map, or at least a newer one than before.
     informed: Time,
     /// When its disk last had room.
-    had_room: Time,
+    had_disk_space: Time,
 }
 
-impl Watch {
+impl Monitor {
     pub fn new(timeout: Duration, now: Time) -> Self {
-        let (servers, cuts, floors) = Default::default();
-        Self { timeout, servers, cuts, floors, listening_since: now, stood_by: now, suspected: now, now }
+        let (servers, broken_links, known_committed) = Default::default();
+        Self {
+            timeout,
+            servers,
+            broken_links,
+            known_committed,
+            listening_since: now,
+            stood_by: now,
+            suspected: now,
+            now,
+        }
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -62,30 +71,34 @@ impl Watch {
             self.listening_since = now;
         }
         self.now = now;
-        self.cuts.retain(|_, at| now < *at + self.timeout * CUT_REMEMBERED);
+        self.broken_links.retain(|_, at| now < *at + self.timeout * BROKEN_LINK_TIMEOUTS);
     }
 
     pub fn stand_by(&mut self) {
         self.stood_by = self.now;
     }
 
-    pub fn hear(&mut self, map: &ClusterMap, mut report: Report) {
+    pub fn handle_report(&mut self, map: &ClusterMap, mut report: Report) {
         let previous = self.servers.get(&report.member.server).filter(|h| h.report.member == report.member);
         if previous.is_some_and(|heard| heard.report.sequence >= report.sequence) {
             return;
         }
         let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
         let is_stuck =
-            |heard: &&Heard| heard.report.revision == report.revision && report.revision < map.revision;
+            |heard: &&LastReport| heard.report.revision == report.revision && report.revision < map.revision;
         let informed = previous.filter(is_stuck).map_or(self.now, |heard| heard.informed);
-        let had_room = previous.filter(|_| report.disk_full).map_or(self.now, |heard| heard.had_room);
+        let had_disk_space =
+            previous.filter(|_| report.disk_full).map_or(self.now, |heard| heard.had_disk_space);
         report.replicas.retain(|replica| replica.shard.0 < map.settings.shards);
         for replica in &report.replicas {
-            let floor = self.floors.entry(replica.shard).or_default();
-            *floor = replica.committed.max(*floor);
+            let known_committed = self.known_committed.entry(replica.shard).or_default();
+            *known_committed = replica.committed.max(*known_committed);
             self.note_complaints(map, report.member, replica);
         }
-        self.servers.insert(report.member.server, Heard { report, at: self.now, since, informed, had_room });
+        self.servers.insert(
+            report.member.server,
+            LastReport { report, at: self.now, since, informed, had_disk_space },
+        );
     }
 
     fn note_complaints(&mut self, map: &ClusterMap, primary: Member, replica: &ReplicaReport) {
@@ -94,8 +107,8 @@ impl Watch {
             return;
         };
         for (follower, state) in pair.backup.zip(replica.backup).into_iter().chain(replica.learner) {
-            if state == Follower::Stalled && self.report(follower).is_some() {
-                self.cuts.insert((primary.min(follower), primary.max(follower)), self.now);
+            if state == FollowerStatus::Stalled && self.report(follower).is_some() {
+                self.broken_links.insert((primary.min(follower), primary.max(follower)), self.now);
             }
         }
     }
@@ -115,15 +128,18 @@ impl Watch {
         // Servers cut off together cross the timeout up to a heartbeat apart, so count them early.
         let quiet = expected().filter(|(id, _)| self.is_silent_for(**id, self.timeout / 2)).count();
         let is_suspect = 2 * quiet > expected().count();
-        let (patience, is_too_soon) = if is_suspect {
+        let (timeout, is_too_soon) = if is_suspect {
             self.suspected = self.now;
-            (self.timeout * MASS_SILENCE, self.now < self.stood_by + self.timeout * MASS_SILENCE)
+            (
+                self.timeout * MASS_SILENCE_TIMEOUTS,
+                self.now < self.stood_by + self.timeout * MASS_SILENCE_TIMEOUTS,
+            )
         } else {
             // They come back a heartbeat apart, too.
             (self.timeout, self.now < self.suspected + self.timeout / 2)
         };
         for (id, entry) in &mut map.servers {
-            if self.is_silent_for(*id, patience) && !is_too_soon {
+            if self.is_silent_for(*id, timeout) && !is_too_soon {
                 entry.state = ServerState::Dead;
             }
         }
@@ -152,57 +168,57 @@ impl Watch {
 
     /// The servers that may be the next primary of `shard`.
     pub fn eligible(&self, map: &ClusterMap, shard: ShardId) -> Vec<Member> {
-        let witness = |report: &Report| Witness {
+        let candidate = |report: &Report| Candidate {
             member: report.member,
             tip: self.replica(report.member, shard).map(|replica| replica.tip).unwrap_or_default(),
             clean_start: report.clean_start,
             has_seen_map: report.revision >= map.revision,
         };
-        let witnesses: Vec<Witness> = self.reports().map(witness).collect();
-        let floor = self.floors.get(&shard).copied().unwrap_or_default();
-        vouch::eligible(map.placement(shard), map.settings.durability, floor, &witnesses)
+        let candidates: Vec<Candidate> = self.reports().map(candidate).collect();
+        let known_committed = self.known_committed.get(&shard).copied().unwrap_or_default();
+        eligibility::eligible(map.placement(shard), map.settings.durability, known_committed, &candidates)
     }
 
     /// Whether it reports, but should be relieved: it is leaving, its disk has stalled or stays full,
     /// or maps do not reach it.
-    pub fn is_ailing(&self, member: Member) -> bool {
+    pub fn is_unhealthy(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
             report.leaving
                 || report.replicas.iter().any(|replica| replica.disk_stalled)
                 || heard.at >= heard.informed + self.timeout
-                || heard.at >= heard.had_room + self.timeout * FULL_PATIENCE
+                || heard.at >= heard.had_disk_space + self.timeout * DISK_FULL_TIMEOUTS
         })
     }
 
     /// Whether it should be given nothing. Servers that share a disk fill up together, so this is
     /// true of them all well before any counts as ailing.
     pub fn is_unfit(&self, member: Member) -> bool {
-        self.is_ailing(member) || self.report(member).is_some_and(|report| report.disk_full)
+        self.is_unhealthy(member) || self.report(member).is_some_and(|report| report.disk_full)
     }
 
     /// Whether it has been well for long enough to be given work that could wait.
     pub fn is_steady(&self, member: Member) -> bool {
         self.report(member).is_some()
             && !self.is_unfit(member)
-            && self.cuts_of(member) == 0
-            && self.now >= self.servers[&member.server].since + self.timeout * PROBATION
+            && self.broken_links_of(member) == 0
+            && self.now >= self.servers[&member.server].since + self.timeout * PROBATION_TIMEOUTS
     }
 
-    pub fn is_cut(&self, one: Member, other: Member) -> bool {
-        self.cuts.contains_key(&(one.min(other), one.max(other)))
+    pub fn is_link_broken(&self, one: Member, other: Member) -> bool {
+        self.broken_links.contains_key(&(one.min(other), one.max(other)))
     }
 
     /// With how many running servers it has lately failed to replicate.
-    pub fn cuts_of(&self, member: Member) -> usize {
+    pub fn broken_links_of(&self, member: Member) -> usize {
         let others = self
-            .cuts
+            .broken_links
             .keys()
             .filter_map(|&(low, high)| (low == member).then_some(high).or((high == member).then_some(low)));
         others.filter(|&other| self.report(other).is_some()).count()
     }
 
-    fn is_fresh(&self, heard: &Heard) -> bool {
+    fn is_fresh(&self, heard: &LastReport) -> bool {
         self.now < heard.at + self.timeout
     }
 

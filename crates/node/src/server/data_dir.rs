@@ -14,9 +14,9 @@ use embank_rows::ShardId;
 use embank_wire::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::Damaged;
+use crate::locked_dir::Damaged;
 use crate::messages::Identity;
-use crate::{Folder, host};
+use crate::{LockedDir, host};
 
 const FILE: &str = "identity";
 const FORMAT: u32 = 1;
@@ -34,16 +34,16 @@ struct Record {
     stopped_cleanly: bool,
 }
 
-pub(super) struct Home {
-    folder: Folder,
+pub(super) struct DataDir {
+    folder: LockedDir,
     record: Record,
 }
 
-impl Home {
+impl DataDir {
     /// Locks the folder and reads it, but changes nothing.
-    pub fn open(path: &Path, machine: Option<String>) -> Result<Home> {
+    pub fn open(path: &Path, machine: Option<String>) -> Result<DataDir> {
         let is_ours = |name: &str| [REPLICA, RETIRED, ORPHAN].iter().any(|kind| number(name, kind).is_some());
-        let folder = Folder::open_knowing(path, FILE, is_ours)?;
+        let folder = LockedDir::open_knowing(path, FILE, is_ours)?;
         let found = match folder.read_either(FILE) {
             Err(error) if error.is::<Damaged>() => None,
             read => {
@@ -53,7 +53,7 @@ impl Home {
         let new = || Record { format: FORMAT, identity: None, machine: None, stopped_cleanly: false };
         let mut record = found.unwrap_or_else(new);
         record.machine = machine.or(record.machine);
-        Ok(Home { folder, record })
+        Ok(DataDir { folder, record })
     }
 
     pub fn path(&self) -> &Path {
@@ -159,14 +159,14 @@ mod tests {
     const IDENTITY: Identity = Identity { cluster: ClusterId(5), server: ServerId(3) };
 
     #[test]
-    fn a_clean_stop_vouches_for_the_next_run_only() {
-        let place = tempfile::tempdir().unwrap();
+    fn a_clean_stop_counts_for_the_next_run_only() {
+        let dir = tempfile::tempdir().unwrap();
         let run = |machine: Option<&str>, stops_cleanly: bool| {
-            let mut home = Home::open(place.path(), machine.map(String::from)).unwrap();
-            let was_clean = home.begin_run(IDENTITY).unwrap();
-            assert_eq!(home.machine(IDENTITY.server, "127.0.0.1:1"), "rack-1");
+            let mut data_dir = DataDir::open(dir.path(), machine.map(String::from)).unwrap();
+            let was_clean = data_dir.begin_run(IDENTITY).unwrap();
+            assert_eq!(data_dir.machine(IDENTITY.server, "127.0.0.1:1"), "rack-1");
             if stops_cleanly {
-                home.end_run().unwrap();
+                data_dir.end_run().unwrap();
             }
             was_clean
         };
@@ -175,9 +175,10 @@ mod tests {
 
     #[test]
     fn servers_of_one_host_share_a_machine_unless_they_are_on_loopback() {
-        let place = tempfile::tempdir().unwrap();
-        let home = Home::open(place.path(), None).unwrap();
-        let shared = |address| home.machine(ServerId(1), address) == home.machine(ServerId(2), address);
+        let dir = tempfile::tempdir().unwrap();
+        let data_dir = DataDir::open(dir.path(), None).unwrap();
+        let shared =
+            |address| data_dir.machine(ServerId(1), address) == data_dir.machine(ServerId(2), address);
         assert_eq!(
             ["192.0.2.1:1", "box:1", "127.0.0.1:1", "[::1]:1"].map(shared),
             [true, true, false, false]
@@ -186,13 +187,13 @@ mod tests {
 
     #[test]
     fn a_damaged_identity_is_mended_at_the_next_start() {
-        let place = tempfile::tempdir().unwrap();
-        Home::open(place.path(), None).unwrap().begin_run(IDENTITY).unwrap();
-        let whole = std::fs::read_to_string(place.path().join(FILE)).unwrap();
-        std::fs::write(place.path().join(FILE), whole.replacen("\"server\":3", "\"server\":2", 1)).unwrap();
-        let mut home = Home::open(place.path(), None).unwrap();
-        assert_eq!(home.identity(), Some(IDENTITY));
-        home.begin_run(IDENTITY).unwrap();
-        assert_eq!(std::fs::read_to_string(place.path().join(FILE)).unwrap(), whole);
+        let dir = tempfile::tempdir().unwrap();
+        DataDir::open(dir.path(), None).unwrap().begin_run(IDENTITY).unwrap();
+        let whole = std::fs::read_to_string(dir.path().join(FILE)).unwrap();
+        std::fs::write(dir.path().join(FILE), whole.replacen("\"server\":3", "\"server\":2", 1)).unwrap();
+        let mut data_dir = DataDir::open(dir.path(), None).unwrap();
+        assert_eq!(data_dir.identity(), Some(IDENTITY));
+        data_dir.begin_run(IDENTITY).unwrap();
+        assert_eq!(std::fs::read_to_string(dir.path().join(FILE)).unwrap(), whole);
     }
 }

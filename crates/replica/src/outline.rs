@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// An epoch has one primary, which never rewrites its log. So two logs whose entries at one index
 /// have the same epoch are equal up to there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Shape {
+pub(crate) struct LogOutline {
     /// The entry before the first that is still held.
     pub base: Position,
     /// The first entry of each epoch after the base's.
@@ -17,7 +17,7 @@ pub(crate) struct Shape {
     pub tip: Position,
 }
 
-impl Shape {
+impl LogOutline {
     pub fn empty_after(base: Position) -> Self {
         Self { base, starts: Vec::new(), tip: base }
     }
@@ -66,35 +66,35 @@ mod tests {
 
     use super::*;
 
-    fn shape(epochs: &[u64], trimmed: u64) -> Shape {
-        let mut shape = Shape::default();
+    fn outline(epochs: &[u64], trimmed: u64) -> LogOutline {
+        let mut outline = LogOutline::default();
         for (index, &epoch) in (1..).zip(epochs) {
-            shape.extend(Position { epoch: Epoch(epoch), index: LogIndex(index) });
+            outline.extend(Position { epoch: Epoch(epoch), index: LogIndex(index) });
         }
-        shape.cut_through(shape.position(LogIndex(trimmed)).unwrap());
-        shape
+        outline.cut_through(outline.position(LogIndex(trimmed)).unwrap());
+        outline
     }
 
-    fn shared(one: &Shape, other: &Shape) -> Option<u64> {
+    fn shared(one: &LogOutline, other: &LogOutline) -> Option<u64> {
         assert_eq!(one.last_shared(other), other.last_shared(one));
         one.last_shared(other).map(|position| position.index.0)
     }
 
     #[test]
     fn a_prefix_is_shared_whole() {
-        assert_eq!(shared(&shape(&[1, 1, 2, 2], 0), &shape(&[1, 1, 2], 0)), Some(3));
-        assert_eq!(shared(&shape(&[1, 1], 0), &shape(&[], 0)), Some(0));
+        assert_eq!(shared(&outline(&[1, 1, 2, 2], 0), &outline(&[1, 1, 2], 0)), Some(3));
+        assert_eq!(shared(&outline(&[1, 1], 0), &outline(&[], 0)), Some(0));
     }
 
     #[test]
     fn tails_that_diverged_twice_are_cut_at_the_first_fork() {
-        assert_eq!(shared(&shape(&[1, 1, 1, 3, 3], 0), &shape(&[1, 1, 2, 2, 4, 4], 0)), Some(2));
+        assert_eq!(shared(&outline(&[1, 1, 1, 3, 3], 0), &outline(&[1, 1, 2, 2, 4, 4], 0)), Some(2));
     }
 
     #[test]
     fn what_was_trimmed_cannot_be_compared() {
-        assert_eq!(shared(&shape(&[1, 1, 1, 1], 2), &shape(&[1, 1], 0)), Some(2));
-        assert_eq!(shared(&shape(&[1, 1, 1, 1], 3), &shape(&[1, 1], 0)), None);
-        assert_eq!(shared(&shape(&[1, 2, 2], 2), &shape(&[1, 1, 1], 0)), None);
+        assert_eq!(shared(&outline(&[1, 1, 1, 1], 2), &outline(&[1, 1], 0)), Some(2));
+        assert_eq!(shared(&outline(&[1, 1, 1, 1], 3), &outline(&[1, 1], 0)), None);
+        assert_eq!(shared(&outline(&[1, 2, 2], 2), &outline(&[1, 1, 1], 0)), None);
     }
 }

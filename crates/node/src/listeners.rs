@@ -19,7 +19,7 @@ pub struct Addresses {
     pub metrics_listen: Option<String>,
 }
 
-pub(crate) struct Doors {
+pub(crate) struct Listeners {
     pub links: Listener,
     pub http: TcpListener,
     /// What others dial to reach `links`.
@@ -27,8 +27,8 @@ pub(crate) struct Doors {
     pub metrics_url: String,
 }
 
-impl Doors {
-    pub async fn open(addresses: &Addresses, security: &Security) -> Result<Doors> {
+impl Listeners {
+    pub async fn open(addresses: &Addresses, security: &Security) -> Result<Listeners> {
         host::allow_many_connections();
         let links = Listener::bind(&addresses.listen, security).await?;
         let bound = links.local_addr();
@@ -49,7 +49,7 @@ impl Doors {
             any if any.ip().is_unspecified() => format!("http://{host}:{}/metrics", any.port()),
             one => format!("http://{one}/metrics"),
         };
-        Ok(Doors { links, http, address, metrics_url })
+        Ok(Listeners { links, http, address, metrics_url })
     }
 }
 

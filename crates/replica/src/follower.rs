@@ -5,12 +5,12 @@ use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId};
 
 use crate::Core;
-use crate::message::{Ack, Append, Chunk, Content, Message, Probe, Stamp};
+use crate::message::{Ack, Append, Chunk, Content, LeaseStamp, LogProbe, Message};
 
 /// With less than this to a turn, an extra turn would cost more than it saves.
 const HEAD_START_BYTES: u64 = 64 << 10;
 
-pub(crate) struct Follow {
+pub(crate) struct Follower {
     pub epoch: Epoch,
     pub primary: ServerId,
     pub is_backup: bool,
@@ -19,7 +19,7 @@ pub(crate) struct Follow {
     has_yielded: bool,
     /// 0 until the log has been matched with the primary's. From then on it is a prefix of that.
     session: u64,
-    stamp: Option<Stamp>,
+    stamp: Option<LeaseStamp>,
     copy: u64,
     /// How many chunks of that copy have come, and where its scan ended if the last has.
     chunks: u64,
@@ -28,7 +28,7 @@ pub(crate) struct Follow {
     last_ack: Option<Ack>,
 }
 
-impl Follow {
+impl Follower {
     pub fn new(epoch: Epoch, primary: ServerId, is_backup: bool) -> Self {
         Self {
             epoch,
@@ -47,7 +47,7 @@ impl Follow {
 
     pub fn handle(&mut self, message: Message, core: &mut Core) {
         match message {
-            Message::Probe(probe) => self.reconcile(probe, core),
+            Message::LogProbe(probe) => self.reconcile(probe, core),
             Message::Append(append) => self.append(append, core),
             Message::Chunk(chunk) if self.session > 0 => self.take_chunk(chunk, core),
             _ => {}
@@ -73,7 +73,7 @@ impl Follow {
             saved: core.log.saved,
             reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
-            room: core.room,
+            headroom: core.headroom,
             copy: self.copy,
             chunks: core.state.copy_backlog().map(|backlog| self.chunks.saturating_sub(backlog)),
         };
@@ -89,10 +89,10 @@ impl Follow {
     }
 
     /// Makes the log a prefix of the primary's.
-    fn reconcile(&mut self, probe: Probe, core: &mut Core) {
+    fn reconcile(&mut self, probe: LogProbe, core: &mut Core) {
         // An older probe shows a shorter log than we may have acknowledged since.
         if probe.session > self.session {
-            let shared = core.log.shape.last_shared(&probe.shape);
+            let shared = core.log.outline.last_shared(&probe.outline);
             // Applied entries cannot be undone. They are at stake only after an accepted loss.
             let shared = shared.filter(|shared| shared.index >= core.log.committed);
             let is_empty = core.log.tip() == LogIndex(0);
@@ -121,19 +121,19 @@ impl Follow {
         if append.session > self.session || append.after > core.log.tip() {
             return core.out.send(self.primary, self.epoch, Message::Lost(append.session));
         }
-        if !self.is_backup && !core.room.disk {
+        if !self.is_backup && !core.headroom.disk {
             // Nobody slows down for a learner, so it must protect its disk by falling silent.
             return;
         }
         if self.is_backup {
-            core.grant = Some((self.epoch, core.now + core.settings.lease()));
+            core.granted_lease = Some((self.epoch, core.now + core.settings.lease()));
         }
         if append.records.is_empty() {
             self.last_ack = None;
         }
         self.stamp = self.stamp.max(Some(append.stamp));
         for record in append.records {
-            let tip = core.log.shape.tip;
+            let tip = core.log.outline.tip;
             if record.index == tip.index.next() && (tip.epoch..=self.epoch).contains(&record.epoch) {
                 core.log.append(record);
             }
@@ -153,7 +153,7 @@ impl Follow {
             (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
             core.state.begin_copy(chunk.position, &mut core.out);
         }
-        if !core.room.memory {
+        if !core.headroom.memory {
             core.state.abandon_copy(&mut core.out);
         }
         if (chunk.copy, chunk.number) == (self.copy, self.chunks) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 /// A process that was just killed holds its lock until the kernel has taken its memory back.
-const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 const LOCK: &str = "lock";
 
 /// Neither half of a file that was stored twice is intact.
@@ -18,22 +18,22 @@ pub(crate) struct Damaged(PathBuf);
 
 /// A folder that is ours until this is dropped or the process ends.
 #[derive(Debug)]
-pub struct Folder {
+pub struct LockedDir {
     path: PathBuf,
     _lock: File,
 }
 
-impl Folder {
+impl LockedDir {
     /// Creates the folder if need be, and locks it.
     ///
     /// `mark` names the file by which this kind of owner knows its folders. One that has other files
     /// but not that one is refused untouched, since it is somebody else's.
-    pub fn open(path: &Path, mark: &str) -> Result<Folder> {
+    pub fn open(path: &Path, mark: &str) -> Result<LockedDir> {
         Self::open_knowing(path, mark, |_| false)
     }
 
     /// The same, for an owner that can tell its other files by name even if the mark is lost.
-    pub(crate) fn open_knowing(path: &Path, mark: &str, is_ours: impl Fn(&str) -> bool) -> Result<Folder> {
+    pub(crate) fn open_knowing(path: &Path, mark: &str, is_ours: impl Fn(&str) -> bool) -> Result<LockedDir> {
         let context = || format!("cannot use {} as a data folder", path.display());
         std::fs::create_dir_all(path).with_context(context)?;
         let path = path.canonicalize().with_context(context)?;
@@ -52,10 +52,10 @@ impl Folder {
         }
         let lock = File::options().create(true).truncate(false).write(true).open(path.join(LOCK));
         let lock = lock.with_context(context)?;
-        let deadline = Instant::now() + LOCK_PATIENCE;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Folder { path, _lock: lock }),
+                Ok(()) => return Ok(LockedDir { path, _lock: lock }),
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     std::thread::sleep(Duration::from_millis(20));
                 }
@@ -134,36 +134,36 @@ mod tests {
 
     #[test]
     fn a_folder_has_one_user_at_a_time() {
-        let place = tempfile::tempdir().unwrap();
-        let first = Folder::open(place.path(), "mark").unwrap();
-        assert!(Folder::open(place.path(), "mark").unwrap_err().to_string().contains("in use"));
+        let dir = tempfile::tempdir().unwrap();
+        let first = LockedDir::open(dir.path(), "mark").unwrap();
+        assert!(LockedDir::open(dir.path(), "mark").unwrap_err().to_string().contains("in use"));
         first.replace("mark", b"kept").unwrap();
         drop(first);
-        assert_eq!(Folder::open(place.path(), "mark").unwrap().read("mark").unwrap().unwrap(), b"kept");
+        assert_eq!(LockedDir::open(dir.path(), "mark").unwrap().read("mark").unwrap().unwrap(), b"kept");
     }
 
     #[test]
     fn a_file_stored_twice_survives_any_flipped_bit_and_notices_two() {
-        let place = tempfile::tempdir().unwrap();
-        let folder = Folder::open(place.path(), "mark").unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let folder = LockedDir::open(dir.path(), "mark").unwrap();
         folder.replace_twice("mark", b"7").unwrap();
         let whole = folder.read("mark").unwrap().unwrap();
         for bit in 0..whole.len() * 8 {
             let mut damaged = whole.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            std::fs::write(place.path().join("mark"), &damaged).unwrap();
+            std::fs::write(dir.path().join("mark"), &damaged).unwrap();
             assert_eq!(folder.read_either("mark").unwrap().unwrap(), b"7");
             damaged[(bit / 8 + whole.len() / 2) % whole.len()] ^= 1;
-            std::fs::write(place.path().join("mark"), &damaged).unwrap();
+            std::fs::write(dir.path().join("mark"), &damaged).unwrap();
             assert!(folder.read_either("mark").is_err());
         }
     }
 
     #[test]
     fn a_folder_of_other_files_is_left_untouched() {
-        let place = tempfile::tempdir().unwrap();
-        std::fs::write(place.path().join("thesis.tex"), "").unwrap();
-        assert!(Folder::open(place.path(), "mark").unwrap_err().to_string().contains("thesis.tex"));
-        assert_eq!(std::fs::read_dir(place.path()).unwrap().count(), 1);
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("thesis.tex"), "").unwrap();
+        assert!(LockedDir::open(dir.path(), "mark").unwrap_err().to_string().contains("thesis.tex"));
+        assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 }

@@ -13,12 +13,12 @@ use embank_wire::ServerId;
 use tokio::sync::oneshot;
 
 use super::Coordinator;
-use super::observe::log_changes;
-use super::stored::MapStore;
+use super::map_store::MapStore;
+use super::status::log_changes;
 use crate::host;
 
 /// A failover takes two or three decisions, each of which waits for up to this long.
-const BETWEEN_DECISIONS: Duration = Duration::from_millis(10);
+const DECISION_INTERVAL: Duration = Duration::from_millis(10);
 /// Beyond this, callers are told to come back later.
 const MAX_JOBS: usize = 4096;
 
@@ -28,9 +28,9 @@ pub(super) enum Failure {
     Unavailable(String),
 }
 
-type Job = Box<dyn FnOnce(&mut Keeper) + Send>;
+type Job = Box<dyn FnOnce(&mut MapSync) + Send>;
 
-/// The way to ask things of the keeper.
+/// The way to ask things of the map-sync thread.
 pub(super) struct Jobs(SyncSender<Job>);
 
 impl Jobs {
@@ -44,63 +44,65 @@ impl Jobs {
         &self,
         plan: impl Fn(&ClusterMap) -> Option<Change> + Send + 'static,
     ) -> Result<Arc<ClusterMap>, Failure> {
-        self.submit(move |keeper| keeper.if_usable()?.change(&plan)).await
+        self.submit(move |map_sync| map_sync.if_usable()?.change(&plan)).await
     }
 
     /// Takes an id for a new server.
-    pub async fn enrol(&self) -> Result<ServerId, Failure> {
-        self.submit(|keeper| keeper.if_usable()?.with_store(MapStore::enrol)).await
+    pub async fn assign_server_id(&self) -> Result<ServerId, Failure> {
+        self.submit(|map_sync| map_sync.if_usable()?.with_store(MapStore::assign_server_id)).await
     }
 
     /// Writes the newest map known into a store that has lost it.
     pub async fn rewrite(&self) -> Result<(), Failure> {
-        self.submit(|keeper| keeper.rewrite().map(Some)).await
+        self.submit(|map_sync| map_sync.rewrite().map(Some)).await
     }
 
     /// Passes on a map that a server had. With it, workers get true routes even while the store is away
     /// or has gone back in time.
     pub fn offer(&self, map: Arc<ClusterMap>) {
-        let _ = self.0.try_send(Box::new(|keeper| keeper.adopt(map)));
+        let _ = self.0.try_send(Box::new(|map_sync| map_sync.adopt(map)));
     }
 
     /// Repeats `attempt` for as long as it loses races with other coordinators.
     async fn submit<T: Send + 'static>(
         &self,
-        attempt: impl Fn(&mut Keeper) -> Result<Option<T>, Failure> + Send + 'static,
+        attempt: impl Fn(&mut MapSync) -> Result<Option<T>, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let busy = || Failure::Unavailable("the coordinator has too many calls waiting".into());
         let (done, outcome) = oneshot::channel();
-        let until_settled = move |keeper: &mut Keeper| loop {
-            if let Some(value) = attempt(keeper)? {
+        let until_done = move |map_sync: &mut MapSync| loop {
+            if let Some(value) = attempt(map_sync)? {
                 return Ok(value);
             }
         };
-        let job: Job = Box::new(move |keeper| drop(done.send(until_settled(keeper))));
+        let job: Job = Box::new(move |map_sync| drop(done.send(until_done(map_sync))));
         self.0.try_send(job).map_err(|_| busy())?;
         outcome.await.map_err(|_| busy())?
     }
 }
 
-pub(super) struct Keeper {
+pub(super) struct MapSync {
     coordinator: Arc<Coordinator>,
     store: MapStore,
 }
 
 pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Receiver<Job>) -> Result<()> {
-    std::thread::Builder::new().name("keeper".into()).spawn(|| Keeper { coordinator, store }.run(queue))?;
+    std::thread::Builder::new()
+        .name("map-sync".into())
+        .spawn(|| MapSync { coordinator, store }.run(queue))?;
     Ok(())
 }
 
-impl Keeper {
+impl MapSync {
     fn run(mut self, queue: Receiver<Job>) {
-        let between_reads = self.store.map().settings.heartbeat();
+        let read_interval = self.store.map().settings.heartbeat();
         let mut last_read = Instant::now();
         loop {
-            let first = queue.recv_timeout(BETWEEN_DECISIONS).into_iter();
+            let first = queue.recv_timeout(DECISION_INTERVAL).into_iter();
             let jobs: Vec<Job> = first.chain(queue.try_iter()).take(MAX_JOBS).collect();
             // A caller may have just made a change through another coordinator, so its job needs a read
             // that began after it came. One serves all the workers of a job that start together.
-            if !jobs.is_empty() || last_read.elapsed() >= between_reads {
+            if !jobs.is_empty() || last_read.elapsed() >= read_interval {
                 let _ = self.with_store(MapStore::refresh);
                 last_read = Instant::now();
             }
@@ -140,8 +142,13 @@ impl Keeper {
 
     /// Our map is the newest that anyone acts on if all the runs that it counts on are there to say so.
     fn rewrite(&mut self) -> Result<(), Failure> {
-        let is_present =
-            |id, run| self.coordinator.seats.lock().get(id).is_some_and(|seat| seat.is_taken_by(run));
+        let is_present = |id, run| {
+            self.coordinator
+                .registrations
+                .lock()
+                .get(id)
+                .is_some_and(|registration| registration.is_taken_by(run))
+        };
         let mut expected =
             self.store.map().servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
         if let Some((id, _)) = expected.find(|(id, entry)| !is_present(*id, entry.incarnation)) {

@@ -18,7 +18,7 @@ pub(crate) const BLOCK_BYTES: usize = 1 << 20;
 
 /// The snapshots that a shard has given out.
 #[derive(Default)]
-pub(crate) struct Snapshots(pub Vec<Weak<Mutex<State>>>);
+pub(crate) struct Snapshots(pub Vec<Weak<Mutex<SnapshotState>>>);
 
 impl Snapshots {
     pub fn are_behind(&self) -> bool {
@@ -26,23 +26,23 @@ impl Snapshots {
     }
 
     /// Runs `change`, which must show the guard each row of `table` before it changes it.
-    pub fn guard(&mut self, table: TableId, change: impl FnOnce(&mut Guard<'_>)) {
+    pub fn guard(&mut self, table: TableId, change: impl FnOnce(&mut CopyOnWrite<'_>)) {
         self.0.retain(|state| state.strong_count() > 0);
         let alive: Vec<_> = self.0.iter().filter_map(Weak::upgrade).collect();
-        let mut guard = Guard { table, states: alive.iter().map(|state| state.lock()).collect() };
+        let mut guard = CopyOnWrite { table, states: alive.iter().map(|state| state.lock()).collect() };
         change(&mut guard);
         for state in guard.states.iter_mut().filter(|state| state.saved_bytes > 2 * state.max_bytes) {
-            **state = State { overran: true, ..State::default() };
+            **state = SnapshotState { overran: true, ..SnapshotState::default() };
         }
     }
 }
 
-pub(crate) struct Guard<'a> {
+pub(crate) struct CopyOnWrite<'a> {
     table: TableId,
-    states: Vec<parking_lot::MutexGuard<'a, State>>,
+    states: Vec<parking_lot::MutexGuard<'a, SnapshotState>>,
 }
 
-impl Guard<'_> {
+impl CopyOnWrite<'_> {
     #[inline]
     pub fn before_change(&mut self, slot: Slot, row: Row<'_>) {
         for state in &mut self.states {
@@ -52,44 +52,44 @@ impl Guard<'_> {
 }
 
 #[derive(Default)]
-pub(crate) struct State {
-    pub sweeps: BTreeMap<TableId, Sweep>,
+pub(crate) struct SnapshotState {
+    pub tables: BTreeMap<TableId, TableSnapshot>,
     pub saved_bytes: u64,
     pub max_bytes: u64,
     pub overran: bool,
 }
 
-impl State {
+impl SnapshotState {
     pub fn backlog(&self) -> f32 {
         (self.saved_bytes as f64 / self.max_bytes.max(1) as f64) as f32
     }
 
     fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
-        let Some(sweep) = self.sweeps.get_mut(&table) else { return };
-        if !sweep.slots.contains(&slot.0) || !sweep.wants(row) {
+        let Some(part) = self.tables.get_mut(&table) else { return };
+        if !part.slots.contains(&slot.0) || !part.wants(row) {
             return;
         }
         planted!(Bug::CheckpointMissesRows if slot.0 % 16 == 15, return);
         let row_bytes = RowBlock::row_bytes(row.floats.len());
-        if sweep.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
-            sweep.saved.push_back(new_block(row_bytes));
+        if part.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
+            part.saved.push_back(new_block(row_bytes));
         }
-        sweep.saved.back_mut().expect("just made sure").add(row.header, row.floats.as_bytes());
+        part.saved.back_mut().expect("just made sure").add(row.header, row.floats.as_bytes());
         self.saved_bytes += row_bytes as u64;
     }
 }
 
 /// One table's part of a snapshot.
-pub(crate) struct Sweep {
+pub(crate) struct TableSnapshot {
     pub since: LogIndex,
     pub until: LogIndex,
-    /// The slots that the sweep has not reached.
+    /// The slots that the scan has not reached.
     pub slots: Range<u32>,
     /// Rows as they were before a push changed them. All blocks but the last are full.
     pub saved: VecDeque<RowBlockBuilder>,
 }
 
-impl Sweep {
+impl TableSnapshot {
     /// A row that changed after `until` is not wanted as it is: it was saved before that change.
     #[inline]
     pub fn wants(&self, row: Row<'_>) -> bool {
