@@ -66,7 +66,8 @@ chaos-planted: setup planted .tools/bin/etcd .tools/bin/nft ## See that the audi
 	PYTHONPATH=$(CURDIR)/target/planted $(PY) -m testing.audit planted target/chaos --jobs $(TEST_JOBS)
 
 .PHONY: docs
-docs: setup ## Write docs/api.md from the docstrings
+docs: setup ## Write docs/api.md from the docstrings, and the stub of Python's counters
+	$(PY) scripts/write-counters-stub > python/embank/_counters.pyi
 	$(PY) scripts/write-api-reference > docs/api.md
 
 wheel: .venv/setup.installed ## Build the wheel into dist/

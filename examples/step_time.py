@@ -79,8 +79,10 @@ def time_steps(options: argparse.Namespace, embedding: nn.Module, batches: Itera
 
 
 def main() -> None:
-    with launch.cluster(servers=2, shards=4) as address, embank.connect(address) as client:
-        options = train.parse([address, *sys.argv[1:]])
+    with (
+        launch.cluster(servers=2, shards=4) as address,
+        train.connect(options := train.parse([address, *sys.argv[1:]])) as client,
+    ):
         torch.set_float32_matmul_precision("high")
         batches = list(train.training_data(options, 0, 1))
         warm_up, timed = batches[: len(batches) // 2], batches[len(batches) // 2 :]

@@ -51,7 +51,11 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--dense-lr", type=float, default=1e-3, help="of the towers' Adam (default: %(default)s)")
     add("--seed", type=int, default=0)
     add("--table", default="clicks", help="its name on the cluster (default: %(default)s)")
-    add("--cache-bytes", type=int, default=1 << 30, help="on each rank; 0 turns the cache off")
+    add(
+        "--cache-bytes",
+        default=embank.CacheConfig.bytes,
+        help="on each rank, like 8GiB; 0 turns the cache off",
+    )
     add("--wire", choices=["f32", "int8"], default="f32")
     add("--prefetch", type=int, default=1, help="batches to look ahead (default: %(default)s)")
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
@@ -67,7 +71,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
 
 def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] | None:
     """Runs one rank of an initialised process group. Rank 0 returns the report."""
-    with embank.connect(options.address) as client:
+    with connect(options) as client:
         table = open_table(client, options)
         torch.manual_seed(options.seed)
         embedding = embank.torch.Embedding(table)
@@ -110,14 +114,16 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         return {"steps": step, "ranks": ranks} | scores
 
 
+def connect(options: argparse.Namespace) -> embank.Client:
+    return embank.connect(options.address, cache=embank.CacheConfig(options.cache_bytes, options.wire))
+
+
 def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Table:
     return client.table(
         options.table,
         dim=options.dim,
         optimizer=embank.RowwiseAdagrad(lr=options.lr),
         init=embank.Uniform(-0.01, 0.01, seed=options.seed),
-        cache_bytes=options.cache_bytes,
-        wire=options.wire,
     )
 
 

@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parent.parent
 PAGES = [
     page for folder in (".", "testing/audit", "docs", "journal") for page in (ROOT / folder).glob("*.md")
@@ -26,9 +28,13 @@ def headings(page: Path) -> set[str]:
     return {re.sub(r"[^\w -]", "", title).lower().replace(" ", "-") for title in titles}
 
 
-def test_the_api_reference_is_what_the_docstrings_say() -> None:
-    written = subprocess.check_output([sys.executable, ROOT / "scripts/write-api-reference"], text=True)
-    assert (ROOT / "docs/api.md").read_text() == written, "docs/api.md is stale: run `make docs`"
+@pytest.mark.parametrize(
+    ("script", "file"),
+    [("write-api-reference", "docs/api.md"), ("write-counters-stub", "python/embank/_counters.pyi")],
+)
+def test_generated_files_are_what_the_code_says(script: str, file: str) -> None:
+    written = subprocess.check_output([sys.executable, ROOT / "scripts" / script], text=True)
+    assert (ROOT / file).read_text() == written, f"{file} is stale: run `make docs`"
 
 
 def test_every_link_leads_somewhere() -> None:

@@ -16,10 +16,21 @@ from types import ModuleType
 from embank._batch import Batch
 from embank._checkpoints import Checkpoint, list_checkpoints, prune_checkpoints, verify_checkpoint
 from embank._client import Client, connect
+from embank._config import (
+    Adagrad,
+    Adam,
+    CacheConfig,
+    Normal,
+    RowwiseAdagrad,
+    Sgd,
+    Staleness,
+    TableInfo,
+    Uniform,
+    Zeros,
+)
 from embank._errors import Denied, Error, HistoryChanged, Refused, StalenessWarning, Unavailable, UpdatesLost
 from embank._local import local
 from embank._native import __version__
-from embank._settings import Adagrad, Adam, Normal, RowwiseAdagrad, Sgd, TableInfo, Uniform, Zeros
 from embank._stats import Histogram, Stats
 from embank._table import Table
 
@@ -27,6 +38,7 @@ __all__ = [
     "Adagrad",
     "Adam",
     "Batch",
+    "CacheConfig",
     "Checkpoint",
     "Client",
     "Denied",
@@ -37,6 +49,7 @@ __all__ = [
     "Refused",
     "RowwiseAdagrad",
     "Sgd",
+    "Staleness",
     "StalenessWarning",
     "Stats",
     "Table",

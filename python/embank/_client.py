@@ -11,15 +11,15 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
-from typing import Any, Literal
+from typing import Any
 
 from numpy.typing import ArrayLike
 
 from embank import _checkpoints, _native
 from embank._batch import Ids, Values, as_batch, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
+from embank._config import DEFAULTS, CacheConfig, Init, Optimizer, Staleness, TableInfo
 from embank._errors import Error
-from embank._settings import CacheSettings, Init, Optimizer, TableInfo
 from embank._table import Rows, Table
 
 _Path = str | os.PathLike[str]
@@ -31,7 +31,8 @@ _SECONDS_AFTER_CTRL_C = 2.0
 def connect(
     address: str | Sequence[str],
     *,
-    timeout: float = 60.0,
+    timeout: float = DEFAULTS["timeout"],
+    cache: CacheConfig | None = None,
     token: str | None = None,
     token_file: _Path | None = None,
     tls_ca: _Path | None = None,
@@ -41,6 +42,7 @@ def connect(
     Args:
         address: `host:port` of a coordinator; or several, in a list or joined by commas.
         timeout: The seconds that any one call waits before it raises `Unavailable`.
+        cache: How this client caches all of its tables. By default `CacheConfig()`.
         token: The cluster's token. By default `EMBANK_TOKEN`, or the contents of `token_file`.
         token_file: A file that holds the token. By default `EMBANK_TOKEN_FILE`.
         tls_ca: The PEM file of the authority that signed the nodes' certificates. Giving it turns
@@ -51,7 +53,7 @@ def connect(
         Denied: The token, a certificate or the protocol version is wrong.
     """
     joined = address if isinstance(address, str) else ",".join(address)
-    client = Client(joined, timeout=timeout, token=token, token_file=token_file, tls_ca=tls_ca)
+    client = Client(joined, timeout=timeout, cache=cache, token=token, token_file=token_file, tls_ca=tls_ca)
     client._connect()
     return client
 
@@ -61,8 +63,8 @@ class Client:
 
     It flushes when it is closed, and at the latest when the program exits normally. A failure that late
     is printed but cannot change the exit status, so prefer a `with` block. It cannot be used in a forked
-    child. It pickles as its address: the copy takes its token from `token_file` or the environment, and
-    connects when it is first used.
+    child. It pickles as its address and settings: the copy takes its token from `token_file` or the
+    environment, and connects when it is first used.
     """
 
     def __init__(
@@ -70,13 +72,19 @@ class Client:
         address: str,
         *,
         timeout: float,
+        cache: CacheConfig | None = None,
         token: str | None = None,
         token_file: _Path | None = None,
         tls_ca: _Path | None = None,
         on_close: Callable[[], None] | None = None,
     ) -> None:
         self._address = address
-        self._options: dict[str, Any] = {"timeout": timeout, "token_file": token_file, "tls_ca": tls_ca}
+        self._options: dict[str, Any] = {
+            "timeout": timeout,
+            "cache": CacheConfig() if cache is None else cache,
+            "token_file": token_file,
+            "tls_ca": tls_ca,
+        }
         self._token = token
         self._on_close = on_close
         self._connected: _native.Client | None = None
@@ -88,6 +96,12 @@ class Client:
         """The coordinators' addresses, joined by commas."""
         return self._address
 
+    @property
+    def cache(self) -> CacheConfig:
+        """How this client caches its tables."""
+        cache: CacheConfig = self._options["cache"]
+        return cache
+
     def table(
         self,
         name: str,
@@ -95,51 +109,32 @@ class Client:
         *,
         optimizer: Optimizer | None = None,
         init: Init | None = None,
-        read_bound: int | None = None,
-        write_bound: int | None = None,
-        adaptive: bool | None = None,
-        staleness_scale: float | None = None,
-        window_rows: int | None = None,
-        max_read_delay: float = 1.0,
-        flush_interval: float = 30.0,
-        cache_bytes: int = 1 << 30,
-        wire: Literal["f32", "int8"] = "f32",
+        staleness: Staleness | None = None,
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
 
-        Settings of the table that are left out keep their values, if it exists. `dim`, `optimizer`
-        and `init` can never change. The bounds can, between training runs. The last four arguments
-        are this worker's own; opening a table again with the same ones gives the same cache.
+        If the table exists, the arguments that are left out keep their values. `dim`, `optimizer` and
+        `init` can never change; `staleness` can, between training runs. Opening a table again on the
+        same client gives the same cache.
 
         Args:
             name: Letters, digits, `_`, `-` and `.`.
             dim: The floats in a row. Needed for a new table.
             optimizer: What the shards do with a gradient. By default `RowwiseAdagrad(lr=0.05)`.
             init: The values of a row that was never updated. By default `Zeros()`.
-            read_bound: The most updates that a served row may lack. By default 32,000.
-            write_bound: The most unacknowledged updates of one row on one worker. By default 64.
-            adaptive: Hold young and very hot rows to tighter bounds. By default true.
-            staleness_scale: Scales the staleness that rows earn. By default it follows from the optimizer.
-            window_rows: How long overlapping gradients may join one step. 0 turns that off.
-            max_read_delay: Other workers' updates count against the read bound after this many seconds.
-            flush_interval: The seconds within which every update is sent.
-            cache_bytes: This worker's memory for the table. 0 turns the cache off.
-            wire: `"f32"` is exact; `"int8"` sends a quarter of the bytes, with unbiased rounding.
+            staleness: How stale cached rows may get. By default `Staleness()`.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
-        fixed = {"dim": dim, "optimizer": optimizer, "init": init}
-        bounds = {"read_bound": read_bound, "write_bound": write_bound, "adaptive": adaptive}
-        tuning = {"staleness_scale": staleness_scale, "window_rows": window_rows}
-        given: dict[str, Any] = {key: it for key, it in (fixed | bounds | tuning).items() if it is not None}
+        settings = {"dim": dim, "optimizer": optimizer, "init": init, "staleness": staleness}
+        given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
         existing = self._existing(name)
         if existing is None and dim is None:
             raise ValueError(f"there is no table called {name!r}; to create it, give its dim")
         info = replace(existing, **given) if existing else TableInfo(name, **given)
-        cache = CacheSettings(max_read_delay, flush_interval, cache_bytes, wire)
-        opened = self._connect().table(info, cache)
-        table = Table(self, opened.info(), cache)
+        opened = self._connect().table(info)
+        table = Table(self, opened.info())
         table._opened = opened
         return table
 

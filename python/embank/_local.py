@@ -7,13 +7,20 @@ import sys
 import tempfile
 
 from embank._client import Client
+from embank._config import DEFAULTS, CacheConfig
 from embank._errors import Error
 
 # A shell that is set up for production must not lead a local cluster there.
 _FOR_REAL_CLUSTERS = ("EMBANK_ETCD", "EMBANK_TLS_", "EMBANK_LISTEN", "EMBANK_WORKER_TOKEN")
 
 
-def local(path: str | os.PathLike[str] | None = None, *, shards: int = 4, timeout: float = 60.0) -> Client:
+def local(
+    path: str | os.PathLike[str] | None = None,
+    *,
+    shards: int = 4,
+    timeout: float = DEFAULTS["timeout"],
+    cache: CacheConfig | None = None,
+) -> Client:
     """Start a cluster on this machine and connect to it. Closing the client stops the cluster.
 
     It is the real thing with one server, so it keeps one copy of each row. It listens on loopback,
@@ -23,11 +30,11 @@ def local(path: str | os.PathLike[str] | None = None, *, shards: int = 4, timeou
         path: The folder that keeps the tables from one run to the next. Without one they are
             kept in a temporary folder, and are gone when the client is closed.
         shards: How many shards a new cluster has.
-        timeout: As for `connect`.
+        timeout, cache: As for `connect`.
     """
     cluster = _LocalCluster(path, shards)
     try:
-        client = Client(cluster.address(), timeout=timeout, tls_ca="", on_close=cluster.stop)
+        client = Client(cluster.address(), timeout=timeout, cache=cache, tls_ca="", on_close=cluster.stop)
         client._connect()
     except BaseException:
         cluster.stop()

@@ -5,6 +5,8 @@ import math
 from dataclasses import dataclass, field
 from itertools import accumulate
 
+from embank._counters import Counters
+
 
 @dataclass(frozen=True)
 class Histogram:
@@ -39,96 +41,8 @@ class Histogram:
 
 
 @dataclass(frozen=True)
-class Stats:
+class Stats(Counters):
     """One worker's counts for one table, since it was opened. `print` it for a summary."""
-
-    lookups: int
-    """Ids looked up, duplicates included."""
-    distinct_rows: int
-    """Rows looked up, each counted once for its batch."""
-    hits: int
-    """Of those, the ones for which not even the id was sent."""
-
-    misses_absent: int
-    """Rows asked for because no copy was held."""
-    misses_announced: int
-    """Rows asked for because their shard announced that they had moved on."""
-    misses_unwatched: int
-    """Rows asked for because they are too young to be left unchecked."""
-    misses_late: int
-    """Prefetched rows asked for again because they tolerate no delay."""
-    misses_expired: int
-    """Rows asked for again because the news about them was older than `max_read_delay`."""
-
-    rows_pulled: int
-    """Rows that came back new."""
-    rows_unwritten: int
-    """Of those, the ones that were never written, and so had no payload."""
-    rows_checked: int
-    """Rows whose copy the shard found still good."""
-    ids_announced: int
-    """Ids heard on the shards' feeds."""
-    feed_lapses: int
-    """How often a feed could not go on from where it had stopped."""
-
-    updates_accepted: int
-    """Updates that `update` took: one for each distinct row of a call."""
-    updates_acknowledged: int
-    """Of those, the ones that are saved."""
-    updates_refused: int
-    """Of those, the ones that will never be applied."""
-    updates_unknown: int
-    """Of those, the ones whose outcome will never be known."""
-
-    rows_pushed: int
-    """Gradients sent, each the sum of one or more updates. Retries do not count."""
-    pushed_uncached: int
-    """Of those, the ones sent at once because the row is not cached."""
-    pushed_at_bound: int
-    """Those sent because the row's budget or the write bound was reached."""
-    pushed_aged: int
-    """Those sent to keep `flush_interval`."""
-    pushed_evicted: int
-    """Those sent because the row was evicted."""
-    pushed_flushed: int
-    """Those sent by a flush, or before a large change of rate."""
-
-    oscillation_steps: int
-    """Steps after which `oscillation` was measured."""
-    oscillation_hundredths: int
-    """The sum of those measures, in hundredths."""
-    oscillating_steps: int
-    """Of those steps, the ones in which staleness had been shaking the hot rows for long enough to hurt."""
-
-    requests: int
-    """Requests sent, retries included."""
-    retries: int
-    """Requests sent again."""
-    rows_moved: list[int] = field(repr=False)
-    """Rows pulled and pushed, for each shard."""
-
-    cached_rows: int
-    """Rows in the cache now."""
-    dirty_rows: int
-    """Rows that have a buffered gradient now."""
-    bytes: int
-    """Memory in use now."""
-    evictions: int
-    """Rows dropped to make room for others."""
-
-    staleness: Histogram
-    """How many of other workers' updates a copy lacked by the time it was replaced or checked."""
-    lookup_wait_us: Histogram
-    """Microseconds from the start of each lookup to its rows."""
-
-    frames_sent: int
-    """Frames to servers. This and the next three are the client's, for all its tables together."""
-    frames_received: int
-    """Frames from servers."""
-    bytes_sent: int
-    """Bytes to servers, without TCP's and TLS's own."""
-    bytes_received: int
-    """Bytes from servers."""
 
     @property
     def updates_pending(self) -> int:

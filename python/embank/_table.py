@@ -9,8 +9,8 @@ from numpy.typing import ArrayLike
 
 from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
+from embank._config import Init, Optimizer, TableInfo
 from embank._errors import Refused, StalenessWarning
-from embank._settings import CacheSettings, Init, Optimizer, TableInfo
 from embank._stats import Stats, parse_stats
 
 if TYPE_CHECKING:
@@ -29,10 +29,9 @@ class Table:
     connects when it is first used, and is a worker of its own.
     """
 
-    def __init__(self, client: "Client", info: TableInfo, cache: CacheSettings) -> None:
+    def __init__(self, client: "Client", info: TableInfo) -> None:
         self._client = client
         self._info = info
-        self._cache = cache
         self._opened: _native.Table | None = None
         self._updates = 0
         self._has_warned = False
@@ -176,11 +175,11 @@ class Table:
             if now is None:
                 raise Refused(f"the table {self.name!r} was dropped")
             self._info = replace(now, dim=self.dim)
-            self._opened = self._client._connect().table(self._info, self._cache)
+            self._opened = self._client._connect().table(self._info)
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Table, (self._client, self._info, self._cache)
+        return Table, (self._client, self._info)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> "Table":
         return self  # A copy of a model shares its rows, so it may as well share their cache.

@@ -16,9 +16,9 @@ _ROUND_S = 0.1
 
 def run(address: str, size: int) -> None:
     """Runs until it is killed, or the history changes."""
-    clients = [embank.connect(address, timeout=60.0) for _ in range(size)]
+    clients = [embank.connect(address, timeout=60.0, cache=embank.CacheConfig(bytes=0)) for _ in range(size)]
     optimizer = embank.Sgd(lr=1.0)
-    tables = [client.table("background", dim=4, optimizer=optimizer, cache_bytes=0) for client in clients]
+    tables = [client.table("background", dim=4, optimizer=optimizer) for client in clients]
     print("ready", flush=True)
     draw = np.random.default_rng(0)
     with suppress(embank.HistoryChanged):

@@ -50,14 +50,15 @@ ROLES = {
 TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
 
 
-def open_counter(client: embank.Client, bounds: oracle.Bounds, **own: Any) -> embank.Table:
+def open_counter(client: embank.Client, bounds: oracle.Bounds) -> embank.Table:
     optimizer, dim = embank.Sgd(lr=1.0), 2 * oracle.WRITERS
-    return client.table("counter", dim=dim, optimizer=optimizer, init=embank.Zeros(), **asdict(bounds), **own)
+    staleness = embank.Staleness(**asdict(bounds))
+    return client.table("counter", dim=dim, optimizer=optimizer, init=embank.Zeros(), staleness=staleness)
 
 
-def open_bulk(client: embank.Client, **own: Any) -> embank.Table:
+def open_bulk(client: embank.Client) -> embank.Table:
     optimizer = embank.Adagrad(lr=1.0, eps=1e-10, initial_accumulator=0.0)
-    return client.table("bulk", dim=oracle.BULK_DIM, optimizer=optimizer, init=embank.Zeros(), **own)
+    return client.table("bulk", dim=oracle.BULK_DIM, optimizer=optimizer, init=embank.Zeros())
 
 
 def read_everything(recorder: Recorder, address: str, bounds: oracle.Bounds, **facts: Any) -> None:
@@ -161,18 +162,16 @@ class Worker:
 
     def _open(self, address: str, bounds: oracle.Bounds) -> embank.Table:
         role = self._role
-        own = {
-            "max_read_delay": role.max_read_delay,
-            "flush_interval": role.flush_interval,
-            "cache_bytes": role.cache_bytes,
-        }
+        cache = embank.CacheConfig(
+            bytes=role.cache_bytes, max_read_delay=role.max_read_delay, flush_interval=role.flush_interval
+        )
         deadline = time.monotonic() + _TIMEOUT_S
         while True:
             try:
-                self._client = embank.connect(address, timeout=role.timeout)
+                self._client = embank.connect(address, timeout=role.timeout, cache=cache)
                 if role.job == "train_bulk":
-                    return open_bulk(self._client, **own)
-                return open_counter(self._client, bounds, **own)
+                    return open_bulk(self._client)
+                return open_counter(self._client, bounds)
             except embank.Unavailable:
                 if time.monotonic() > deadline:
                     raise

@@ -18,8 +18,9 @@ import numpy as np, embank
 def resident(field):
     return int(re.search(field + r":\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
 
-with embank.connect(sys.argv[1]) as client:
-    table = client.table("new", dim=16, optimizer=embank.Sgd(lr=1.0), adaptive=False, cache_bytes=64 << 20)
+with embank.connect(sys.argv[1], cache=embank.CacheConfig(bytes="64MiB")) as client:
+    staleness = embank.Staleness(adaptive=False)
+    table = client.table("new", dim=16, optimizer=embank.Sgd(lr=1.0), staleness=staleness)
     gradients = np.ones((2000, 16), np.float32)
     before = resident("VmRSS")
     for step in range(1500):
@@ -37,8 +38,17 @@ def client() -> Iterator[embank.Client]:
         yield client
 
 
-def test_hits_put_less_than_a_byte_a_row_on_the_wire(client: embank.Client) -> None:
-    table = client.table("hot", dim=64, optimizer=embank.Sgd(lr=1.0), adaptive=False, flush_interval=1e9)
+@pytest.fixture
+def worker(client: embank.Client, flush_interval: float) -> Iterator[embank.Client]:
+    with embank.connect(client.address, cache=embank.CacheConfig(flush_interval=flush_interval)) as worker:
+        yield worker
+
+
+@pytest.mark.parametrize("flush_interval", [1e9])
+def test_hits_put_less_than_a_byte_a_row_on_the_wire(worker: embank.Client) -> None:
+    table = worker.table(
+        "hot", dim=64, optimizer=embank.Sgd(lr=1.0), staleness=embank.Staleness(adaptive=False)
+    )
     ids, gradients = np.arange(10_000), np.ones((10_000, 64), np.float32)
     table.lookup(ids)
     before = table.stats()
@@ -50,8 +60,11 @@ def test_hits_put_less_than_a_byte_a_row_on_the_wire(client: embank.Client) -> N
     assert after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received < 10_000
 
 
-def test_an_idle_worker_sends_what_it_buffered_with_no_flush(client: embank.Client) -> None:
-    table = client.table("idle", dim=4, optimizer=embank.Sgd(lr=1.0), adaptive=False, flush_interval=0.5)
+@pytest.mark.parametrize("flush_interval", [0.5])
+def test_an_idle_worker_sends_what_it_buffered_with_no_flush(worker: embank.Client) -> None:
+    table = worker.table(
+        "idle", dim=4, optimizer=embank.Sgd(lr=1.0), staleness=embank.Staleness(adaptive=False)
+    )
     ids = np.arange(1000)
     table.lookup(ids)
     table.update(ids, np.ones((1000, 4), np.float32))

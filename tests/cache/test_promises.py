@@ -27,31 +27,37 @@ from harness.process import PATIENCE_S
 
 WORKERS = 4
 IDS = np.random.default_rng(0).integers(2**64, size=64, dtype=np.uint64)
-TIGHT = {"read_bound": 0, "write_bound": 1, "max_read_delay": 0.0}
-WATCHED = {"read_bound": 24, "write_bound": 4, "max_read_delay": 0.02, "adaptive": False}
-LOOSE = {"read_bound": 500, "write_bound": 64, "max_read_delay": 0.5, "staleness_scale": 10.0}
+# The table's bounds, and the workers' `max_read_delay`.
+TIGHT = embank.Staleness(read_bound=0, write_bound=1), 0.0
+WATCHED = embank.Staleness(read_bound=24, write_bound=4, adaptive=False), 0.02
+LOOSE = embank.Staleness(read_bound=500, write_bound=64, staleness_scale=10.0), 0.5
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
 
-def open_table(client: embank.Client, **settings: Any) -> embank.Table:
-    return client.table("tally", dim=WORKERS, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), **settings)
+def open_table(client: embank.Client, staleness: embank.Staleness) -> embank.Table:
+    optimizer = embank.Sgd(lr=1.0)
+    return client.table("tally", dim=WORKERS, optimizer=optimizer, init=embank.Zeros(), staleness=staleness)
 
 
 class Job:
     """Workers that check their own calls against what a witness has seen on the shards."""
 
-    def __init__(self, address: str, settings: dict[str, Any]) -> None:
-        self.address, self.settings = address, settings
+    def __init__(self, address: str, staleness: embank.Staleness, max_read_delay: float) -> None:
+        self.address, self.staleness, self.max_read_delay = address, staleness, max_read_delay
         self.steps = [0] * WORKERS
         self.accepted = np.zeros((len(IDS), WORKERS), np.int64)
         self.stopping = threading.Event()
         # The versions that the shards had by each time.
         self.saved: list[tuple[float, npt.NDArray[np.uint64]]] = [(0.0, np.zeros(len(IDS), np.uint64))]
 
+    def connect(self, **cache: Any) -> embank.Client:
+        config = embank.CacheConfig(max_read_delay=self.max_read_delay, **cache)
+        return embank.connect(self.address, timeout=PATIENCE_S, cache=config)
+
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
-        with embank.connect(self.address, timeout=PATIENCE_S) as client, ThreadPoolExecutor(8) as pool:
-            table = open_table(client, **self.settings)
+        with self.connect() as client, ThreadPoolExecutor(8) as pool:
+            table = open_table(client, self.staleness)
             self.tasks = [pool.submit(self.train, worker) for worker in range(WORKERS)]
             self.tasks.append(pool.submit(self.witness, table))
             try:
@@ -82,13 +88,10 @@ class Job:
         random = np.random.default_rng(worker)
         batches = (np.unique((len(IDS) * random.random(12) ** 3).astype(int)) for _ in itertools.count())
         shown = np.zeros(len(IDS), np.uint64)
-        with (
-            embank.connect(self.address, timeout=PATIENCE_S) as client,
-            embank.connect(self.address, timeout=PATIENCE_S) as bystander,
-        ):
-            # One worker has no cache and one a cache that keeps evicting. The odd ones prefetch.
-            table = open_table(client, cache_bytes=[0, 4096, 1 << 20, 1 << 20][worker], **self.settings)
-            shards = open_table(bystander, **self.settings)
+        # One worker has no cache and one a cache that keeps evicting. The odd ones prefetch.
+        with self.connect(bytes=[0, 4096, 1 << 20, 1 << 20][worker]) as client, self.connect() as bystander:
+            table = open_table(client, self.staleness)
+            shards = open_table(bystander, self.staleness)
             for rows, next_rows in itertools.pairwise(batches):
                 if self.stopping.is_set():
                     return
@@ -105,21 +108,21 @@ class Job:
                 table.update(IDS[rows], -np.eye(WORKERS, dtype=np.float32)[[worker] * len(rows)])
                 self.accepted[rows, worker] += 1
                 unsaved = self.accepted[rows, worker] - shards.read(IDS[rows])[0][:, worker]
-                assert (unsaved <= self.settings["write_bound"]).all(), "the write bound is broken"
+                assert (unsaved <= self.staleness.write_bound).all(), "the write bound is broken"
                 self.steps[worker] += 1
 
     def check_lookup(self, worker: int, rows: Any, began: float, values: Any, versions: Any) -> None:
-        horizon = began - self.settings["max_read_delay"]
+        horizon = began - self.max_read_delay
         _, saved = self.saved[bisect.bisect(self.saved, horizon, key=lambda seen: seen[0]) - 1]
-        assert (versions + self.settings["read_bound"] >= saved[rows]).all(), "the read bound is broken"
+        assert (versions + self.staleness.read_bound >= saved[rows]).all(), "the read bound is broken"
         assert (values[:, worker] == self.accepted[rows, worker]).all(), "own updates are not read once"
         everyone = values.sum(axis=1)
         assert ((everyone - values[:, worker] <= versions) & (versions <= everyone)).all(), "a wrong row"
 
 
 @pytest.mark.parametrize("settings", [TIGHT, WATCHED, LOOSE], ids=["tight", "watched", "loose"])
-def test_every_call_keeps_the_bounds_across_failovers(tmp_path: Path, settings: dict[str, Any]) -> None:
-    with Cluster(tmp_path, servers=3) as cluster, (job := Job(cluster.address, settings)).running():
+def test_every_call_keeps_the_bounds_across_failovers(tmp_path: Path, settings: Any) -> None:
+    with Cluster(tmp_path, servers=3) as cluster, (job := Job(cluster.address, *settings)).running():
         job.advance()
         killed = cluster.holders()[0]
         killed.kill()
@@ -134,19 +137,21 @@ def test_every_call_keeps_the_bounds_across_failovers(tmp_path: Path, settings: 
 
 
 def test_the_bounds_hold_on_a_calm_cluster() -> None:
-    with embank.local() as client, (job := Job(client.address, WATCHED)).running():
+    with embank.local() as client, (job := Job(client.address, *WATCHED)).running():
         for _ in range(3):
             job.advance()
 
 
 @pytest.mark.parametrize("cache_bytes", [0, 1 << 20])
 def test_calls_block_and_fail_at_the_bounds_while_nothing_answers(tmp_path: Path, cache_bytes: int) -> None:
+    staleness, max_read_delay = WATCHED
+    cache = embank.CacheConfig(bytes=cache_bytes, max_read_delay=max_read_delay)
     with Cluster(tmp_path, servers=1, shards=1) as cluster:
         with embank.connect(cluster.address, timeout=PATIENCE_S) as client:
-            open_table(client, **WATCHED).read(IDS)
+            open_table(client, staleness).read(IDS)
         ones = np.ones((len(IDS), WORKERS), np.float32)
-        client = embank.connect(cluster.address, timeout=2.0)
-        table = open_table(client, cache_bytes=cache_bytes, **WATCHED)
+        client = embank.connect(cluster.address, timeout=2.0, cache=cache)
+        table = open_table(client, staleness)
         cluster.servers[0].pause()
         for _ in range(4):
             table.update(IDS, ones)

@@ -25,11 +25,12 @@ def workers(client, request):
     """Opens this test's table from so many clients, each of which has pushed once."""
     with ExitStack() as stack:
 
-        def open_all(count, timeout=60.0, **settings):
+        def open_all(count, optimizer, timeout=60.0, **staleness):
             clients = [
                 stack.enter_context(embank.connect(client.address, timeout=timeout)) for _ in range(count)
             ]
             name = request.node.name.replace("[", "-").replace("]", "")[-60:]
+            settings = {"optimizer": optimizer, "staleness": embank.Staleness(**staleness)}
             tables = [it.table(name, dim=1, init=embank.Zeros(), **settings) for it in clients]
             for table in tables:
                 push(table, np.arange(1000, 1100), 0.0)

@@ -3,15 +3,17 @@
 import json
 import os
 import shutil
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
-from trained import IDS, contents, files, open_table, train
+from trained import IDS, STALENESS, contents, files, open_table, train
 
 import embank
-from harness import Cluster, run_embank
+from harness import NO_CACHE, Cluster, run_embank
 
+HOLDS_UPDATES = embank.CacheConfig(flush_interval=3600)
 MODES = pytest.mark.parametrize("direct", [False, True], ids=["relayed", "direct"])
 
 
@@ -23,7 +25,7 @@ def cluster(folder: Path, servers: int, shards: int, root: Path | None) -> Clust
 @MODES
 def test_training_goes_on_to_the_bit_after_a_restore_at_another_size(tmp_path: Path, direct: bool) -> None:
     url, root = tmp_path / "saved", tmp_path if direct else None
-    with cluster(tmp_path / "old", 2, 3, root) as old, embank.connect(old.address) as client:
+    with cluster(tmp_path / "old", 2, 3, root) as old, embank.connect(old.address, cache=NO_CACHE) as client:
         client.table("empty", dim=1)
         train(client, 1)
         client.checkpoint(url)
@@ -38,7 +40,7 @@ def test_training_goes_on_to_the_bit_after_a_restore_at_another_size(tmp_path: P
             assert "restored checkpoint 2" in new.run("restore", url)
             new.kill_all()
             new.start_all()
-            with embank.connect(new.address) as client:
+            with embank.connect(new.address, cache=NO_CACHE) as client:
                 assert client.tables() == settings
                 train(client, 3)
                 assert contents(client) == expected
@@ -46,7 +48,7 @@ def test_training_goes_on_to_the_bit_after_a_restore_at_another_size(tmp_path: P
 
 def test_later_checkpoints_hold_only_changes_and_survive_a_prune(tmp_path: Path) -> None:
     url = tmp_path / "saved"
-    with embank.local() as client:
+    with embank.local(cache=NO_CACHE) as client:
         states = {}
         for step, (ids, full) in enumerate(
             [(IDS, False), (IDS[:9], True), (IDS[::100], False), (IDS[:0], False)]
@@ -75,15 +77,15 @@ def test_later_checkpoints_hold_only_changes_and_survive_a_prune(tmp_path: Path)
 
 def test_a_restore_needs_a_flag_to_overwrite_and_then_cuts_off_the_old_workers(tmp_path: Path) -> None:
     url = tmp_path / "saved"
-    with cluster(tmp_path, 2, 2, None) as running, embank.connect(running.address) as client:
+    with cluster(tmp_path, 2, 2, None) as running, embank.connect(running.address, cache=NO_CACHE) as client:
         train(client, 1)
         client.checkpoint(url)
         saved = contents(client)
         train(client, 2, name="newer")
         newer = contents(client, "newer")
 
-        worker = embank.connect(running.address)
-        table = worker.table("ads", flush_interval=3600, adaptive=False)
+        worker = embank.connect(running.address, cache=HOLDS_UPDATES)
+        table = worker.table("ads", staleness=replace(STALENESS, adaptive=False))
         with pytest.raises(embank.Refused, match="overwrite"):
             client.restore(url)
         table.update(IDS[:5], np.ones_like(table.lookup(IDS[:5])))
@@ -101,10 +103,13 @@ def test_a_restore_needs_a_flag_to_overwrite_and_then_cuts_off_the_old_workers(t
 
 
 def test_a_clients_flush_owns_up_to_the_updates_that_a_restore_cut_off(tmp_path: Path) -> None:
-    with embank.local() as client, embank.connect(client.address) as worker:
+    with (
+        embank.local(cache=NO_CACHE) as client,
+        embank.connect(client.address, cache=HOLDS_UPDATES) as worker,
+    ):
         train(client, 1)
         client.checkpoint(tmp_path)
-        table = worker.table("ads", flush_interval=3600, adaptive=False)
+        table = worker.table("ads", staleness=replace(STALENESS, adaptive=False))
         for _ in range(3):
             table.update(IDS[:5], np.ones_like(table.lookup(IDS[:5])))
         client.restore(tmp_path, overwrite=True)
@@ -125,7 +130,7 @@ def flip(path: Path, offset: int) -> None:
 def test_a_damaged_checkpoint_is_named_and_changes_nothing(tmp_path: Path, direct: bool) -> None:
     with (
         cluster(tmp_path, 2, 2, tmp_path if direct else None) as running,
-        embank.connect(running.address) as client,
+        embank.connect(running.address, cache=NO_CACHE) as client,
     ):
         train(client, 1)
         client.checkpoint(tmp_path / "sound")
@@ -156,7 +161,7 @@ def test_a_damaged_checkpoint_is_named_and_changes_nothing(tmp_path: Path, direc
 
 
 def test_a_checkpoint_whose_base_has_lost_a_file_is_whole_by_itself(tmp_path: Path) -> None:
-    with embank.local() as client:
+    with embank.local(cache=NO_CACHE) as client:
         train(client, 1)
         client.checkpoint(tmp_path)
         next(tmp_path.glob("rows/*")).unlink()
@@ -167,7 +172,7 @@ def test_a_checkpoint_whose_base_has_lost_a_file_is_whole_by_itself(tmp_path: Pa
 
 def test_a_destination_that_fills_up_is_named_and_keeps_its_earlier_checkpoints(tmp_path: Path) -> None:
     url = tmp_path / "saved"
-    with cluster(tmp_path, 2, 2, None) as running, embank.connect(running.address) as client:
+    with cluster(tmp_path, 2, 2, None) as running, embank.connect(running.address, cache=NO_CACHE) as client:
         train(client, 1)
         client.checkpoint(url)
         before = files(url)
@@ -186,7 +191,10 @@ def test_servers_use_files_only_under_their_roots(tmp_path: Path) -> None:
     (allowed / "linked").mkdir(parents=True)
     (allowed / "link").symlink_to(outside)
     (allowed / "linked/rows").symlink_to(outside)
-    with cluster(tmp_path, 2, 2, allowed) as running, embank.connect(running.address) as client:
+    with (
+        cluster(tmp_path, 2, 2, allowed) as running,
+        embank.connect(running.address, cache=NO_CACHE) as client,
+    ):
         train(client, 1)
         for url in outside, allowed / "../outside", allowed / "link", allowed / "linked", "s3://models/ads":
             with pytest.raises(embank.Refused, match="outside the server's --checkpoint-root"):

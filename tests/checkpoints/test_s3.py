@@ -9,7 +9,7 @@ import pytest
 from trained import IDS, contents, train
 
 import embank
-from harness import S3, Cluster, run_embank
+from harness import NO_CACHE, S3, Cluster, run_embank
 
 
 @pytest.fixture(scope="module")
@@ -26,7 +26,7 @@ def test_checkpoints_go_to_s3_and_come_back_at_another_size(s3: S3, tmp_path: Pa
     wide = np.random.default_rng(0).standard_normal((10_000, 1000), np.float32)
     with (
         Cluster(tmp_path / "old", servers=2, shards=2, **settings) as old,
-        embank.connect(old.address) as client,
+        embank.connect(old.address, cache=NO_CACHE) as client,
     ):
         client.import_table("wide", wide, optimizer=embank.Sgd(lr=0.1))
         train(client, 1)
@@ -43,7 +43,7 @@ def test_checkpoints_go_to_s3_and_come_back_at_another_size(s3: S3, tmp_path: Pa
 
     with (
         Cluster(tmp_path / "new", servers=2, shards=3, **settings) as new,
-        embank.connect(new.address) as client,
+        embank.connect(new.address, cache=NO_CACHE) as client,
     ):
         new.run("restore", url)
         new.run("import", "again", f"{url}-export")
@@ -57,7 +57,7 @@ def test_wrong_credentials_are_named_and_not_shown(s3: S3, tmp_path: Path) -> No
     with Cluster(
         tmp_path, servers=1, shards=1, env=wrong, server_flags=["--checkpoint-root", url]
     ) as cluster:
-        with embank.connect(cluster.address) as client:
+        with embank.connect(cluster.address, cache=NO_CACHE) as client:
             train(client, 1)
         assert not run_embank("checkpoint", cluster.address, url, "--relay", env=s3.env).returncode
         for env in wrong, s3.env:  # The caller's credentials are wrong, or only the server's.

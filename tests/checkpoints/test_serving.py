@@ -11,7 +11,7 @@ from safetensors.torch import load_file, save_file
 from trained import DIM, IDS, open_table, train
 
 import embank
-from harness import Cluster
+from harness import NO_CACHE, Cluster
 
 SGD = embank.Sgd(lr=0.5)
 
@@ -24,7 +24,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.fixture
 def client(cluster: Cluster) -> Iterator[embank.Client]:
-    with embank.connect(cluster.address) as connected:
+    with embank.connect(cluster.address, cache=NO_CACHE) as connected:
         yield connected
         for table in connected.tables():
             connected.drop_table(table.name)

@@ -19,7 +19,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, embank_command, wait_until
+from harness import NO_CACHE, Cluster, embank_command, wait_until
 
 ROWS, DIM, WORKERS, SHARDS = 400_000, 64, 3, 3
 IDS = np.random.default_rng(0).integers(2**64, size=ROWS, dtype=np.uint64)
@@ -49,8 +49,8 @@ def training(address: str) -> Iterator[Steps]:
     def work(worker: int) -> None:
         gradients = np.zeros((len(TRAINED), DIM), np.float32)
         gradients[:, worker] = -1
-        with embank.connect(address) as client:
-            table = client.table("counts", cache_bytes=0)
+        with embank.connect(address, cache=NO_CACHE) as client:
+            table = client.table("counts")
             while not stopping.is_set():
                 steps.begun[worker] += 1
                 table.update(IDS[TRAINED], gradients)
@@ -177,9 +177,12 @@ def pause_midway(cluster: Cluster, url: Path) -> "subprocess.Popen[str]":
 
 def test_a_caller_that_hangs_does_not_hold_up_training_and_can_carry_on(tmp_path: Path) -> None:
     url = tmp_path / "saved"
-    with Cluster(tmp_path, servers=2, shards=SHARDS) as cluster, embank.connect(cluster.address) as client:
+    with (
+        Cluster(tmp_path, servers=2, shards=SHARDS) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
         fill(cluster.address)
-        command, table = pause_midway(cluster, url), client.table("counts", cache_bytes=0)
+        command, table = pause_midway(cluster, url), client.table("counts")
         try:
             # Far more than a snapshot may hold on to.
             for ids in np.array_split(IDS, 100):

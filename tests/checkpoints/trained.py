@@ -1,4 +1,4 @@
-"""A table with optimizer state, and ways to compare it across clusters."""
+"""A table with optimizer state, and ways to compare it across clusters. Its clients cache nothing."""
 
 from pathlib import Path
 
@@ -13,11 +13,12 @@ IDS = np.concatenate(
     ]
 )
 DIM = 24
+STALENESS = embank.Staleness(read_bound=77, window_rows=0)
 
 
 def open_table(client: embank.Client, name: str = "ads") -> embank.Table:
-    settings = {"optimizer": embank.Adam(lr=0.01), "init": embank.Normal(seed=3), "read_bound": 77}
-    return client.table(name, dim=DIM, cache_bytes=0, window_rows=0, **settings)
+    settings = {"optimizer": embank.Adam(lr=0.01), "init": embank.Normal(seed=3)}
+    return client.table(name, dim=DIM, staleness=STALENESS, **settings)
 
 
 def train(client: embank.Client, seed: int, ids: np.ndarray = IDS, name: str = "ads") -> None:
@@ -28,7 +29,7 @@ def train(client: embank.Client, seed: int, ids: np.ndarray = IDS, name: str = "
 
 def contents(client: embank.Client, name: str = "ads") -> tuple[bytes, bytes]:
     """Every bit of the values and the versions, for comparing with `==`."""
-    values, versions = client.table(name, cache_bytes=0).read(IDS)
+    values, versions = client.table(name).read(IDS)
     return values.tobytes(), versions.tobytes()
 
 

@@ -1,5 +1,6 @@
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from typing import Any
 
 import pytest
@@ -12,6 +13,15 @@ def client() -> Iterator[embank.Client]:
     """A local cluster that the tests share. Each makes its own tables."""
     with embank.local() as client:
         yield client
+
+
+@pytest.fixture
+def connect(client: embank.Client) -> Iterator[Callable[..., embank.Client]]:
+    """Connects another client to that cluster, given the fields of its `CacheConfig`."""
+    with ExitStack() as stack:
+        yield lambda **cache: stack.enter_context(
+            embank.connect(client.address, cache=embank.CacheConfig(**cache))
+        )
 
 
 @pytest.fixture

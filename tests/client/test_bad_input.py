@@ -61,18 +61,32 @@ def test_a_bad_update_accepts_none_of_its_rows(client, new_table, arguments, err
         ({"init": embank.Uniform(1, -1)}, ValueError, "low"),
         ({"init": embank.Normal(0, float("inf"))}, ValueError, "std"),
         ({"init": 0}, TypeError, "embank.Zeros"),
-        ({"read_bound": -1}, ValueError, "read_bound"),
-        ({"write_bound": 0}, ValueError, "write_bound"),
-        ({"max_read_delay": -1}, ValueError, "max_read_delay"),
-        ({"flush_interval": float("nan")}, ValueError, "flush_interval"),
-        ({"cache_bytes": -1}, ValueError, "cache_bytes"),
-        ({"cache_bytes": 10}, ValueError, "cannot hold one row"),
-        ({"wire": "f16"}, ValueError, "int8"),
+        ({"staleness": embank.Staleness(read_bound=-1)}, ValueError, "read_bound"),
+        ({"staleness": embank.Staleness(write_bound=0)}, ValueError, "write_bound"),
+        ({"staleness": {"read_bound": 1}}, TypeError, "embank.Staleness"),
     ],
 )
 def test_impossible_settings_create_no_table(client, new_table, name, settings, error, says):
     with pytest.raises(error, match=says):
         new_table(**settings)
+    assert name not in [table.name for table in client.tables()]
+
+
+@pytest.mark.parametrize(
+    ("cache", "says"),
+    [
+        ({"max_read_delay": -1}, "max_read_delay"),
+        ({"flush_interval": float("nan")}, "flush_interval"),
+        ({"bytes": -1}, "bytes"),
+        ({"bytes": "8 gigs"}, "8GiB"),
+        ({"bytes": 10}, "cannot hold one row"),
+        ({"bytes": "0.01KiB"}, "=10 cannot hold one row"),
+        ({"wire": "f16"}, "int8"),
+    ],
+)
+def test_an_impossible_cache_creates_no_table(client, connect, new_table, name, cache, says):
+    with pytest.raises(ValueError, match=says):
+        new_table(connect(**cache))
     assert name not in [table.name for table in client.tables()]
 
 
@@ -89,7 +103,7 @@ def test_a_name_cannot_be_a_path(client, bad):
 def test_a_table_cannot_be_reopened_as_another(client, new_table, name, other):
     before = new_table().info
     with pytest.raises(ValueError, match=name):
-        new_table(**other, read_bound=5)
+        new_table(**other, staleness=embank.Staleness(read_bound=5))
     assert client.table(name).info == before
 
 
@@ -111,8 +125,8 @@ def test_an_output_that_cannot_be_filled_is_refused(new_table, out, error):
     "optimizer", [embank.Sgd(1e6), embank.Adagrad(1e6), embank.RowwiseAdagrad(1e6), embank.Adam(1e6)]
 )
 @pytest.mark.parametrize("wire", ["f32", "int8"])
-def test_the_largest_gradients_allowed_poison_no_row(new_table, optimizer, wire):
-    table = new_table(optimizer=optimizer, wire=wire)
+def test_the_largest_gradients_allowed_poison_no_row(connect, new_table, optimizer, wire):
+    table = new_table(connect(wire=wire), optimizer=optimizer)
     for _ in range(100):
         table.update([1], [[1e12, 1e-40]])
         assert np.isfinite(table.lookup([1])).all()

@@ -17,11 +17,12 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, free_port, wait_until
+from harness import NO_CACHE, Cluster, free_port, wait_until
 from harness.process import PATIENCE_S
 
 EVERY_SHARD = np.arange(100)
 ONES = np.ones((100, 2), np.float32)
+BOUNDS_ONLY = embank.Staleness(adaptive=False)
 
 
 def start_python(code, **options):
@@ -47,7 +48,7 @@ def hold_updates(table):
 
 def test_leaving_the_with_block_flushes_even_on_an_exception(client, new_table):
     with pytest.raises(ZeroDivisionError), embank.connect(client.address) as worker:
-        table = new_table(worker, adaptive=False)
+        table = new_table(worker, staleness=BOUNDS_ONLY)
         hold_updates(table)
         raise ZeroDivisionError
     assert new_table().read([1])[1] == [5]
@@ -59,7 +60,7 @@ def test_leaving_the_with_block_flushes_even_on_an_exception(client, new_table):
 
 
 def test_a_program_that_just_ends_flushes_and_never_imports_torch(client, new_table, name):
-    table = new_table(adaptive=False)
+    table = new_table(staleness=BOUNDS_ONLY)
     run_python(f"""
         def train():
             table = embank.connect({client.address!r}).table({name!r})
@@ -74,7 +75,7 @@ def test_a_program_that_just_ends_flushes_and_never_imports_torch(client, new_ta
 
 
 def test_a_forked_child_gets_a_clear_error_and_can_connect_afresh(client, new_table, name):
-    table = new_table(adaptive=False)
+    table = new_table(staleness=BOUNDS_ONLY)
     output = run_python(f"""
         import warnings; warnings.simplefilter("ignore", DeprecationWarning)
         with embank.connect({client.address!r}) as client:
@@ -114,6 +115,10 @@ def test_a_pickle_holds_an_address_and_no_token(client, new_table):
     assert new_table().read([1])[0].tolist() == [[-1, -2]]
 
 
+def test_a_pickled_client_keeps_its_cache_config(connect):
+    assert pickle.loads(pickle.dumps(connect(bytes="1MiB"))).cache == embank.CacheConfig(bytes="1MiB")
+
+
 def test_errors_survive_pickling():
     error = pickle.loads(pickle.dumps(embank.UpdatesLost("why", 1, 2)))
     assert (str(error), error.refused, error.unknown) == ("why", 1, 2)
@@ -121,7 +126,7 @@ def test_errors_survive_pickling():
 
 def test_a_local_cluster_keeps_its_folder_to_itself_and_its_tables_for_next_time(tmp_path, new_table):
     with embank.local(tmp_path) as first:
-        hold_updates(new_table(first, adaptive=False))
+        hold_updates(new_table(first, staleness=BOUNDS_ONLY))
         with pytest.raises(embank.Error, match="in use"):
             embank.local(tmp_path)
     with embank.local(tmp_path) as second:
@@ -156,9 +161,9 @@ def test_connecting_skips_dead_coordinators_and_times_out_with_the_reason(client
 def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(tmp_path, new_table):
     with (
         Cluster(tmp_path, servers=1, shards=2) as cluster,
-        embank.connect(cluster.address, timeout=3) as client,
+        embank.connect(cluster.address, timeout=3, cache=NO_CACHE) as client,
     ):
-        table = new_table(client, write_bound=1, cache_bytes=0)
+        table = new_table(client, staleness=embank.Staleness(write_bound=1))
         cluster.servers[0].pause()
         table.update(EVERY_SHARD, ONES)
         for call in lambda: table.update(EVERY_SHARD, ONES), lambda: table.lookup([1000]), table.flush:
@@ -173,8 +178,8 @@ def test_calls_time_out_while_the_server_is_silent_and_nothing_accepted_is_lost(
 
 def test_closing_without_a_cluster_counts_what_is_lost(tmp_path, new_table):
     with Cluster(tmp_path, servers=1, shards=2) as cluster:
-        client = embank.connect(cluster.address, timeout=3)
-        table = new_table(client, cache_bytes=0)
+        client = embank.connect(cluster.address, timeout=3, cache=NO_CACHE)
+        table = new_table(client)
         table.update(EVERY_SHARD, ONES)
         table.flush()
         cluster.servers[0].pause()
@@ -237,9 +242,9 @@ def test_a_connection_that_falls_silent_is_replaced_though_the_routes_do_not_cha
         flags = ["--listen", f"127.0.0.1:{relay.port}", "--advertise", f"127.0.0.1:{relay.server_address[1]}"]
         with (
             Cluster(tmp_path, 1, 2, server_flags=flags) as cluster,
-            embank.connect(cluster.address) as client,
+            embank.connect(cluster.address, cache=NO_CACHE) as client,
         ):
-            table = new_table(client, cache_bytes=0)
+            table = new_table(client)
             for _ in range(2):
                 table.update(EVERY_SHARD, ONES)
                 table.flush()
@@ -250,7 +255,7 @@ def test_a_connection_that_falls_silent_is_replaced_though_the_routes_do_not_cha
 
 @pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
 def test_a_multiprocessing_child_that_just_returns_flushes(client, new_table, name, method):
-    table = new_table(adaptive=False)
+    table = new_table(staleness=BOUNDS_ONLY)
     child = f"""if True:
         import embank
         table = embank.connect({client.address!r}).table({name!r})

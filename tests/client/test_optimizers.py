@@ -42,8 +42,8 @@ class RowwiseAdagrad(torch.optim.Optimizer):
     ],
 )
 @pytest.mark.parametrize("scheduled", [False, True])
-def test_an_uncached_worker_computes_what_pytorch_does(new_table, ours, theirs, scheduled):
-    table = new_table(dim=DIM, optimizer=ours, init=embank.Normal(seed=1), cache_bytes=0)
+def test_an_uncached_worker_computes_what_pytorch_does(connect, new_table, ours, theirs, scheduled):
+    table = new_table(connect(bytes=0), dim=DIM, optimizer=ours, init=embank.Normal(seed=1))
     # An optimizer for each row, because Adam here corrects a row's bias by that row's own steps.
     rows = [torch.nn.Parameter(torch.tensor(row[None])) for row in table.lookup(np.arange(ROWS))]
     optimizers = [theirs([row]) for row in rows]

@@ -2,12 +2,13 @@
 
 import doctest
 import threading
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 import embank
-from harness import wait_until
+from harness import NO_CACHE, wait_until
 
 cached_or_not = pytest.mark.parametrize("cache_bytes", [0, 1 << 24])
 
@@ -20,8 +21,8 @@ def refusal(table):
 
 
 @cached_or_not
-def test_duplicates_are_summed_into_one_update(new_table, cache_bytes):
-    table = new_table(cache_bytes=cache_bytes)
+def test_duplicates_are_summed_into_one_update(connect, new_table, cache_bytes):
+    table = new_table(connect(bytes=cache_bytes))
     table.update([7, 9, 7], [[1, 2], [3, 4], [5, 6]])
     assert table.lookup([9, 7, 9]).tolist() == [[-3, -4], [-6, -8], [-3, -4]]
     table.flush()
@@ -72,10 +73,10 @@ def test_a_batch_has_one_line_for_each_distinct_row(new_table):
 
 
 def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory(client, name):
-    tables = [client.table(f"{name}.{n}", dim=2, init=embank.Uniform(n, n), cache_bytes=0) for n in range(3)]
+    tables = [client.table(f"{name}.{n}", dim=2, init=embank.Uniform(n, n)) for n in range(3)]
     ids, out = np.arange(100), np.zeros((3, 100, 2), np.float32)
-    with embank.connect(client.address) as alone:
-        wanted = [(alone.table(table.name, cache_bytes=0), ids) for table in tables]
+    with embank.connect(client.address, cache=NO_CACHE) as alone:
+        wanted = [(alone.table(table.name), ids) for table in tables]
         alone.lookup_many(wanted)
         before = wanted[0][0].stats().frames_sent
         alone.lookup_many(wanted, out=list(out))
@@ -101,8 +102,8 @@ def test_first_values_follow_the_initialiser_and_are_the_same_on_worker_and_shar
     assert (table.read(ids)[0] == first).all()
 
 
-def test_a_batch_larger_than_a_frame_goes_through(new_table):
-    table, ids = new_table(dim=1024, cache_bytes=0), np.arange(20_000)
+def test_a_batch_larger_than_a_frame_goes_through(connect, new_table):
+    table, ids = new_table(connect(bytes=0), dim=1024), np.arange(20_000)
     gradients = np.broadcast_to(ids[:, None], (len(ids), 1024)).astype(np.float32)
     table.update(ids, gradients)
     table.flush()
@@ -110,22 +111,23 @@ def test_a_batch_larger_than_a_frame_goes_through(new_table):
 
 
 def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table, name):
-    created = new_table(optimizer=embank.Adam(lr=0.05), init=embank.Normal(0, 0.01, seed=2**63), read_bound=7)
+    init, staleness = embank.Normal(0, 0.01, seed=2**63), embank.Staleness(read_bound=7)
+    created = new_table(optimizer=embank.Adam(lr=0.05), init=init, staleness=staleness)
     assert client.table(name).info == created.info in client.tables()
     assert created.optimizer == embank.Adam(lr=0.05)
-    changed = client.table(name, write_bound=3).info
+    changed = client.table(name, staleness=replace(created.info.staleness, write_bound=3)).info
     assert (changed.read_bound, changed.write_bound) == (7, 3)
 
 
 def test_opening_a_table_again_gives_the_same_cache(new_table):
-    new_table(adaptive=False).update([1], [[1, 1]])
+    new_table(staleness=embank.Staleness(adaptive=False)).update([1], [[1, 1]])
     assert new_table().lookup([1]).tolist() == [[-1, -1]]
     assert new_table().stats().updates_accepted == 1
 
 
 def test_a_dropped_table_refuses_its_workers_and_its_name_starts_afresh(client, new_table, name):
-    with embank.connect(client.address) as other:
-        table = new_table(other, cache_bytes=0)
+    with embank.connect(client.address, cache=NO_CACHE) as other:
+        table = new_table(other)
         table.update([1], [[1, 1]])
         table.flush()
         client.drop_table(name)
@@ -135,8 +137,8 @@ def test_a_dropped_table_refuses_its_workers_and_its_name_starts_afresh(client, 
 
 
 def test_a_held_update_is_sent_in_the_background_with_no_further_call(client, new_table):
-    with embank.connect(client.address) as worker:
-        table = new_table(worker, adaptive=False, flush_interval=0.5)
+    with embank.connect(client.address, cache=embank.CacheConfig(flush_interval=0.5)) as worker:
+        table = new_table(worker, staleness=embank.Staleness(adaptive=False))
         for _ in range(5):
             table.lookup([1])
             table.update([1], [[1, 1]])
@@ -144,8 +146,9 @@ def test_a_held_update_is_sent_in_the_background_with_no_further_call(client, ne
 
 
 @cached_or_not
-def test_threads_can_share_a_table(new_table, cache_bytes):
-    table, ids = new_table(dim=4, write_bound=2, cache_bytes=cache_bytes), np.arange(50)
+def test_threads_can_share_a_table(connect, new_table, cache_bytes):
+    table = new_table(connect(bytes=cache_bytes), dim=4, staleness=embank.Staleness(write_bound=2))
+    ids = np.arange(50)
     seen = np.zeros((4, 100))
 
     def train(column):
@@ -164,10 +167,10 @@ def test_threads_can_share_a_table(new_table, cache_bytes):
 
 
 def test_a_worker_whose_bounds_were_changed_stops_reading_until_it_reopens(client, new_table):
-    with embank.connect(client.address) as worker:
-        table = new_table(worker, max_read_delay=0)
+    with embank.connect(client.address, cache=embank.CacheConfig(max_read_delay=0)) as worker:
+        table = new_table(worker)
         table.update([1], [[1, 1]])
-        new_table(read_bound=3)
+        new_table(staleness=embank.Staleness(read_bound=3))
         assert "bounds" in wait_until(lambda: refusal(table), "the worker hears of it")
         worker.flush()
         table.reopen()

@@ -46,7 +46,7 @@ def test_training_outlives_etcd_and_failover_waits_for_it(tmp_path: Path, etcd: 
         wait_until(lambda: cluster.status()["trouble"], "the outage is noticed")
         load.advance_for(seconds=2.5)
         with load.connect() as newcomer:
-            load.table(newcomer, cached=False).lookup(load.ids)
+            load.table(newcomer).lookup(load.ids)
 
         primary.kill()
         if outage == "killed":

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, Load, Node, run_embank, wait_until
+from harness import NO_CACHE, Cluster, Load, Node, run_embank, wait_until
 
 
 def states(cluster: Cluster) -> list[str]:
@@ -190,8 +190,8 @@ def test_a_disk_that_fails_a_write_stops_its_server(tmp_path: Path) -> None:
 def test_a_shard_that_loses_both_copies_stays_down_until_the_loss_is_accepted(tmp_path: Path) -> None:
     ids = np.arange(64)
     with Cluster(tmp_path, servers=4, shards=4) as cluster:
-        client = embank.connect(cluster.address)
-        table = client.table("t", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), cache_bytes=0)
+        client = embank.connect(cluster.address, cache=NO_CACHE)
+        table = client.table("t", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
         table.update(ids, np.full((64, 1), -1, np.float32))
         table.flush()
         assert "not lost" in run_embank("accept-loss", cluster.address, 0).stderr

@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 
 import embank
-from harness import Cluster, Load, Node, wait_until
+from harness import NO_CACHE, Cluster, Load, Node, wait_until
 
 ROWS, DIM = 1024, 64
 ONES = np.ones((ROWS, DIM), np.float32)
 
 
 def open_table(client: embank.Client, name: str = "t") -> embank.Table:
-    return client.table(name, dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), cache_bytes=0)
+    return client.table(name, dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
 
 
 def write_until_refused(table: embank.Table, cause: str) -> None:
@@ -64,7 +64,7 @@ def disk_of(server: Node) -> Path:
 def test_the_memory_budget(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=2, shards=2)
     cluster.servers[0].args += ["--memory", "32MiB"]
-    with cluster, embank.connect(cluster.address) as client:
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
         write_until_refused(open_table(client), "memory budget")
         wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
         assert (cluster.describe(cluster.servers[0]) or {})["usage"]["memory_bytes"] < 48 << 20
@@ -77,7 +77,7 @@ def test_a_disk_that_the_log_fills(tmp_path: Path) -> None:
     small = cluster.servers[0]
     small.args += ["--disk-reserve", "64MiB"]
     on_a_small_disk(small, "96m")
-    with cluster, embank.connect(cluster.address) as client:
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
         clutter = disk_of(small) / "clutter"
         clutter.write_bytes(bytes(24 << 20))
         table = open_table(client)
@@ -92,7 +92,7 @@ def test_a_disk_that_something_else_fills_to_the_last_byte(tmp_path: Path) -> No
     # With no reserve, the log's own writes are the first to find out.
     small.args += ["--disk-reserve", "0"]
     on_a_small_disk(small, "64m")
-    with cluster, embank.connect(cluster.address) as client:
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
         with Load(cluster.address) as load:
             pass
         table, clutter = open_table(client), disk_of(small) / "clutter"

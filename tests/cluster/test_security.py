@@ -112,7 +112,7 @@ def test_a_thousand_idle_connections(secured: Secured) -> None:
     with contextlib.ExitStack() as sockets:
         doors = secured.doors() * 1000
         idle = [sockets.enter_context(socket.create_connection(door, PATIENCE_S)) for door in doors]
-        with secured.load.connect() as newcomer:
+        with secured.load.connect(cached=True) as newcomer:
             newcomer.table("oracle").lookup(secured.load.ids)
         assert secured.cluster.get(secured.cluster.servers[0], "/healthz")[0] == 200
         secured.load.advance()

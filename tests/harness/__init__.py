@@ -1,9 +1,20 @@
 """Real clusters for tests: processes that can be killed, paused and wiped, and a load that counts."""
 
-from harness.cluster import Cluster
+from harness.cluster import NO_CACHE, Cluster
 from harness.etcd import Etcd
 from harness.oracle import Load
 from harness.process import Node, embank_command, free_port, run_embank, wait_until
 from harness.s3 import S3
 
-__all__ = ["S3", "Cluster", "Etcd", "Load", "Node", "embank_command", "free_port", "run_embank", "wait_until"]
+__all__ = [
+    "NO_CACHE",
+    "S3",
+    "Cluster",
+    "Etcd",
+    "Load",
+    "Node",
+    "embank_command",
+    "free_port",
+    "run_embank",
+    "wait_until",
+]

@@ -8,8 +8,11 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import embank
 from harness.etcd import Etcd
 from harness.process import PATIENCE_S, Node, free_port, run_embank, wait_until
+
+NO_CACHE = embank.CacheConfig(bytes=0)
 
 
 class Cluster:

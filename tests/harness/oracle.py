@@ -33,7 +33,9 @@ class Load:
         pause_s: float = 0.002,
         **connect: Any,
     ) -> None:
-        self.connect = lambda: embank.connect(address, timeout=PATIENCE_S, **connect)
+        self.connect = lambda cached=False: embank.connect(
+            address, timeout=PATIENCE_S, cache=embank.CacheConfig(bytes=cached << 24), **connect
+        )
         self._dim, self._batch, self._pause_s = max(dim, workers), batch, pause_s
         edges = np.array([0, 2**63, 2**64 - 1], np.uint64)
         scattered = np.random.default_rng(0).integers(2**64, size=rows - len(edges), dtype=np.uint64)
@@ -84,20 +86,20 @@ class Load:
     def check(self) -> None:
         """With the workers flushed, the shards must hold exactly what they were given."""
         with self.connect() as client:
-            values, versions = self.table(client, cached=False).read(self.ids)
+            values, versions = self.table(client).read(self.ids)
         surplus = values[:, : self.accepted.shape[1]] - self.accepted
         lost, repeated = -surplus[surplus < 0].sum(), surplus[surplus > 0].sum()
         assert not surplus.any(), f"of {self.accepted.sum()} updates, {lost} lost and {repeated} repeated"
         assert (versions == self.accepted.sum(axis=1)).all(), "versions do not count the updates"
 
-    def table(self, client: embank.Client, cached: bool) -> embank.Table:
+    def table(self, client: embank.Client) -> embank.Table:
         settings = {"optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
-        return client.table("oracle", dim=self._dim, cache_bytes=cached << 24, **settings)
+        return client.table("oracle", dim=self._dim, **settings)
 
     def _guarded(self, worker: int, cached: bool) -> None:
         try:
-            with self.connect() as client:
-                self._train(worker, self.table(client, cached))
+            with self.connect(cached) as client:
+                self._train(worker, self.table(client))
         except BaseException as failure:
             self._failures.append(failure)
 

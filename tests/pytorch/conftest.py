@@ -1,6 +1,7 @@
 import os
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 
 import pytest
 import torch
@@ -11,20 +12,26 @@ import embank
 @pytest.fixture(scope="session")
 def shared_client() -> Iterator[embank.Client]:
     torch.set_num_threads(1)
-    with embank.local() as client:
+    with embank.local(cache=embank.CacheConfig(bytes=0)) as client:
         yield client
 
 
 @pytest.fixture
-def make_table(shared_client: embank.Client) -> Callable[..., embank.Table]:
+def make_table(shared_client: embank.Client) -> Iterator[Callable[..., embank.Table]]:
     """Makes new tables with random first values; uncached and under SGD unless told otherwise."""
 
-    def make(**settings) -> embank.Table:
-        defaults = {"dim": 8, "optimizer": embank.Sgd(0.1), "init": embank.Normal(0, 0.5), "cache_bytes": 0}
-        return shared_client.table(f"t{uuid.uuid4().hex}", **defaults | settings)
+    def make(cache: embank.CacheConfig | None = None, **settings) -> embank.Table:
+        client = (
+            stack.enter_context(embank.connect(shared_client.address, cache=cache))
+            if cache
+            else shared_client
+        )
+        defaults = {"dim": 8, "optimizer": embank.Sgd(0.1), "init": embank.Normal(0, 0.5)}
+        return client.table(f"t{uuid.uuid4().hex}", **defaults | settings)
 
     torch.manual_seed(0)
-    return make
+    with ExitStack() as stack:
+        yield make
 
 
 @pytest.fixture

@@ -128,7 +128,7 @@ def test_a_batch_with_no_real_id_gives_zeros_and_trains_nothing(make_table, devi
 
 @pytest.mark.parametrize("way", ["eval", "no_grad", "inference_mode"])
 def test_evaluation_sees_training_and_leaves_the_cache_alone(make_table, device, way):
-    table = make_table(cache_bytes=1 << 20, adaptive=False)
+    table = make_table(embank.CacheConfig(bytes=1 << 20), staleness=embank.Staleness(adaptive=False))
     ours, theirs = Embedding(table, device=device), plain_embedding(table)
     ids = torch.arange(10)
     for module, optimizer in (ours, Optimizer(ours)), (theirs, torch.optim.SGD(theirs.parameters(), 0.1)):

@@ -12,16 +12,16 @@ from twins import assert_close, plain_bag, random_ids, versions_of, weight_of
 
 import embank
 import embank.torch
-from harness import Cluster
+from harness import NO_CACHE, Cluster
 
 
 @pytest.fixture
 def table(tmp_path):
     with (
         Cluster(tmp_path / "cluster", servers=2, shards=4) as cluster,
-        embank.connect(cluster.address) as client,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
-        yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5), cache_bytes=0)
+        yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5))
 
 
 def on_ranks(ranks, function, table, folder):

@@ -181,7 +181,8 @@ def test_a_gradient_that_is_refused_stays_until_it_is_dropped(make_table):
 
 @pytest.mark.parametrize(("workers", "depth"), [(0, 1), (2, 3)])
 def test_prefetching_changes_no_result_under_sgd(make_table, device, workers, depth):
-    table = make_table(cache_bytes=1 << 20, adaptive=False, max_read_delay=600.0)
+    cache = embank.CacheConfig(bytes=1 << 20, max_read_delay=600.0)
+    table = make_table(cache, staleness=embank.Staleness(adaptive=False))
     ours, theirs = Embedding(table, device=device), plain_embedding(table)
     pairs = [(ours, Optimizer(ours)), (theirs, torch.optim.SGD(theirs.parameters(), lr=0.1))]
     plain = DataLoader(TensorDataset(random_ids(200, 3)), batch_size=10, num_workers=workers)

@@ -48,7 +48,7 @@ impl CacheConfig {
         let row_bytes = bytes_per_row(dim);
         if (1..row_bytes).contains(&self.bytes) {
             return Err(Invalid(format!(
-                "cache_bytes={} cannot hold one row, which takes {row_bytes} bytes with its gradient \
+                "a cache with bytes={} cannot hold one row, which takes {row_bytes} bytes with its gradient \
                  and bookkeeping; 0 turns the cache off",
                 self.bytes
             )));

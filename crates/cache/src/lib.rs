@@ -37,4 +37,4 @@ pub use error::{Error, Lost};
 pub use exact_read::ExactRead;
 pub use flush::Flush;
 pub use lookup::{Awaited, Lookup};
-pub use stats::Stats;
+pub use stats::{Counter, Stats};

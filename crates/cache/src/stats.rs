@@ -1,7 +1,55 @@
-//! What a cache did, and why. All counts are since it was opened.
+//! What a cache did, and why. Each counter is declared here and nowhere else.
+//!
+//! Python's `Stats` class, its documentation and the workers' reports to the coordinators all follow
+//! from the declarations. After adding a counter, run `make docs`.
 
 use embank_wire::Histogram;
-use serde::{Deserialize, Serialize};
+
+/// The declaration of one counter.
+#[derive(Clone, Copy, Debug)]
+pub struct Counter {
+    /// The field's name.
+    pub name: &'static str,
+    /// The field's type, as written in Rust.
+    pub type_name: &'static str,
+    /// The field's doc comment, which Python's users read too.
+    pub description: &'static str,
+}
+
+/// Declares a struct of counters that can list its own fields.
+///
+/// `name: u64 => field` also adds the counter to `field` of the `Activity` that workers report, from
+/// which the coordinators make their metrics.
+#[macro_export]
+macro_rules! counters {
+    (
+        $(#[$attribute:meta])*
+        pub struct $struct:ident {
+            $($(#[doc = $doc:literal])+ $name:ident: $type:ty $(=> $reported:ident)?,)*
+        }
+    ) => {
+        $(#[$attribute])*
+        #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        pub struct $struct {
+            $($(#[doc = $doc])+ pub $name: $type,)*
+        }
+
+        impl $struct {
+            /// The fields, in order.
+            pub const COUNTERS: &[$crate::Counter] = &[$($crate::Counter {
+                name: stringify!($name),
+                type_name: stringify!($type),
+                description: concat!($($doc),+),
+            }),*];
+
+            /// `total` with the reported counters added to it.
+            pub fn add_to(&self, total: embank_wire::activity::Activity) -> embank_wire::activity::Activity {
+                use embank_wire::activity::Activity;
+                total $($(.plus(&Activity { $reported: self.$name.clone(), ..Activity::default() }))?)*
+            }
+        }
+    };
+}
 
 /// Why a gradient is pushed.
 #[derive(Clone, Copy)]
@@ -13,87 +61,94 @@ pub(crate) enum PushCause {
     Flushed,
 }
 
-/// Where lookups were served, why rows moved, how stale they got and how long steps waited.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stats {
-    /// Ids looked up, duplicates included.
-    pub lookups: u64,
-    /// Rows looked up, each counted once for its batch.
-    pub distinct_rows: u64,
-    /// Of those, the ones for which not even the id was sent.
-    pub hits: u64,
+counters! {
+    /// One worker's counts for one table, since it was opened.
+    pub struct Stats {
+        /// Ids looked up, duplicates included.
+        lookups: u64 => lookups,
+        /// Rows looked up, each counted once for its batch.
+        distinct_rows: u64,
+        /// Rows that the cache served without sending even their id.
+        hits: u64,
 
-    /// Rows asked for because no copy was held.
-    pub misses_absent: u64,
-    /// Rows asked for because the feed announced them, or lapsed.
-    pub misses_announced: u64,
-    /// Rows asked for because their budget is too small for the feed to watch them.
-    pub misses_unwatched: u64,
-    /// Prefetched rows asked for again because they tolerate no delay.
-    pub misses_late: u64,
-    /// Rows asked for again because the news about them was older than `max_read_delay` at their use.
-    pub misses_expired: u64,
+        /// Rows requested because the cache had no copy.
+        misses_absent: u64,
+        /// Rows requested because their shard's feed had invalidated the copy, or had lapsed.
+        misses_announced: u64,
+        /// Rows requested because their staleness budget is too small for the feed to cover them.
+        misses_unwatched: u64,
+        /// Prefetched rows requested again just before use, because they tolerate no delay.
+        misses_late: u64,
+        /// Rows requested again because their shard had last answered over `max_read_delay` ago.
+        misses_expired: u64,
 
-    /// Rows that came back new.
-    pub rows_pulled: u64,
-    /// Of those, the ones that were never written, and so had no payload.
-    pub rows_unwritten: u64,
-    /// Rows whose copy the shard found still good.
-    pub rows_checked: u64,
-    /// Ids heard on the feeds.
-    pub ids_announced: u64,
-    /// How often a feed could not go on from its cursor.
-    pub feed_lapses: u64,
+        /// Rows that came back with new values.
+        rows_pulled: u64 => rows_pulled,
+        /// Pulled rows that had never been updated, and so needed no payload.
+        rows_unwritten: u64,
+        /// Requested rows whose cached copy the shard found still valid.
+        rows_checked: u64,
+        /// Ids received on the shards' feeds of invalidations.
+        ids_announced: u64,
+        /// How often a feed could not resume from where this worker had stopped reading it.
+        feed_lapses: u64,
 
-    /// Updates that calls handed in.
-    pub updates_accepted: u64,
-    /// Of those, the ones that are saved.
-    pub updates_acknowledged: u64,
-    /// Of those, the ones that will never be applied.
-    pub updates_refused: u64,
-    /// Of those, the ones whose outcome will never be known.
-    pub updates_unknown: u64,
+        /// Updates that `update` accepted: one for each distinct row of a call.
+        updates_accepted: u64 => updates,
+        /// Accepted updates that are saved.
+        updates_acknowledged: u64,
+        /// Accepted updates that will never be applied.
+        updates_refused: u64 => updates_lost,
+        /// Accepted updates whose outcome will never be known.
+        updates_unknown: u64 => updates_lost,
 
-    /// Gradients sent, each the sum of one or more updates. Retries do not count.
-    pub rows_pushed: u64,
-    /// Of those, the ones sent at once because the row is not cached.
-    pub pushed_uncached: u64,
-    /// Those sent because the row's budget or the write bound was reached.
-    pub pushed_at_bound: u64,
-    /// Those sent to keep `flush_interval`.
-    pub pushed_aged: u64,
-    /// Those sent because the row was evicted.
-    pub pushed_evicted: u64,
-    /// Those sent by a flush, or before a large change of rate.
-    pub pushed_flushed: u64,
+        /// Gradients sent, each the sum of one or more updates. Retries do not count.
+        rows_pushed: u64 => rows_pushed,
+        /// Gradients sent at once, because the row is not cached.
+        pushed_uncached: u64,
+        /// Gradients sent because the row reached its staleness budget or the write bound.
+        pushed_at_bound: u64,
+        /// Gradients sent to keep `flush_interval`.
+        pushed_aged: u64,
+        /// Gradients sent because the row was evicted.
+        pushed_evicted: u64,
+        /// Gradients sent by a flush, or before a large change of learning rate.
+        pushed_flushed: u64,
 
-    /// Steps after which oscillation was measured: how far the hottest rows move, against how far noise alone
-    /// would take them. Near 1 in healthy training.
-    pub oscillation_steps: u64,
-    /// The sum of those measures, in hundredths.
-    pub oscillation_hundredths: u64,
-    /// Of those steps, the ones in which the rows had been swinging for long enough to hurt the model.
-    pub oscillating_steps: u64,
+        /// Steps after which the oscillation of the hottest rows was measured.
+        oscillation_steps: u64,
+        /// The sum of those measurements, in hundredths.
+        oscillation_hundredths: u64,
+        /// Steps in which the hottest rows had been oscillating for long enough to hurt the model.
+        oscillating_steps: u64 => oscillating_steps,
 
-    /// Requests sent, retries included.
-    pub requests: u64,
-    /// Requests sent again.
-    pub retries: u64,
-    /// Rows pulled and pushed, for each shard.
-    pub rows_moved: Vec<u64>,
+        /// Requests sent, retries included.
+        requests: u64,
+        /// Requests sent again.
+        retries: u64 => retries,
+        /// Rows pulled and pushed, for each shard.
+        rows_moved: Vec<u64> => rows_moved,
 
-    /// Rows in the cache now.
-    pub cached_rows: u64,
-    /// Rows that have a buffered gradient now.
-    pub dirty_rows: u64,
-    /// Memory in use now.
-    pub bytes: u64,
-    /// Rows dropped to make room for others.
-    pub evictions: u64,
+        /// Rows in the cache now.
+        cached_rows: u64,
+        /// Rows that have a buffered gradient now.
+        dirty_rows: u64,
+        /// Memory in use now.
+        bytes: u64,
+        /// Rows dropped to make room for others.
+        evictions: u64,
 
-    /// How many of other workers' updates a copy lacked when it was replaced or checked. It lacked
-    /// no more than that whenever it was served.
-    pub staleness: Histogram,
-    /// Microseconds from the start of a lookup to its rows.
-    pub lookup_wait_us: Histogram,
+        /// How many of other workers' updates a copy lacked when it was replaced or checked. It lacked
+        /// no more than that whenever it was served.
+        staleness: Histogram => staleness,
+        /// Microseconds that each lookup waited for its rows.
+        lookup_wait_us: Histogram => wait_us,
+    }
+}
+
+impl Stats {
+    /// Updates that are buffered or in flight now.
+    pub fn updates_pending(&self) -> u64 {
+        self.updates_accepted - self.updates_acknowledged - self.updates_refused - self.updates_unknown
+    }
 }

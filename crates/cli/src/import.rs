@@ -64,13 +64,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 impl OptimizerKind {
-    /// The other settings are the defaults of the Python classes, which are PyTorch's.
     fn with_rate(self, lr: f32) -> Optimizer {
         match self {
             Self::Sgd => Optimizer::Sgd { lr },
-            Self::Adagrad => Optimizer::Adagrad { lr, eps: 1e-10, initial_accumulator: 0.0 },
-            Self::RowwiseAdagrad => Optimizer::RowwiseAdagrad { lr, eps: 1e-10, initial_accumulator: 0.0 },
-            Self::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps: 1e-8 },
+            Self::Adagrad => Optimizer::adagrad(lr),
+            Self::RowwiseAdagrad => Optimizer::rowwise_adagrad(lr),
+            Self::Adam => Optimizer::adam(lr),
         }
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use embank_link::{Error, Receiver, Security, Sender};
 use embank_wire::{MAX_ROWS_BYTES, Request, RequestBody, Role};
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,14 +22,19 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// More than a request takes without its rows.
 const REQUEST_BYTES: usize = 128;
 
-/// What has crossed a client's connections to servers, not counting TCP's and TLS's own bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-#[allow(missing_docs, reason = "the names say it all")]
-pub struct Traffic {
-    pub frames_sent: u64,
-    pub frames_received: u64,
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
+embank_cache::counters! {
+    /// What has crossed a client's connections to servers.
+    #[derive(Copy)]
+    pub struct Traffic {
+        /// Frames sent to servers, for all of the client's tables together.
+        frames_sent: u64,
+        /// Frames received from servers, for all of the client's tables together.
+        frames_received: u64,
+        /// Bytes in the frames sent, without the overhead of TCP and TLS.
+        bytes_sent: u64 => bytes_sent,
+        /// Bytes in the frames received, without the overhead of TCP and TLS.
+        bytes_received: u64 => bytes_received,
+    }
 }
 
 /// What all of a client's connections have in common.

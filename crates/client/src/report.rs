@@ -23,30 +23,12 @@ impl Reporter {
             return None;
         }
         self.due = shared.now() + BETWEEN_REPORTS;
-        let traffic = *shared.traffic.lock();
-        let mut total = Activity {
-            bytes_sent: traffic.bytes_sent,
-            bytes_received: traffic.bytes_received,
-            ..Activity::default()
-        };
+        let mut total = shared.traffic.lock().add_to(Activity::default());
         let mut held = Holdings { workers: 1, ..Holdings::default() };
         for stats in shared.state.lock().all_stats() {
-            let updates_lost = stats.updates_refused + stats.updates_unknown;
-            held.unacknowledged += stats.updates_accepted - stats.updates_acknowledged - updates_lost;
+            held.unacknowledged += stats.updates_pending();
             held.cache_bytes += stats.bytes;
-            total = total.plus(&Activity {
-                lookups: stats.lookups,
-                rows_pulled: stats.rows_pulled,
-                updates: stats.updates_accepted,
-                rows_pushed: stats.rows_pushed,
-                updates_lost,
-                retries: stats.retries,
-                oscillating_steps: stats.oscillating_steps,
-                rows_moved: stats.rows_moved,
-                staleness: stats.staleness,
-                wait_us: stats.lookup_wait_us,
-                ..Activity::default()
-            });
+            total = stats.add_to(total);
         }
         let done = total.since(&self.reported);
         self.reported = total;

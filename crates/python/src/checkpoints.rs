@@ -8,8 +8,8 @@ use pyo3::prelude::*;
 use serde_json::json;
 
 use crate::client::Client;
+use crate::config;
 use crate::errors::{Unforked, detached, interrupted};
-use crate::settings;
 
 type Any<'py> = Bound<'py, PyAny>;
 
@@ -80,8 +80,8 @@ impl Transfers {
 type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
 
 fn import_options((optimizer, init, tensor, overwrite): ImportArguments<'_>) -> PyResult<ImportOptions> {
-    let optimizer = optimizer.as_ref().map(settings::optimizer).transpose()?;
-    Ok(ImportOptions { optimizer, init: init.as_ref().map(settings::init).transpose()?, tensor, overwrite })
+    let optimizer = optimizer.as_ref().map(config::optimizer).transpose()?;
+    Ok(ImportOptions { optimizer, init: init.as_ref().map(config::init).transpose()?, tensor, overwrite })
 }
 
 #[pyfunction]

@@ -3,17 +3,17 @@
 use std::path::PathBuf;
 
 use embank_admin::Operator;
-use embank_client::Options;
+use embank_client::{CacheConfig, Options};
 use embank_link::SecurityArgs;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::config;
 use crate::errors::{Unforked, detached, interrupted};
-use crate::settings;
 use crate::table::Table;
 
 #[pyclass(frozen, module = "embank._native")]
-pub(crate) struct Client(pub Unforked<embank_client::Client>);
+pub(crate) struct Client(pub Unforked<embank_client::Client>, CacheConfig);
 
 #[pymethods]
 impl Client {
@@ -22,11 +22,12 @@ impl Client {
         py: Python<'_>,
         address: &str,
         timeout: f64,
+        cache: &Bound<'_, PyAny>,
         token: Option<&str>,
         token_file: Option<PathBuf>,
         tls_ca: Option<PathBuf>,
     ) -> PyResult<Self> {
-        let timeout = settings::seconds("timeout", timeout)?;
+        let (timeout, cache) = (config::seconds("timeout", timeout)?, config::cache(cache)?);
         if timeout.is_zero() {
             return Err(PyValueError::new_err("timeout must be more than 0 seconds"));
         }
@@ -45,19 +46,18 @@ impl Client {
         let client = detached(py, || {
             embank_client::Client::connect(address, Options { timeout, security, interrupted })
         })?;
-        Ok(Self(Unforked::new(client)))
+        Ok(Self(Unforked::new(client), cache))
     }
 
-    fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>, cache: &Bound<'_, PyAny>) -> PyResult<Table> {
-        let (client, (name, spec, staleness), cache) =
-            (self.0.get()?, settings::table(info)?, settings::cache(cache)?);
+    fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>) -> PyResult<Table> {
+        let (client, (name, spec, staleness), cache) = (self.0.get()?, config::table(info)?, self.1);
         Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, staleness, cache))?)))
     }
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let client = self.0.get()?;
         let tables = detached(py, || Operator::of(client).status())?.tables;
-        tables.iter().filter(|table| !table.loading).map(|table| settings::info(py, table)).collect()
+        tables.iter().filter(|table| !table.loading).map(|table| config::info(py, table)).collect()
     }
 
     /// As JSON.
@@ -89,7 +89,7 @@ impl Client {
     }
 
     fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
-        let (client, timeout) = (self.0.get()?, settings::seconds("timeout", timeout)?);
+        let (client, timeout) = (self.0.get()?, config::seconds("timeout", timeout)?);
         detached(py, || client.close_within(timeout))
     }
 

@@ -7,8 +7,8 @@ mod batch;
 mod bench;
 mod checkpoints;
 mod client;
+mod config;
 mod errors;
-mod settings;
 mod table;
 
 use std::ffi::OsString;
@@ -42,7 +42,8 @@ mod _native {
         bench::{Stream, work_in_bench},
         checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
+        config::defaults,
         run_command,
-        table::{Table, lookup, prefetch, read},
+        table::{Table, counters, lookup, prefetch, read},
     };
 }

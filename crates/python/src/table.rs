@@ -5,14 +5,14 @@
 
 use std::borrow::Cow;
 
-use embank_client::Lookup;
+use embank_client::{Lookup, Stats, Traffic};
 use embank_rows::Version;
 use numpy::{PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
 use crate::batch::Batch;
+use crate::config;
 use crate::errors::{Unforked, detached};
-use crate::settings;
 
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Table(pub Unforked<embank_client::Table>);
@@ -30,7 +30,7 @@ pub(crate) struct Wanted<'py>(
 #[pymethods]
 impl Table {
     fn info<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        settings::info(py, self.0.get()?.description())
+        config::info(py, self.0.get()?.description())
     }
 
     fn update(
@@ -62,6 +62,13 @@ impl Table {
             .detach(|| serde_json::to_string(&(table.stats(), table.traffic())))
             .expect("stats are plain data"))
     }
+}
+
+/// The name, Rust type and description of each count that [`Table::stats`] reports.
+#[pyfunction]
+pub(crate) fn counters() -> Vec<(&'static str, &'static str, &'static str)> {
+    let all = Stats::COUNTERS.iter().chain(Traffic::COUNTERS);
+    all.map(|counter| (counter.name, counter.type_name, counter.description.trim())).collect()
 }
 
 #[pyfunction]

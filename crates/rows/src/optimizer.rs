@@ -51,6 +51,31 @@ pub fn check_lr(lr: f32) -> Result<(), Invalid> {
 }
 
 impl Optimizer {
+    /// The default `eps` of both kinds of Adagrad. This and the next three are PyTorch's.
+    pub const ADAGRAD_EPS: f32 = 1e-10;
+    /// The default `initial_accumulator` of both kinds of Adagrad.
+    pub const INITIAL_ACCUMULATOR: f32 = 0.0;
+    /// Adam's default `beta1` and `beta2`.
+    pub const ADAM_BETAS: [f32; 2] = [0.9, 0.999];
+    /// Adam's default `eps`.
+    pub const ADAM_EPS: f32 = 1e-8;
+
+    /// Adagrad with the default settings.
+    pub fn adagrad(lr: f32) -> Self {
+        Self::Adagrad { lr, eps: Self::ADAGRAD_EPS, initial_accumulator: Self::INITIAL_ACCUMULATOR }
+    }
+
+    /// Row-wise Adagrad with the default settings.
+    pub fn rowwise_adagrad(lr: f32) -> Self {
+        Self::RowwiseAdagrad { lr, eps: Self::ADAGRAD_EPS, initial_accumulator: Self::INITIAL_ACCUMULATOR }
+    }
+
+    /// Adam with the default settings.
+    pub fn adam(lr: f32) -> Self {
+        let [beta1, beta2] = Self::ADAM_BETAS;
+        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS }
+    }
+
     /// The table's default learning rate.
     pub fn lr(&self) -> f32 {
         let (Self::Sgd { lr }

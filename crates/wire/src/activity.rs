@@ -16,32 +16,21 @@ pub struct WorkerReport {
     pub held: Holdings,
 }
 
-/// Counts that only rise, for all tables together.
+/// Counts that only rise, for all tables together. `crates/cache/src/stats.rs` says what goes into each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described where they are counted")]
 pub struct Activity {
-    /// Ids looked up, duplicates included.
     pub lookups: u64,
-    /// Rows that had to come from their shards.
     pub rows_pulled: u64,
-    /// Updates accepted.
     pub updates: u64,
-    /// Gradients sent, each the sum of one or more updates.
     pub rows_pushed: u64,
-    /// Updates that were refused or are of unknown outcome.
     pub updates_lost: u64,
-    /// Requests sent again.
     pub retries: u64,
-    /// Steps in which staleness was shaking the hot rows enough to hurt the model.
     pub oscillating_steps: u64,
-    /// Bytes to servers.
     pub bytes_sent: u64,
-    /// Bytes from servers.
     pub bytes_received: u64,
-    /// Rows pulled and pushed, for each shard.
     pub rows_moved: Vec<u64>,
-    /// How many updates a copy lacked by the time it was replaced or checked.
     pub staleness: Histogram,
-    /// Microseconds from the start of a lookup to its rows.
     pub wait_us: Histogram,
 }
 

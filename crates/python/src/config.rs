@@ -2,42 +2,78 @@
 
 use std::time::Duration;
 
-use embank_client::CacheConfig;
+use embank_client::{CacheConfig, Options};
 use embank_rows::{Init, Optimizer, TableSpec};
 use embank_wire::Staleness;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 
 type Any<'py> = Bound<'py, PyAny>;
 
+/// The defaults that the package's dataclasses and functions show as their own.
+#[pyfunction]
+pub(crate) fn defaults(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
+    let (defaults, cache) = (staleness_fields(py, Staleness::default())?, CacheConfig::default());
+    defaults.set_item("bytes", cache.bytes)?;
+    defaults.set_item("wire", cache.wire.to_string())?;
+    defaults.set_item("max_read_delay", cache.max_read_delay.as_secs_f64())?;
+    defaults.set_item("flush_interval", cache.flush_interval.as_secs_f64())?;
+    defaults.set_item("timeout", Options::default().timeout.as_secs_f64())?;
+    defaults.set_item("adagrad_eps", wide(Optimizer::ADAGRAD_EPS))?;
+    defaults.set_item("initial_accumulator", wide(Optimizer::INITIAL_ACCUMULATOR))?;
+    defaults.set_item("adam_betas", <(_, _)>::from(Optimizer::ADAM_BETAS.map(wide)))?;
+    defaults.set_item("adam_eps", wide(Optimizer::ADAM_EPS))?;
+    Ok(defaults)
+}
+
 /// Reads a `TableInfo`.
 pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> {
-    // A bound beyond the largest is kept by keeping the largest.
-    let bound = |name| field::<u64>(info, name).map(|bound| bound.try_into().unwrap_or(u32::MAX));
     let spec = TableSpec {
         dim: field(info, "dim")?,
         optimizer: optimizer(&info.getattr("optimizer")?)?,
         init: init(&info.getattr("init")?)?,
     };
-    let staleness = Staleness {
-        read_bound: bound("read_bound")?,
-        write_bound: bound("write_bound")?,
-        adaptive: field(info, "adaptive")?,
-        staleness_scale: field(info, "staleness_scale")?,
-        window_rows: field(info, "window_rows")?,
-        ..Staleness::default()
-    };
-    Ok((field(info, "name")?, spec, staleness))
+    Ok((field(info, "name")?, spec, staleness(&info.getattr("staleness")?)?))
 }
 
-/// Reads a `CacheSettings`.
-pub(crate) fn cache(cache: &Any<'_>) -> PyResult<CacheConfig> {
-    let wire = field::<String>(cache, "wire")?;
+fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
+    require_class(it, "staleness", "Staleness")?;
+    // A bound beyond the largest is kept by keeping the largest.
+    let bound = |name| field::<u64>(it, name).map(|bound| bound.try_into().unwrap_or(u32::MAX));
+    Ok(Staleness {
+        read_bound: bound("read_bound")?,
+        write_bound: bound("write_bound")?,
+        adaptive: field(it, "adaptive")?,
+        staleness_scale: field(it, "staleness_scale")?,
+        window_rows: field(it, "window_rows")?,
+        ..Staleness::default()
+    })
+}
+
+fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, PyDict>> {
+    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows, .. } = staleness;
+    let fields = PyDict::new(py);
+    fields.set_item("read_bound", read_bound)?;
+    fields.set_item("write_bound", write_bound)?;
+    fields.set_item("adaptive", adaptive)?;
+    fields.set_item("staleness_scale", staleness_scale.map(wide))?;
+    fields.set_item("window_rows", window_rows)?;
+    Ok(fields)
+}
+
+/// Reads a `CacheConfig`.
+pub(crate) fn cache(it: &Any<'_>) -> PyResult<CacheConfig> {
+    require_class(it, "cache", "CacheConfig")?;
+    let bytes = match it.getattr("bytes")?.extract::<String>() {
+        Ok(text) => embank_node::bytes::parse(&text).map_err(PyValueError::new_err)?,
+        Err(_) => field(it, "bytes")?,
+    };
     Ok(CacheConfig {
-        max_read_delay: seconds("max_read_delay", field(cache, "max_read_delay")?)?,
-        flush_interval: seconds("flush_interval", field(cache, "flush_interval")?)?,
-        bytes: field(cache, "cache_bytes")?,
-        wire: wire.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?,
+        max_read_delay: seconds("max_read_delay", field(it, "max_read_delay")?)?,
+        flush_interval: seconds("flush_interval", field(it, "flush_interval")?)?,
+        bytes,
+        wire: field::<String>(it, "wire")?.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?,
         ..CacheConfig::default()
     })
 }
@@ -69,19 +105,8 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyRe
         Init::Uniform { low, high, seed } => class("Uniform")?.call1((wide(low), wide(high), seed)),
         Init::Normal { mean, std, seed } => class("Normal")?.call1((wide(mean), wide(std), seed)),
     }?;
-    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows, .. } = table.staleness;
-    let (name, dim, staleness_scale) = (&table.name, table.spec.dim, staleness_scale.map(wide));
-    class("TableInfo")?.call1((
-        name,
-        dim,
-        optimizer,
-        init,
-        read_bound,
-        write_bound,
-        adaptive,
-        staleness_scale,
-        window_rows,
-    ))
+    let staleness = class("Staleness")?.call((), Some(&staleness_fields(py, table.staleness)?))?;
+    class("TableInfo")?.call1((&table.name, table.spec.dim, optimizer, init, staleness))
 }
 
 pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
@@ -121,6 +146,13 @@ pub(crate) fn init(it: &Any<'_>) -> PyResult<Init> {
 
 fn is(it: &Any<'_>, class: &str) -> PyResult<bool> {
     it.is_instance(&it.py().import("embank")?.getattr(class)?)
+}
+
+fn require_class(it: &Any<'_>, argument: &str, class: &str) -> PyResult<()> {
+    if is(it, class)? {
+        return Ok(());
+    }
+    Err(PyTypeError::new_err(format!("{argument} must be embank.{class}(...), not {it:?}")))
 }
 
 /// Reads an attribute, and names it if it is of no use.
