@@ -16,8 +16,9 @@ PY := $(VIRTUAL_ENV)/bin/python
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
 
-setup: .venv/setup.installed ## Build the package and the `embank` command into .venv
+setup: .venv/setup.installed ## Build the package, the `embank` command and the benchmark into .venv
 	$(PY) -m maturin develop --quiet --profile $(PROFILE)
+	cd benchmarks/python && $(PY) -m maturin develop --quiet --profile $(PROFILE)
 
 demo: setup ## Train a click model for a minute on a cluster that loses a server halfway
 	$(PY) examples/demo.py
@@ -25,7 +26,7 @@ demo: setup ## Train a click model for a minute on a cluster that loses a server
 test: lint unplanted test-rust test-python ## Lint, then run every test
 
 test-rust: .venv/setup.installed
-	cargo test --workspace --exclude embank-python
+	cargo test --workspace --exclude embank-python --exclude embank-bench-python
 
 test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
@@ -96,8 +97,8 @@ bench-tls: setup ## Measure what TLS costs
 bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primary is killed, paused or restarted
 	$(PY) benchmarks/failover.py $(ARGS)
 
-bench-checkpoint: ## Measure checkpoints of 20 million rows, idle and under load (needs 20 GB of memory, 60 of disk)
-	cargo bench -p embank-cli --bench checkpoint -- $(ARGS)
+bench-checkpoint: setup ## Measure checkpoints of 20 million rows, idle and under load (needs 20 GB of memory, 60 of disk)
+	cargo bench -p embank-bench --bench checkpoint -- $(ARGS)
 
 # No sanitizer, since no decoder has unsafe code; so a stable compiler will do. libFuzzer needs a C++ one.
 .PHONY: fuzz
@@ -116,7 +117,13 @@ fuzz-%: .tools/bin/cargo-fuzz
 bench: setup ## Compare speed with PyTorch RPC and with no cache (32 cores, 120 GB, 20 minutes)
 	$(PY) benchmarks/one_machine.py
 
-bench-scale: setup planted ## Provoke hot-row storms, waves of flushes and dead workers at 500 workers
+# The benchmark's workers need the deliberate bugs too.
+.PHONY: planted-bench
+planted-bench: planted
+	cd benchmarks/python && $(PY) -m maturin build --quiet --profile dev --features planted --compatibility linux --out $(CURDIR)/target/planted-wheel
+	$(PY) -m zipfile -e target/planted-wheel/embank_bench-*.whl target/planted
+
+bench-scale: setup planted-bench ## Provoke hot-row storms, waves of flushes and dead workers at 500 workers
 	$(PY) benchmarks/scale_failures.py
 
 .PHONY: quality
@@ -124,7 +131,7 @@ quality: setup .venv/test.installed ## Hold the cache's model quality against no
 	$(PY) benchmarks/quality.py run $(ARGS)
 
 clean: ## Remove everything built or installed
-	rm -rf .venv .tools dist target python/embank/_native*.so
+	rm -rf .venv .tools dist target python/embank/_native*.so benchmarks/python/embank_bench/_native*.so
 
 $(PY):
 	$(PYTHON) -m venv .venv

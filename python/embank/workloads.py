@@ -1,33 +1,13 @@
-"""The generated workloads of `embank bench`, for training loops written in Python."""
+"""The generated workloads of `embank bench`, for training loops written in Python.
 
-from __future__ import annotations
+They live in the `embank-bench` development package, which is not part of embank's wheel.
+"""
 
-import numpy as np
-import numpy.typing as npt
+try:
+    from embank_bench.workloads import Stream
+except ModuleNotFoundError as error:
+    raise ImportError(
+        "embank.workloads needs the embank-bench package: run `make setup` in a clone of the repository"
+    ) from error
 
-from embank import _native
-
-
-class Stream:
-    """An endless, repeatable stream of samples: the ones that `embank bench` gives to a worker.
-
-    Args:
-        name: `clicks` or `visits`, which are labelled; or `standin`, `longtail` or `storm`.
-        seed: Draws the ids, the hidden model and the samples.
-        worker: Whose samples these are. `None` gives the held-out ones.
-
-    >>> ids, labels = Stream("clicks", worker=0).take(512)
-    >>> ids.shape, labels.shape
-    ((512, 26), (512,))
-    """
-
-    def __init__(self, name: str, *, seed: int = 0, worker: int | None = 0) -> None:
-        self._stream = _native.Stream(name, seed, worker)
-
-    def take(self, count: int, *, clock: int = 0) -> tuple[npt.NDArray[np.uint64], npt.NDArray[np.float32]]:
-        """The next `count` samples' ids, and their labels, of which an unlabelled workload has none.
-
-        `clock` is how many samples the whole job has seen. Only `visits` depends on it: it drifts.
-        """
-        ids, labels, width = self._stream.take(count, clock)
-        return ids.reshape(count, width), labels
+__all__ = ["Stream"]

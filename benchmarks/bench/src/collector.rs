@@ -70,9 +70,9 @@ impl<'a> Collector<'a> {
     }
 
     /// Runs the job to its end. `cluster` is `None` if the servers are somebody else's.
-    pub(crate) async fn train(&mut self, mut cluster: Option<&mut Cluster>) -> Result<Record> {
+    pub(crate) async fn train(&mut self, cluster: Option<&Cluster>) -> Result<Record> {
         let bar = bar("training", 1000);
-        let mut record = Record::new(self.workers.len(), Totals::of(cluster.as_deref())?);
+        let mut record = Record::new(self.workers.len(), Totals::of(cluster)?);
         let mut has_warmup = !self.job.schedule(0, None).is_warm(0, 0.0);
         let mut must_kill_server = self.job.faults.kill_server;
         let mut shown = Instant::now();
@@ -101,11 +101,11 @@ impl<'a> Collector<'a> {
             if has_warmup
                 && 2 * self.workers.iter().filter(|worker| worker.is_warm).count() >= self.workers.len()
             {
-                record.open_window(Totals::of(cluster.as_deref())?);
+                record.open_window(Totals::of(cluster)?);
                 has_warmup = false;
             }
             if must_kill_server && self.share_done() >= self.job.faults.faults_at {
-                cluster.as_deref_mut().context("only the bench's own servers can be killed")?.kill_one()?;
+                cluster.context("only the bench's own servers can be killed")?.kill_one()?;
                 record.mark_server_killed();
                 must_kill_server = false;
             }
@@ -115,7 +115,7 @@ impl<'a> Collector<'a> {
                 shown = Instant::now();
             }
         }
-        record.close_window(Totals::of(cluster.as_deref())?);
+        record.close_window(Totals::of(cluster)?);
         Ok(record)
     }
 

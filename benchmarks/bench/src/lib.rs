@@ -12,6 +12,7 @@ mod memory;
 mod model;
 mod network;
 mod options;
+mod processes;
 mod protocol;
 mod record;
 mod report;
@@ -28,7 +29,6 @@ mod worker;
 pub mod workload;
 
 pub use job::Job;
-pub use options::Options;
 pub use protocol::{Counters, RowsMoved};
-pub use run::{Launcher, run};
+pub use run::run;
 pub use worker::{Store, work};

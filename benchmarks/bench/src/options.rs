@@ -1,9 +1,11 @@
 //! The flags of `embank bench`, in the groups in which `--help` shows them.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Args, ValueEnum, value_parser};
+use clap::{Args, Parser, ValueEnum, value_parser};
+use embank_cli::LogArgs;
 use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
 use embank_rows::{Format, Init, Optimizer, TableSpec};
@@ -24,12 +26,16 @@ On many machines, against a running cluster:
   embank bench --join collector:7100 --workers 20     # on each of 44 machines";
 
 /// Everything that `embank bench` can be told.
-#[derive(Args, Clone, Debug)]
+#[derive(Parser)]
+#[command(name = "embank bench", bin_name = "embank bench", max_term_width = 110, args_override_self = true)]
 #[command(about = "Measure speed, traffic and model quality with real servers and workers", after_help = EXAMPLES)]
-pub struct Options {
+pub(crate) struct Options {
     /// Print one JSON object in place of the summary
     #[arg(long)]
     pub(crate) json: bool,
+    /// The words of the command that runs `embank`, one for each use of this flag
+    #[arg(long, hide = true, allow_hyphen_values = true, default_value = "embank")]
+    pub(crate) embank: Vec<OsString>,
     #[command(flatten)]
     pub(crate) workload: Workload,
     #[command(flatten)]
@@ -46,11 +52,12 @@ pub struct Options {
     pub(crate) machines: MachineArgs,
     #[command(flatten)]
     pub(crate) security: SecurityArgs,
+    #[command(flatten)]
+    pub(crate) logs: LogArgs,
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
 #[command(next_help_heading = "Training")]
-#[command(args_override_self = true)]
 pub(crate) struct TrainingArgs {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
@@ -65,7 +72,7 @@ pub(crate) struct TrainingArgs {
     #[arg(long, value_name = "N", group = "length", value_parser = units::count)]
     pub samples: Option<u64>,
     /// Run for this long, in place of --steps
-    #[arg(long, group = "length", value_parser = units::seconds)]
+    #[arg(long, group = "length", value_parser = embank_cli::seconds)]
     pub seconds: Option<Duration>,
     /// Leave the first N steps, or the first N% of the run, out of the figures
     #[arg(long, value_name = "N[%]", default_value = "0", value_parser = Warmup::parse)]
@@ -223,10 +230,10 @@ pub(crate) struct CacheArgs {
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub prefetch: usize,
     /// D: how old a worker's news of a shard may be [default: the client's]
-    #[arg(long, value_name = "SECONDS", value_parser = units::seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = embank_cli::seconds)]
     pub max_read_delay: Option<Duration>,
     /// How long a gradient may be held [default: the client's]
-    #[arg(long, value_name = "SECONDS", value_parser = units::seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = embank_cli::seconds)]
     pub flush_interval: Option<Duration>,
     /// Check every cached row by asking, and ignore announcements
     #[arg(long)]
@@ -254,7 +261,7 @@ pub(crate) struct FaultArgs {
     #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share)]
     pub pause_workers: f64,
     /// How long they stay stopped
-    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = units::seconds)]
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = embank_cli::seconds)]
     pub pause_seconds: Duration,
     /// End this share of the workers with SIGKILL, while they hold gradients
     #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share)]

@@ -1,54 +1,67 @@
 //! One run from its flags to its report.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use embank_link::{Listener, Security, SecurityArgs};
+use clap::Parser;
+use embank_cli::{Flags, Respawn};
+use embank_link::{Listener, Security};
 
-use crate::cluster::{Children, Cluster, peer_command};
+use crate::cluster::{Cluster, peer_command};
 use crate::collector::Collector;
 use crate::job::Job;
 use crate::network::{self, Network};
 use crate::options::{Options, Peer};
+use crate::processes::Processes;
 use crate::record::Record;
 use crate::report::{Report, Setting};
 use crate::store::EmbankStore;
 use crate::verify::{self, Check};
 use crate::{memory, protocol, synchronous, units, worker};
 
-/// How to start more of this program.
-pub struct Launcher {
-    /// The executable.
-    pub program: PathBuf,
-    /// What stands between it and a subcommand, such as a Python script.
-    pub prefix: Vec<OsString>,
-    /// This run's own arguments, from `bench` on.
-    pub arguments: Vec<OsString>,
+/// How to start the other processes of a run.
+struct Launcher {
+    bench: Respawn,
+    embank: Respawn,
+    /// This run's own command line, without the program's name.
+    arguments: Vec<OsString>,
 }
 
 impl Launcher {
-    fn embank(&self) -> Command {
-        let mut command = Command::new(&self.program);
-        command.args(&self.prefix);
-        command
-    }
-
     fn python(&self) -> PathBuf {
-        if self.prefix.is_empty() { "python3".into() } else { self.program.clone() }
+        if self.bench.args.is_empty() { "python3".into() } else { self.bench.program.clone() }
     }
 
     fn worker(&self, collector: &str, options: &Options) -> Command {
-        let mut command = self.embank();
-        command.args(["bench", "--join", collector, "--workers", "1"]).args(security_flags(options));
+        let mut command = self.bench.command();
+        command.args(["--join", collector, "--workers", "1"]);
+        command.args(Flags::default().with_any("embank", &options.embank).with_security(&options.security).0);
         command
     }
 }
 
-/// Runs `embank bench` and prints its report. A failed version check is an error.
-pub fn run(options: &Options, launcher: &Launcher) -> Result<()> {
+/// Runs the command in `args`, which begin with the program's name, and returns its exit code.
+/// `bench` is how to start this program again.
+pub fn run(args: impl IntoIterator<Item = OsString>, bench: Respawn) -> u8 {
+    let args: Vec<_> = args.into_iter().collect();
+    let options = match Options::try_parse_from(&args) {
+        Ok(options) => options,
+        Err(usage) => {
+            let _ = usage.print();
+            return usage.exit_code() as u8;
+        }
+    };
+    options.logs.start();
+    let embank = Respawn { program: options.embank[0].clone().into(), args: options.embank[1..].to_vec() };
+    let launcher = Launcher { bench, embank, arguments: args[1..].to_vec() };
+    measure(&options, &launcher).inspect_err(|error| options.logs.report(error)).is_err().into()
+}
+
+/// Does the run and prints its report. A failed version check is an error.
+fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
     embank_node::host::allow_many_connections();
     let security = options.security.load()?;
     if let Some(collector) = &options.machines.join {
@@ -87,7 +100,7 @@ fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Secu
     if options.training.workers == 1 {
         return worker::work(collector, security, |job, _| EmbankStore::open(job, security));
     }
-    let mut workers = Children::default();
+    let mut workers = Processes::default();
     for _ in 0..options.training.workers {
         workers.spawn(&mut launcher.worker(collector, options))?;
     }
@@ -104,17 +117,13 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
     if !servers.no_memory_check && servers.peer.is_none() {
         memory::check(&job, servers)?;
     }
-    network::isolate(launcher.embank().args(&launcher.arguments))?;
+    network::isolate(launcher.bench.command().args(&launcher.arguments))?;
     let network = Network::build(servers.count, servers.link_mbit)?;
-    let node = |kind: &str| {
-        let mut command = launcher.embank();
-        command.arg(kind).args(security_flags(options));
-        command
-    };
-    let mut cluster = match servers.peer {
-        None => Cluster::of_embank(servers, network, &node)?,
-        Some(_) => Cluster::of_torch_rpc(servers, network, job.training.workers, &launcher.python())?,
-    };
+    let mut cluster = Cluster::new(servers, network, &launcher.embank, &options.security)?;
+    match servers.peer {
+        None => cluster.start_embank(servers)?,
+        Some(_) => cluster.start_torch_rpc(servers, job.training.workers, &launcher.python())?,
+    }
     job.address.clone_from(&cluster.address);
 
     let worker = |collector: &str| match servers.peer {
@@ -125,29 +134,29 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
             command
         }
     };
-    let report = collect(&job, Some(&mut cluster), options, security, &worker).and_then(|record| {
+    let report = collect(&job, Some(&cluster), options, security, &worker).and_then(|record| {
         let server_peak_memory_bytes = Some(cluster.peak_memory_bytes());
         let report = if servers.peer.is_some() {
-            let check = Check::of_totals(&record, cluster.stop_torch_rpc()?);
+            let check = Check::of_totals(&record, cluster.stop_torch_rpc(servers.count)?);
             Report::of(record, check)
         } else {
             examine(&job, record, &mut EmbankStore::open(&job, security)?)?
         };
         Ok(Report { server_peak_memory_bytes, bytes_counted_at: Some(network.describe()), ..report })
     });
-    report.map_err(|error| anyhow!("{error:#}{}", cluster.deaths()))
+    report.map_err(|error| anyhow!("{error:#}{}", cluster.exits()))
 }
 
 /// Starts the workers, unless they come from elsewhere, and records their run.
 fn collect(
     job: &Job,
-    cluster: Option<&mut Cluster>,
+    cluster: Option<&Cluster>,
     options: &Options,
     security: &Security,
     worker: &dyn Fn(&str) -> Command,
 ) -> Result<Record> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut workers = Children::default();
+    let mut workers = Processes::default();
     runtime.block_on(async {
         let address = options.machines.listen.as_deref().unwrap_or("127.0.0.1:0");
         let listener = Listener::bind(address, &protocol::security_for(address, security)).await?;
@@ -165,7 +174,7 @@ fn collect(
 }
 
 /// A worker that fails before it joins would otherwise be waited for for ever.
-async fn first_failure(workers: &mut Children) -> anyhow::Error {
+async fn first_failure(workers: &mut Processes) -> anyhow::Error {
     loop {
         tokio::time::sleep(Duration::from_millis(200)).await;
         let mut ends = workers.0.iter_mut().filter_map(|worker| worker.try_wait().ok().flatten());
@@ -179,14 +188,6 @@ fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report>
     let check = Check::of_table(&record, table).context("cannot check the versions")?;
     let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)?.0))?;
     Ok(Report { score, ..Report::of(record, check) })
-}
-
-/// Passes this process's security flags on to a child.
-fn security_flags(options: &Options) -> impl Iterator<Item = &OsStr> {
-    let SecurityArgs { token_file, worker_token_file, tls_ca, tls_cert, tls_key, .. } = &options.security;
-    let flags = ["--token-file", "--worker-token-file", "--tls-ca", "--tls-cert", "--tls-key"].into_iter();
-    let files = flags.zip([token_file, worker_token_file, tls_ca, tls_cert, tls_key]);
-    files.filter_map(|(flag, file)| Some([flag.as_ref(), file.as_ref()?.as_os_str()])).flatten()
 }
 
 fn setting(options: &Options) -> Setting {

@@ -13,15 +13,11 @@ pub(crate) fn count(text: &str) -> Result<u64, String> {
     count.ok_or_else(|| "expected a positive count, such as 500 or 64M".to_owned())
 }
 
-/// Parses a number of seconds.
-pub(crate) fn seconds(text: &str) -> Result<Duration, String> {
-    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    seconds.ok_or_else(|| "expected a number of seconds".to_owned())
-}
-
 /// Parses a number of milliseconds.
 pub(crate) fn milliseconds(text: &str) -> Result<Duration, String> {
-    seconds(text).map(|time| time / 1000).map_err(|_| "expected a number of milliseconds".to_owned())
+    embank_cli::seconds(text)
+        .map(|time| time / 1000)
+        .map_err(|_| "expected a number of milliseconds".to_owned())
 }
 
 /// Parses a share between 0 and 1.

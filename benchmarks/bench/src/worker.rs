@@ -47,7 +47,7 @@ pub fn work<S: Store>(
     security: &Security,
     open: impl Fn(&Job, u32) -> Result<S>,
 ) -> Result<()> {
-    crate::cluster::end_with_parent();
+    crate::processes::end_with_parent();
     let mut link = CollectorLink::connect(address, security)?;
     let ToWorker::Assign { job, index } = link.receive()? else { bail!("the collector assigned no job") };
     let result = Worker::new(&job, index, &mut link).and_then(|mut worker| {

@@ -132,7 +132,7 @@ impl EtcdArgs {
 }
 
 /// Reads a number of seconds.
-pub(crate) fn seconds(text: &str) -> Result<Duration, String> {
+pub fn seconds(text: &str) -> Result<Duration, String> {
     let duration =
         text.trim_end_matches('s').parse().ok().and_then(|it| Duration::try_from_secs_f64(it).ok());
     duration.ok_or_else(|| "expected a number of seconds, such as 2.5".into())

@@ -6,6 +6,7 @@ mod accept_loss;
 mod bench;
 mod checkpoint;
 mod checkpoints;
+mod children;
 mod columns;
 mod coordinator;
 mod drain;
@@ -29,6 +30,10 @@ use std::path::PathBuf;
 use clap::Parser;
 use embank_node::bytes;
 
+pub use crate::children::{Children, Flags};
+pub use crate::flags::seconds;
+pub use crate::logs::LogArgs;
+
 /// How to start `embank` again, as commands that run several processes must.
 #[derive(Clone, Debug)]
 pub struct Respawn {
@@ -38,6 +43,15 @@ pub struct Respawn {
     pub args: Vec<OsString>,
 }
 
+impl Respawn {
+    /// A command that runs the program, to which the caller adds a subcommand or flags.
+    pub fn command(&self) -> std::process::Command {
+        let mut command = std::process::Command::new(&self.program);
+        command.args(&self.args);
+        command
+    }
+}
+
 /// A parameter server for huge embedding tables
 #[derive(Parser)]
 #[command(name = "embank", bin_name = "embank", version, max_term_width = 110, after_help = EXAMPLES)]
@@ -45,7 +59,7 @@ struct Cli {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
-    logs: logs::LogArgs,
+    logs: LogArgs,
 }
 
 const EXAMPLES: &str = "\
@@ -70,13 +84,12 @@ enum Command {
     Drain(drain::Args),
     AcceptLoss(accept_loss::Args),
     RewriteMap(rewrite_map::Args),
-    Bench(Box<embank_bench::Options>),
+    Bench(bench::Args),
 }
 
 /// Runs the command in `args`, which begin with the program's name, and returns its exit code.
 pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
-    let line: Vec<_> = args.into_iter().collect();
-    let Cli { command, logs } = match Cli::try_parse_from(&line) {
+    let Cli { command, logs } = match Cli::try_parse_from(args) {
         Ok(cli) => cli,
         Err(usage) => {
             let _ = usage.print();
@@ -99,7 +112,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Drain(args) => drain::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::RewriteMap(args) => rewrite_map::run(args),
-        Command::Bench(options) => bench::run(&options, respawn, &line[1..]),
+        Command::Bench(args) => bench::run(args, respawn, logs),
     };
     outcome.inspect_err(|error| logs.report(error)).is_err().into()
 }

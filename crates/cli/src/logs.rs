@@ -7,7 +7,7 @@ use tracing::Level;
 /// How to log.
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Logs and lifetime")]
-pub(crate) struct LogArgs {
+pub struct LogArgs {
     /// One line an event, for people or for a log collector
     #[arg(long, env = "EMBANK_LOG_FORMAT", global = true, default_value = "text", value_name = "FORMAT")]
     log_format: Format,
@@ -24,7 +24,7 @@ enum Format {
 
 impl LogArgs {
     /// Starts logging, unless this process already has.
-    pub(crate) fn start(self) {
+    pub fn start(self) {
         // A log on a full disk must not take the node down, and reporting the failure would.
         let logs = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
         let logs = logs.with_max_level(self.log_level).with_target(false);
@@ -35,7 +35,7 @@ impl LogArgs {
     }
 
     /// Tells of the error that ended a command.
-    pub(crate) fn report(self, error: &anyhow::Error) {
+    pub fn report(self, error: &anyhow::Error) {
         match self.log_format {
             Format::Text => drop(writeln!(std::io::stderr(), "error: {error:#}")),
             Format::Json => tracing::error!("{error:#}"),
@@ -43,7 +43,7 @@ impl LogArgs {
     }
 
     /// The flags that make a child process log in the same way.
-    pub(crate) fn flags(self) -> [String; 2] {
+    pub fn flags(self) -> [String; 2] {
         let format = if matches!(self.log_format, Format::Json) { "json" } else { "text" };
         [format!("--log-format={format}"), format!("--log-level={}", self.log_level)]
     }

@@ -4,7 +4,6 @@
 //! errors, and lets go of the GIL for anything that computes or waits.
 
 mod batch;
-mod bench;
 mod checkpoints;
 mod client;
 mod config;
@@ -39,7 +38,6 @@ mod _native {
     #[pymodule_export]
     use crate::{
         batch::Batch,
-        bench::{Stream, work_in_bench},
         checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
         config::defaults,

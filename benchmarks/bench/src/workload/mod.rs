@@ -24,7 +24,6 @@ use crate::rng::Rng;
 
 /// The generated workloads. The aliases keep the commands in old journal entries working.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
 pub enum Kind {
     /// 26 ids a sample from one Zipf(1.02) over 200 million rows
     Standin,

@@ -1,47 +1,25 @@
-//! The benchmark's workloads, and its worker loop for peers that are written in Python.
+//! The benchmark's worker loop, for peers that are written in Python.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use embank_bench::workload::{self, Reader, Workload};
 use embank_bench::{Counters, Store};
 use embank_link::Security;
 use embank_rows::Batch;
 use numpy::ndarray::ArrayView1;
 use numpy::{PyArray1, PyReadonlyArray1};
-use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 
-type Taken<'py> = (Bound<'py, PyArray1<u64>>, Bound<'py, PyArray1<f32>>, usize);
-
-#[pyclass(module = "embank._native")]
-pub(crate) struct Stream(Box<dyn workload::Stream>);
-
-#[pymethods]
-impl Stream {
-    #[new]
-    fn new(name: &str, seed: u64, worker: Option<u32>) -> PyResult<Self> {
-        let kind =
-            serde_json::from_value(name.into()).map_err(|error| PyValueError::new_err(error.to_string()))?;
-        let workload = Workload { kind: Some(kind), seed, ..Workload::default() };
-        workload.open(worker.map_or(Reader::HeldOut, Reader::Worker)).map(Self).map_err(raised)
-    }
-
-    /// Flat ids, labels, and the ids in a sample.
-    fn take<'py>(&mut self, py: Python<'py>, count: usize, clock: u64) -> PyResult<Taken<'py>> {
-        let samples = py.detach(|| self.0.take(count, clock)).map_err(raised)?;
-        Ok((PyArray1::from_vec(py, samples.ids), PyArray1::from_vec(py, samples.labels), samples.width))
-    }
-}
+use crate::to_python;
 
 /// Joins a benchmark run as a worker, with the store that `open(address, index, spec_json)` returns.
 #[pyfunction]
-pub(crate) fn work_in_bench(collector: &str, open: &Bound<'_, PyAny>) -> PyResult<()> {
+pub(crate) fn run_worker(collector: &str, open: &Bound<'_, PyAny>) -> PyResult<()> {
     let open = |job: &embank_bench::Job, index| {
         let store = open.call1((&job.address, index, serde_json::to_string(&job.spec())?))?;
         Ok(PeerStore { store, values: None })
     };
-    embank_bench::work(collector, &Security::default(), open).map_err(raised)
+    embank_bench::work(collector, &Security::default(), open).map_err(to_python)
 }
 
 struct PeerStore<'py> {
@@ -82,8 +60,4 @@ impl Store for PeerStore<'_> {
     fn counters(&self) -> Result<Counters> {
         Ok(self.store.getattr("counters")?.extract()?)
     }
-}
-
-fn raised(error: anyhow::Error) -> PyErr {
-    PyRuntimeError::new_err(format!("{error:#}"))
 }

@@ -46,7 +46,8 @@ struct Args {
     /// Have the rows pass through this process
     #[arg(long)]
     relay: bool,
-    #[arg(long, default_value = env!("CARGO_BIN_EXE_embank"))]
+    /// The `embank` command
+    #[arg(long, default_value = "embank")]
     embank: PathBuf,
     /// Cargo passes this
     #[arg(long, hide = true)]

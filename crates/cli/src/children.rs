@@ -1,4 +1,4 @@
-//! The nodes that `embank up` runs.
+//! Servers and coordinators as child processes, for `embank up` and for the benchmark.
 //!
 //! Each reads a pipe whose other end only this process holds, so all stop when it ends, even by SIGKILL.
 
@@ -9,6 +9,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use embank_link::SecurityArgs;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdin, Command};
@@ -21,21 +22,34 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Part of a command line.
 #[derive(Default)]
-pub(super) struct Flags(pub Vec<OsString>);
+pub struct Flags(pub Vec<OsString>);
 
 impl Flags {
+    /// Adds `--name value`.
     pub fn with(self, name: &str, value: impl AsRef<OsStr>) -> Flags {
         self.with_any(name, [value])
     }
 
+    /// Adds `--name value` for each of the values, of which there may be none.
     pub fn with_any(mut self, name: &str, values: impl IntoIterator<Item: AsRef<OsStr>>) -> Flags {
         self.0
             .extend(values.into_iter().flat_map(|value| [format!("--{name}").into(), value.as_ref().into()]));
         self
     }
+
+    /// Passes on this process's security flags. Tokens that are in the environment reach a child that way.
+    pub fn with_security(mut self, security: &SecurityArgs) -> Flags {
+        self.0.extend(security.insecure.then(|| "--insecure".into()));
+        self.with_any("token-file", &security.token_file)
+            .with_any("worker-token-file", &security.worker_token_file)
+            .with_any("tls-ca", &security.tls_ca)
+            .with_any("tls-cert", &security.tls_cert)
+            .with_any("tls-key", &security.tls_key)
+    }
 }
 
-pub(super) struct Children {
+/// Running nodes, each with a log file. The methods need a Tokio runtime.
+pub struct Children {
     respawn: Respawn,
     logs: PathBuf,
     common: Flags,
@@ -43,7 +57,7 @@ pub(super) struct Children {
 }
 
 struct Child {
-    command: &'static str,
+    role: &'static str,
     name: String,
     log: PathBuf,
     process: tokio::process::Child,
@@ -51,17 +65,33 @@ struct Child {
 }
 
 impl Children {
+    /// Every node will get the `common` flags, and a log in the folder `logs`.
     pub fn new(respawn: &Respawn, logs: PathBuf, common: Flags) -> Result<Children> {
         std::fs::create_dir_all(&logs).with_context(|| format!("cannot create {}", logs.display()))?;
         Ok(Children { respawn: respawn.clone(), logs, common, running: Vec::new() })
     }
 
-    pub fn spawn(&mut self, command: &'static str, name: &str, flags: Flags) -> Result<()> {
+    /// The command that runs a node in the given role: `server` or `coordinator`.
+    pub fn command(&self, role: &str, flags: Flags) -> std::process::Command {
+        let mut command = self.respawn.command();
+        command.args([role, "--until-stdin-closes"]).args(flags.0.iter().chain(&self.common.0));
+        command
+    }
+
+    /// Starts a node.
+    pub fn spawn(&mut self, role: &'static str, name: &str, flags: Flags) -> Result<()> {
+        self.spawn_command(role, name, self.command(role, flags))
+    }
+
+    /// Starts any command that acts like a node: it prints `ready ADDRESS`, and stops when its input ends.
+    pub fn spawn_command(
+        &mut self,
+        role: &'static str,
+        name: &str,
+        command: std::process::Command,
+    ) -> Result<()> {
         let log = self.logs.join(format!("{name}.log"));
-        let mut process = Command::new(&self.respawn.program)
-            .args(&self.respawn.args)
-            .args([command, "--until-stdin-closes"])
-            .args(flags.0.iter().chain(&self.common.0))
+        let mut process = Command::from(command)
             .env_remove("EMBANK_METRICS_LISTEN")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
@@ -72,7 +102,7 @@ impl Children {
             .spawn()
             .with_context(|| format!("cannot start {name}"))?;
         let stdin = process.stdin.take();
-        self.running.push(Child { command, name: name.into(), log, process, stdin });
+        self.running.push(Child { role, name: name.into(), log, process, stdin });
         Ok(())
     }
 
@@ -91,12 +121,9 @@ impl Children {
         Ok(addresses)
     }
 
-    pub fn has(&self, pid: u32) -> bool {
-        self.running.iter().any(|child| child.process.id() == Some(pid))
-    }
-
-    pub fn count(&self, command: &str) -> usize {
-        self.running.iter().filter(|child| child.command == command).count()
+    /// The process ids of the nodes in one role, in the order in which they were started.
+    pub fn pids(&self, role: &str) -> impl Iterator<Item = u32> {
+        self.running.iter().filter(move |child| child.role == role).filter_map(|child| child.process.id())
     }
 
     /// Reaps a node that has ended, and says how it did.
@@ -107,7 +134,7 @@ impl Children {
     }
 
     /// Stops all at once, so that the coordinators do not begin to replace the servers.
-    pub async fn stop(mut self) {
+    pub async fn stop(&mut self) {
         for child in &mut self.running {
             child.stdin.take();
             if let Some(pid) = child.process.id().and_then(|pid| Pid::from_raw(pid as i32)) {

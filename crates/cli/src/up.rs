@@ -1,7 +1,5 @@
 //! `embank up`: a whole cluster on this machine, as child processes.
 
-mod child;
-
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -12,8 +10,8 @@ use embank_link::SecurityArgs;
 use embank_node::{LockedDir, RunState, RunStateReceiver, run_state_reaches};
 use embank_wire::status::{ShardCondition, Status};
 
-use self::child::{Children, Flags};
 use crate::Respawn;
+use crate::children::{Children, Flags};
 use crate::flags::{EtcdArgs, NewClusterArgs};
 use crate::logs::LogArgs;
 use crate::server::ResourceArgs;
@@ -174,25 +172,23 @@ impl Args {
             .with_any("etcd-key", &etcd.etcd_key)
     }
 
-    /// Tokens that are in the environment reach the children that way.
     fn common_flags(&self, logs: LogArgs) -> Flags {
-        let security = &self.security;
-        let switches = logs.flags().into_iter().chain(security.insecure.then(|| "--insecure".into()));
-        Flags(switches.map(OsString::from).collect())
+        Flags(logs.flags().map(OsString::from).into())
             .with_any("advertise", &self.advertise)
-            .with_any("token-file", &security.token_file)
-            .with_any("worker-token-file", &security.worker_token_file)
-            .with_any("tls-ca", &security.tls_ca)
-            .with_any("tls-cert", &security.tls_cert)
-            .with_any("tls-key", &security.tls_key)
+            .with_security(&self.security)
     }
 }
 
 /// The map of an earlier run shows healthy shards too, until this run's servers have replaced that run's.
 fn is_serving(status: &Status, children: &Children) -> bool {
-    let ours = || status.servers.iter().filter(|server| server.usage.is_some() && children.has(server.pid));
+    let ours = || {
+        status
+            .servers
+            .iter()
+            .filter(|server| server.usage.is_some() && children.pids("server").any(|pid| pid == server.pid))
+    };
     let is_ours = |id| ours().any(|server| server.id == id);
-    ours().count() == children.count("server")
+    ours().count() == children.pids("server").count()
         && status
             .shards
             .iter()

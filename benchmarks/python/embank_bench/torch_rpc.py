@@ -19,7 +19,7 @@ import numpy.typing as npt
 import torch
 from torch.distributed import rpc
 
-from embank import _native
+from embank_bench import _native
 
 ROWS_ON_A_SERVER = 1 << 22
 STEPS_OF_PUSHES_IN_FLIGHT = 2
@@ -154,12 +154,12 @@ def _join(address: str, *, server: int | None = None, worker: int = 0) -> list[s
 def main(role: str, address: str, index: str = "0") -> None:
     """Runs as ``server ADDRESS INDEX`` until standard input ends, or as ``worker COLLECTOR``."""
     if role == "server":
-        print("starting", flush=True)
+        print("ready", address, flush=True)
         _join(address, server=int(index))
         sys.stdin.read()
-        print("applied", _shard[0].applied, flush=True)
+        print(_shard[0].applied, file=sys.stderr, flush=True)
     else:
-        _native.work_in_bench(address, Client)
+        _native.run_worker(address, Client)
     # A graceful shutdown would wait for every process in the group.
     os._exit(0)
 

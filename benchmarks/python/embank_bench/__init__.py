@@ -1,0 +1,1 @@
+"""The program behind `embank bench`, its generated workloads, and the PyTorch RPC peer."""

@@ -1,0 +1,13 @@
+from collections.abc import Callable
+from typing import final
+
+import numpy as np
+from numpy.typing import NDArray
+
+@final
+class Stream:
+    def __new__(cls, name: str, seed: int, worker: int | None) -> Stream: ...
+    def take(self, count: int, clock: int) -> tuple[NDArray[np.uint64], NDArray[np.float32], int]: ...
+
+def run_worker(collector: str, open: Callable[[str, int, str], object]) -> None: ...
+def run_command(args: list[str], program: str, leading: list[str]) -> int: ...
