@@ -2,7 +2,7 @@
 
 The main job first ran whole at **`ac215cc`**: `make demo` trained a click model from PyTorch on a replicated
 cluster, and `embank bench` ran all its workloads. Nothing had been profiled. Later speed is measured against that
-commit, with these two commands, which work unchanged there and here:
+commit, with these two commands, which work there too if you write `criteo`, its name then, for `clicks`:
 
     embank bench --workload clicks --servers 4 --workers 16 --link-mbit 500 --wire int8 \
         --steps 1000 --warmup 50% --heldout 1k --data /dev/shm
