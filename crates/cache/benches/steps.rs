@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use embank_cache::{Cache, CacheConfig};
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
-use embank_shard::{LogEntry, Outcome, Shard};
+use embank_shard::{LogEntry, Shard};
 use embank_staleness::Staleness;
 use embank_wire::{Catalog, ReplyBody, RequestBody, TableInfo, Time};
 
@@ -49,7 +49,7 @@ fn measure(name: &str, config: CacheConfig) {
         Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };
     let mut shards: Vec<_> =
         (0..SHARDS).map(|id| Shard::new(embank_shard::ShardConfig::new(ShardId(id), SHARDS, 0))).collect();
-    shards.iter_mut().for_each(|shard| drop(commit(shard, LogEntry::Catalog(catalog.clone()))));
+    shards.iter_mut().for_each(|shard| commit(shard, LogEntry::Catalog(catalog.clone())));
     let worker = |seed| (Cache::new(&table, SHARDS, config, seed).unwrap(), draw(seed));
     let mut workers: Vec<_> = (0..WORKERS).map(worker).collect();
 
@@ -83,24 +83,23 @@ fn measure(name: &str, config: CacheConfig) {
 fn exchange(now: Time, cache: &mut Cache, shards: &mut [Shard], spent: &mut Duration) {
     while let Some((id, ask)) = timed(spent, || cache.poll_request(now)) {
         let (shard, table) = (&mut shards[id.0 as usize], TableId(1));
+        let subject = ask.subject();
+        let mut write = |entry| {
+            commit(shard, entry);
+            shard.reply(Default::default(), subject, shard.applied()).unwrap()
+        };
         let answer = match ask {
+            RequestBody::Open(_) => write(LogEntry::Open { table }),
+            RequestBody::Push(push) => write(LogEntry::Push { table, push }),
             RequestBody::Read(read) => ReplyBody::Rows(shard.read(table, &read).unwrap()),
-            RequestBody::Open(id) => match commit(shard, LogEntry::Open { table }) {
-                Outcome::Opened { writer } => ReplyBody::Opened { id, writer },
-                outcome => panic!("{outcome:?}"),
-            },
-            RequestBody::Push(push) => match commit(shard, LogEntry::Push { table, push }) {
-                Outcome::Acknowledged { writer, applied } => ReplyBody::Acknowledged { writer, applied },
-                outcome => panic!("{outcome:?}"),
-            },
             RequestBody::Close(_) => continue,
         };
         timed(spent, || cache.handle_reply(now, id, answer));
     }
 }
 
-fn commit(shard: &mut Shard, entry: LogEntry) -> Outcome {
-    shard.apply(shard.applied().next(), &entry).outcome
+fn commit(shard: &mut Shard, entry: LogEntry) {
+    shard.apply(shard.applied().next(), &entry);
 }
 
 fn timed<T>(spent: &mut Duration, call: impl FnOnce() -> T) -> T {

@@ -280,6 +280,46 @@ impl ClusterMap {
         pair.backup.is_none_or(|backup| self.are_apart(pair.primary.server, backup.server))
     }
 
+    /// Panics if the map contradicts itself.
+    pub fn check_invariants(&self) {
+        assert_eq!(self.shards.len(), self.settings.shards as usize, "every shard has a placement");
+        assert!(
+            self.retired.iter().all(|it| !self.servers.contains_key(&it.server)),
+            "a retired server is gone"
+        );
+        let tables = self.catalog.tables.iter().map(|table| table.id);
+        assert!(tables.clone().is_sorted_by(|one, next| one < next), "tables are listed once, by id");
+        assert!(tables.max() <= Some(self.catalog.last_table), "no table's id is given out again");
+        for (shard, placement) in self.placements() {
+            let Placement { active, forming, learner, fully_replicated, from_scratch } = *placement;
+            for pair in active.iter().chain(&forming) {
+                assert!(
+                    pair.members().all(|it| self.servers.contains_key(&it.server)),
+                    "shard {shard}'s holders are known"
+                );
+                assert_ne!(
+                    pair.backup.map(|it| it.server),
+                    Some(pair.primary.server),
+                    "shard {shard} has two servers"
+                );
+                assert!(pair.backup.is_some() || self.settings.min_copies < 2, "shard {shard} has a backup");
+            }
+            match forming {
+                Some(forming) => {
+                    assert!(
+                        active.is_none_or(|active| active.epoch < forming.epoch),
+                        "shard {shard}'s epochs rise"
+                    );
+                    assert!(
+                        learner.is_none() && !fully_replicated,
+                        "shard {shard} does nothing else while it forms"
+                    );
+                }
+                None => assert!(!from_scratch, "only a forming primary starts shard {shard} from scratch"),
+            }
+        }
+    }
+
     /// Whether two servers are on different machines.
     pub(crate) fn are_apart(&self, one: ServerId, other: ServerId) -> bool {
         let machine = |id| self.servers.get(&id).map(|entry| &entry.contact.machine);

@@ -331,6 +331,22 @@ impl Replica {
         self.core.state.shard_mut()
     }
 
+    /// Panics if the replica contradicts itself. It reads every row, so it is for tests and simulations.
+    pub fn check_invariants(&self) {
+        let core = &self.core;
+        core.log.check_invariants();
+        core.state.check_invariants(&core.log);
+        match &self.role {
+            Role::Idle => {}
+            Role::Follower(follower) => assert_eq!(follower.epoch, self.epoch, "no older epoch is followed"),
+            Role::Primary(primary, service) => {
+                assert_eq!(primary.epoch, self.epoch, "no older epoch is led");
+                primary.check_invariants(core);
+                service.check_invariants(core);
+            }
+        }
+    }
+
     /// The memory that the rows take, those still arriving included.
     pub fn memory_bytes(&self) -> u64 {
         self.core.state.memory_bytes()

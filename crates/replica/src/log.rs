@@ -179,6 +179,16 @@ impl Log {
         }
     }
 
+    pub fn check_invariants(&self) {
+        let marks = [self.base(), self.anchor, self.committed, self.tip()];
+        assert!(marks.is_sorted(), "the log's base, anchor, commit and tip are in order: {marks:?}");
+        assert!(self.saved <= self.tip(), "only logged entries are saved");
+        let mut newest_first = self.recent.iter().rev().zip((0..=self.tip().0).rev());
+        assert!(newest_first.all(|(record, index)| record.index.0 == index), "recent entries end at the tip");
+        assert_eq!(self.recent_bytes, self.recent.iter().map(record_bytes).sum::<usize>());
+        assert!(self.unwritten <= self.recent.len(), "an entry stays in memory until the disk has it");
+    }
+
     /// Drops from memory the entries up to `unneeded`, and more if they exceed `max_bytes`.
     pub fn evict(&mut self, unneeded: LogIndex, max_bytes: usize) {
         while self.recent.len() > self.unwritten

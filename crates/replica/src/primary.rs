@@ -177,6 +177,12 @@ impl Primary {
         (status(is_stalled, self.is_caught_up(core)), learner)
     }
 
+    pub fn check_invariants(&self, core: &Core) {
+        self.backup.iter().chain(&self.learner).for_each(|progress| progress.check_invariants(core));
+        let has_begun = core.log.outline.tip.epoch == self.epoch;
+        assert_eq!(has_begun, self.start.is_some(), "only this primary logs in its epoch");
+    }
+
     /// Whether both holders have saved the epoch's first entry.
     fn is_caught_up(&self, core: &Core) -> bool {
         let saved = self.backup.iter().map(|backup| backup.saved).fold(core.log.saved, LogIndex::min);

@@ -182,6 +182,14 @@ impl Progress {
         core.out.send(self.member.server, self.epoch, message);
     }
 
+    pub fn check_invariants(&self, core: &Core) {
+        assert!(self.saved <= core.log.tip(), "a follower's log is a prefix of the primary's");
+        if let Phase::Streaming { sent, in_flight, in_flight_bytes } = &self.phase {
+            assert!(*sent <= core.log.tip(), "only logged entries are sent");
+            assert_eq!(*in_flight_bytes, in_flight.iter().map(|(_, bytes)| bytes).sum::<usize>());
+        }
+    }
+
     /// The last entry sent, unless it is being probed.
     pub fn sent(&self) -> Option<LogIndex> {
         if let Phase::Streaming { sent, .. } = self.phase { Some(sent) } else { None }

@@ -83,6 +83,10 @@ impl WriteQueue {
         Some(write)
     }
 
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.writes.values().map(|write| write.bytes).sum::<usize>());
+    }
+
     fn next(&self) -> Option<(WriterId, u64)> {
         let first = *self.writes.keys().next()?;
         let mut later = self.writes.range((Bound::Excluded((self.last_turn, CLOSE)), Bound::Unbounded));

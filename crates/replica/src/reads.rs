@@ -75,6 +75,11 @@ impl Reads {
         }
     }
 
+    pub fn check_invariants(&self) {
+        assert_eq!(self.held_bytes, self.held.iter().map(|read| read.bytes).sum::<usize>());
+        assert!(self.held.iter().map(|read| read.number).is_sorted(), "reads are held in order of arrival");
+    }
+
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.held.iter().map(|read| read.caller)
     }

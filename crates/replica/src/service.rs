@@ -102,6 +102,11 @@ impl WorkerService {
         self.reads.unconfirmed
     }
 
+    pub fn check_invariants(&self, core: &Core) {
+        self.writes.check_invariants(core);
+        self.reads.check_invariants();
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.writes.held.bytes + self.reads.held_bytes
     }

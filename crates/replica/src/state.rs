@@ -171,7 +171,7 @@ impl AppliedState {
             bytes += record_bytes(&record);
             let entry =
                 LogEntry::decode(&record.payload).expect("a committed entry was encoded by a primary");
-            let Some(digest) = shard.apply(index, &entry).digest else { continue };
+            let Some(digest) = shard.apply(index, &entry) else { continue };
             self.digest = Some((index, digest));
             while let Some(expected) = self.expected.pop_front_if(|expected| expected.0 <= index) {
                 out.stats.digests_compared += u64::from(expected.0 == index);
@@ -316,6 +316,16 @@ impl AppliedState {
             }
             // A damaged segment, or no room for a copy. The log is still good, and must be kept.
             _ => self.discard(out),
+        }
+    }
+
+    pub fn check_invariants(&self, log: &Log) {
+        assert!(self.stale <= self.outstanding, "only unanswered commands are given up on");
+        if let Some(shard) = self.shard() {
+            assert!(shard.applied() <= log.committed, "only committed entries are applied");
+            assert!(log.base() <= self.segment, "the log reaches back to the segment, for a restart");
+            assert!(self.segment <= shard.applied(), "a segment holds only what was applied");
+            shard.check_invariants();
         }
     }
 

@@ -6,9 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embank_planted::planted;
-use embank_shard::{LogEntry, Shard, WriterState};
-use embank_wire::{LogIndex, Refusal, ReplyBody, Sequence, Subject, Time, WriterId};
+use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
+use embank_wire::{LogIndex, Refusal, Sequence, Time, WriterId};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
@@ -117,13 +116,9 @@ impl Writes {
                 let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
                     return Ok(Admission::Reply);
                 };
-                let is_repeat = push.sequence <= writer.logged;
-                planted!(Bug::NoDedup, let is_repeat = false);
                 if writer.is_closing {
                     return Ok(Admission::Wait);
-                } else if push.sequence > writer.logged.next() {
-                    return Err(Refusal::Gap);
-                } else if is_repeat {
+                } else if is_repeated_push(push.sequence, writer.logged)? {
                     core.out.stats.duplicates += 1;
                     return Ok(if push.sequence <= applied { Admission::Reply } else { Admission::Wait });
                 }
@@ -222,6 +217,13 @@ impl Writes {
         }
     }
 
+    pub fn check_invariants(&self, core: &Core) {
+        self.held.check_invariants();
+        assert_eq!(self.waiting_bytes, self.waiting.iter().map(|waiter| waiter.bytes).sum::<usize>());
+        let indices = self.waiting.iter().map(|waiter| waiter.index);
+        assert!(indices.chain([core.log.tip()]).is_sorted(), "callers wait for logged entries, in order");
+    }
+
     pub fn into_callers(mut self) -> impl Iterator<Item = Caller> {
         let held = std::iter::from_fn(move || self.held.pop()).map(|write| write.caller);
         self.waiting.into_iter().map(|waiter| waiter.caller).chain(held)
@@ -240,20 +242,7 @@ fn answer(caller: Caller, index: LogIndex, core: &mut Core) {
         Caller::Operator { ticket } => return core.out.push(Output::Submitted(ticket, Ok(()))),
     };
     let Some(shard) = core.state.shard() else { return caller.refuse(Refusal::Busy, &mut core.out) };
-    let writer = match subject {
-        Subject::Push(writer, _) | Subject::Close(writer) => writer,
-        Subject::Open(_) | Subject::Read(_) => WriterId(index.0),
-    };
-    let answer = shard.check_history(history).and_then(|()| match (subject, shard.writer(writer)) {
-        (Subject::Open(_), WriterState::Unknown) => Err(Refusal::Busy),
-        (Subject::Open(id), _) => Ok(ReplyBody::Opened { id, writer }),
-        (_, WriterState::Open { applied }) => Ok(ReplyBody::Acknowledged { writer, applied }),
-        (_, WriterState::Closed { applied }) => Ok(ReplyBody::Closed { writer, applied }),
-        // It was opened by a later primary: we have been deposed and do not know it yet.
-        (_, WriterState::Unknown) if writer.0 > shard.applied().0 => Err(Refusal::NotPrimary),
-        (_, WriterState::Unknown) => Err(Refusal::UnknownWriter),
-    });
-    match answer {
+    match shard.reply(history, subject, index) {
         Ok(answer) => caller.answer(answer, &mut core.out),
         Err(refusal) => caller.refuse(refusal, &mut core.out),
     }

@@ -1,8 +1,8 @@
-//! What the log holds, and what applying it comes to.
+//! The entries that a shard's log holds.
 
 use bytes::Bytes;
 use embank_rows::TableId;
-use embank_wire::{Catalog, Malformed, Push, Refusal, Sequence, WriterId, frame};
+use embank_wire::{Catalog, Malformed, Push, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
@@ -46,30 +46,4 @@ impl LogEntry {
     pub fn decode(payload: &Bytes) -> Result<Self, Malformed> {
         frame::deserialize_shared(payload)
     }
-}
-
-/// The result of applying one entry.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Applied {
-    /// What to tell whoever asked for it.
-    pub outcome: Outcome,
-    /// For a sample of pushes, a checksum of the rows as the push left them. Replicas that both have one
-    /// for an index must have the same.
-    pub digest: Option<u64>,
-}
-
-/// What an entry came to.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum Outcome {
-    /// It was applied, and concerns no writer.
-    Done,
-    /// The writer may push.
-    Opened { writer: WriterId },
-    /// The writer's pushes up to `applied` are applied, once each.
-    Acknowledged { writer: WriterId, applied: Sequence },
-    /// The writer's pushes up to `applied` are applied, and no later one ever will be.
-    Closed { writer: WriterId, applied: Sequence },
-    /// It changed nothing.
-    Refused(Refusal),
 }

@@ -68,6 +68,16 @@ impl FeedRing {
             as u64
     }
 
+    pub fn check_invariants(&self, newest: LogIndex) {
+        assert!(self.ids.len() <= self.max_ids, "the feed is bounded");
+        assert_eq!(self.offset_of(0), 0, "every id in the feed belongs to an entry");
+        let indices = self.entries.iter().map(|&(index, _)| index);
+        assert!(
+            [self.complete_after].into_iter().chain(indices).chain([newest]).is_sorted(),
+            "the feed is in log order"
+        );
+    }
+
     fn total(&self) -> u64 {
         self.forgotten + self.ids.len() as u64
     }

@@ -2,20 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use embank_planted::planted;
 use embank_rows::{Format, RowId, TableId, Version, check_lr, mix};
 use embank_store::{RowStore, Slot};
 use embank_wire::{
-    Catalog, Feed, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, Rows, Sequence, WriterId, frame,
+    Catalog, Feed, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence,
+    Subject, WriterId, frame,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
 use crate::config::ShardConfig;
 use crate::copy_on_write::Snapshots;
-use crate::entry::{Applied, LogEntry, Outcome};
+use crate::entry::LogEntry;
 use crate::table::{ApplyContext, ShardTable};
-use crate::writers::{WriterState, Writers};
+use crate::writers::{WriterState, Writers, is_repeated_push};
 
 /// One push in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
 const DIGEST_ONE_IN: u64 = 32;
@@ -132,32 +132,52 @@ impl Shard {
     }
 
     /// Applies the next committed entry, which passed [`Self::check`] on the primary that logged it.
-    pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) -> Applied {
+    ///
+    /// For a sample of pushes it returns a checksum of the rows as the push left them. Replicas that both have
+    /// one for an index must have the same.
+    pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) -> Option<u64> {
         assert_eq!(index, self.applied.next(), "entries are applied in order");
         self.applied = index;
         let at = ApplyContext { index, is_replay: index <= self.consistent_at };
-        let mut digest = None;
-        let outcome = match entry {
-            LogEntry::Epoch => Ok(Outcome::Done),
-            LogEntry::Catalog(catalog) => {
-                self.adopt(catalog);
-                Ok(Outcome::Done)
-            }
+        // An entry that an earlier one has made invalid since it was logged changes nothing.
+        match entry {
+            LogEntry::Epoch => {}
+            LogEntry::Catalog(catalog) => self.adopt(catalog),
             LogEntry::Open { table } => {
-                let known = self.table(*table).map(drop);
-                known.and_then(|()| self.writers.open(index, *table)).map(|writer| Outcome::Opened { writer })
+                if self.table(*table).is_ok() {
+                    self.writers.open(index, *table);
+                }
             }
             LogEntry::Push { table, push } => {
-                let outcome = self.push(at, *table, push);
+                self.push(at, *table, push);
                 if !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN) {
-                    digest = self.tables.get(table).map(|table| table.digest(push.rows.ids()));
+                    return self.tables.get(table).map(|table| table.digest(push.rows.ids()));
                 }
-                outcome
             }
             LogEntry::Close { writer } => self.close(*writer),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
+        }
+        None
+    }
+
+    /// The reply to a worker's open, push or close, once its entry at `index` is applied or if it needs none.
+    ///
+    /// The reply is read from the applied state, so it is a committed fact, and a retry gets the same one.
+    pub fn reply(&self, history: History, subject: Subject, index: LogIndex) -> Result<ReplyBody, Refusal> {
+        self.check_history(history)?;
+        let writer = match subject {
+            Subject::Push(writer, _) | Subject::Close(writer) => writer,
+            Subject::Open(_) | Subject::Read(_) => WriterId(index.0),
         };
-        Applied { outcome: outcome.unwrap_or_else(Outcome::Refused), digest }
+        match (subject, self.writer(writer)) {
+            (Subject::Open(_), WriterState::Unknown) => Err(Refusal::Busy),
+            (Subject::Open(id), _) => Ok(ReplyBody::Opened { id, writer }),
+            (_, WriterState::Open { applied }) => Ok(ReplyBody::Acknowledged { writer, applied }),
+            (_, WriterState::Closed { applied }) => Ok(ReplyBody::Closed { writer, applied }),
+            // A later primary opened it: this replica has been deposed and does not know it yet.
+            (_, WriterState::Unknown) if writer.0 > self.applied.0 => Err(Refusal::NotPrimary),
+            (_, WriterState::Unknown) => Err(Refusal::UnknownWriter),
+        }
     }
 
     /// Answers a read at the last entry applied. Holding it for `after` and `confirm` is the caller's job.
@@ -192,6 +212,16 @@ impl Shard {
             let ids = (0..table.rows.count()).map(|slot| table.rows.row(Slot(slot)).header.id);
             mix(hash ^ table.digest(ids))
         })
+    }
+
+    /// Panics if the state contradicts itself. It reads every row, so it is for tests and simulations.
+    pub fn check_invariants(&self) {
+        let listed = self.catalog.tables.iter().map(|table| &table.id);
+        assert!(listed.eq(self.tables.keys()), "a shard has exactly the catalog's tables");
+        self.writers.check_invariants(self.applied, self.config.tombstones);
+        for table in self.tables.values() {
+            table.check_invariants(self.applied.max(self.consistent_at));
+        }
     }
 
     /// Makes the tables match `catalog`, if it is newer than ours.
@@ -269,16 +299,11 @@ impl Shard {
         }
     }
 
-    fn push(&mut self, at: ApplyContext, id: TableId, push: &Push) -> Result<Outcome, Refusal> {
-        let Some(writer) = self.writers.get_mut(push.writer) else { return self.close(push.writer) };
-        let table = self.tables.get_mut(&id).ok_or(Refusal::Dropped)?;
-        let is_repeat = push.sequence <= writer.applied;
-        planted!(Bug::NoDedup, let is_repeat = false);
-        if is_repeat {
-            return Ok(Outcome::Acknowledged { writer: push.writer, applied: writer.applied });
-        }
-        if push.sequence > writer.applied.next() {
-            return Err(Refusal::Gap);
+    fn push(&mut self, at: ApplyContext, id: TableId, push: &Push) {
+        let Some(writer) = self.writers.get_mut(push.writer) else { return };
+        let Some(table) = self.tables.get_mut(&id) else { return };
+        if is_repeated_push(push.sequence, writer.applied) != Ok(false) {
+            return;
         }
         table.push_stats.worker_stats.pushes += 1;
         (writer.applied, writer.last_push) =
@@ -288,10 +313,9 @@ impl Shard {
             self.writers.count(id, table.staleness.tuning.idle_rounds, &mut table.push_stats.worker_stats);
         }
         self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
-        Ok(Outcome::Acknowledged { writer: push.writer, applied })
     }
 
-    fn close(&mut self, id: WriterId) -> Result<Outcome, Refusal> {
+    fn close(&mut self, id: WriterId) {
         if let Some(writer) = self.writers.close(id, self.config.tombstones)
             && let Some(table) = self.tables.get_mut(&writer.table)
         {
@@ -301,16 +325,14 @@ impl Shard {
                 &mut table.push_stats.worker_stats,
             );
         }
-        match self.writer(id) {
-            WriterState::Closed { applied } => Ok(Outcome::Closed { writer: id, applied }),
-            _ => Err(self.writers.refuse_unknown(id)),
-        }
     }
 
-    fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) -> Result<Outcome, Refusal> {
-        self.listed(id, true)?;
-        let table = self.tables.get_mut(&id).expect("a listed table exists");
-        table.load(rows, Some(at)).map(|()| Outcome::Done).map_err(invalid)
+    fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) {
+        if self.listed(id, true).is_ok() {
+            let table = self.tables.get_mut(&id).expect("a listed table exists");
+            // A malformed block fails before it changes a row, and in the same way on every replica.
+            let _ = table.load(rows, Some(at));
+        }
     }
 }
 

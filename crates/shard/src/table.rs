@@ -200,6 +200,19 @@ impl ShardTable {
         })
     }
 
+    /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
+    pub fn check_invariants(&self, newest: LogIndex) {
+        let mut versions = 0u64;
+        for slot in (0..self.rows.count()).map(Slot) {
+            let RowHeader { id, version, changed_at, .. } = *self.rows.row(slot).header;
+            assert!(version > Version(0), "row {id} is stored, so it has had an update");
+            assert!(changed_at <= newest, "an applied entry last changed row {id}");
+            versions = versions.wrapping_add(version.0);
+        }
+        assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
+        self.feed.check_invariants(newest);
+    }
+
     /// Applies one gradient. Returns the row's version before, and its header after.
     #[inline]
     fn step(

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use embank_planted::planted;
 use embank_rows::TableId;
 use embank_staleness::WorkerStats;
 use embank_wire::{LogIndex, Refusal, Sequence, WriterId};
@@ -24,6 +25,15 @@ pub enum WriterState {
     Closed { applied: Sequence },
     /// It was never opened, or has been forgotten.
     Unknown,
+}
+
+/// Whether a writer whose latest push was `last` has sent push `sequence` before. A push that skips one is refused.
+pub fn is_repeated_push(sequence: Sequence, last: Sequence) -> Result<bool, Refusal> {
+    if sequence > last.next() {
+        return Err(Refusal::Gap);
+    }
+    planted!(Bug::NoDedup, return Ok(false));
+    Ok(sequence <= last)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,10 +86,27 @@ impl Writers {
         Ok(())
     }
 
-    pub fn open(&mut self, index: LogIndex, table: TableId) -> Result<WriterId, Refusal> {
-        self.check_capacity()?;
-        self.open.insert(WriterId(index.0), OpenWriter { table, applied: Sequence(0), last_push: 0 });
-        Ok(WriterId(index.0))
+    /// Opens the writer named by entry `index`, unless there are too many.
+    pub fn open(&mut self, index: LogIndex, table: TableId) {
+        if self.check_capacity().is_ok() {
+            self.open.insert(WriterId(index.0), OpenWriter { table, applied: Sequence(0), last_push: 0 });
+        }
+    }
+
+    pub fn check_invariants(&self, applied: LogIndex, max_tombstones: usize) {
+        for id in self.open.keys().chain(self.tombstones.keys()) {
+            assert!(
+                (self.history_began.0..=applied.0).contains(&id.0),
+                "an entry of this history opened writer {id}"
+            );
+        }
+        assert!(self.open.keys().all(|id| !self.tombstones.contains_key(id)), "a closed writer stays closed");
+        assert_eq!(
+            self.closing_order.len(),
+            self.tombstones.len(),
+            "every tombstone is forgotten in its turn"
+        );
+        assert!(self.tombstones.len() <= max_tombstones.max(1), "tombstones are bounded");
     }
 
     /// Closes a writer if it is open, and returns it.

@@ -20,7 +20,7 @@ pub(crate) struct Process {
     clock: Clock,
     /// `None` until the map has been loaded.
     pub core: Option<Coordinator>,
-    pub wishes: Vec<Change>,
+    pub changes: Vec<Change>,
     busy_until: Time,
     next_load: Time,
 }
@@ -32,7 +32,7 @@ impl Process {
             number,
             clock: Clock::new(env),
             core: None,
-            wishes: Vec::new(),
+            changes: Vec::new(),
             busy_until: Time(0),
             next_load: Time(0),
         }
@@ -78,8 +78,8 @@ impl Process {
 
     fn next_call(&mut self, now: Time, env: &mut Env) -> Option<Message> {
         let Some(core) = &mut self.core else { return Some(Message::Load) };
-        let wished = self.wishes.pop().and_then(|change| core.change(now, &change).ok().flatten());
-        let Some(next) = wished.or_else(|| core.decide(now)) else {
+        let requested = self.changes.pop().and_then(|change| core.change(now, &change).ok().flatten());
+        let Some(next) = requested.or_else(|| core.decide(now)) else {
             return (now >= self.next_load).then_some(Message::Load);
         };
         for (shard, placement) in
@@ -94,6 +94,7 @@ impl Process {
                 core.shard_reports(shard).iter().any(is_rowless).into(),
             );
         }
+        next.check_invariants();
         Some(Message::Swap(Arc::new(next)))
     }
 }

@@ -70,22 +70,22 @@ pub(crate) struct Env {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     origin: u64,
-    lr: f64,
+    rate: f64,
 }
 
 impl Clock {
     pub fn new(env: &mut Env) -> Self {
-        let lr = 1.0 + env.plan.drift * f64::from(env.rng.random_range(-1..=1));
-        Self { origin: env.rng.random_range(0..1 << 40), lr }
+        let rate = 1.0 + env.plan.drift * f64::from(env.rng.random_range(-1..=1));
+        Self { origin: env.rng.random_range(0..1 << 40), rate }
     }
 
     pub fn read(self, env: &Env) -> Time {
-        Time(self.origin + (env.now.0 as f64 * self.lr) as u64)
+        Time(self.origin + (env.now.0 as f64 * self.rate) as u64)
     }
 
     /// How long, in truth, until it reads `time`.
     pub fn until(self, time: Time, env: &Env) -> Duration {
-        (time - self.read(env)).div_f64(self.lr) + Duration::from_micros(20)
+        (time - self.read(env)).div_f64(self.rate) + Duration::from_micros(20)
     }
 }
 

@@ -46,7 +46,7 @@ pub enum Fault {
     /// Undoes [`Fault::Cut`].
     Mend(Vec<(Host, Host)>),
     /// Asks every coordinator for a change.
-    RequestBody(Change),
+    Change(Change),
 }
 
 /// How a server's process ends.

@@ -56,11 +56,11 @@ impl World {
             }
             Fault::Cut(links) => env.cuts.extend(links),
             Fault::Mend(links) => env.cuts.retain(|link| !links.contains(link)),
-            Fault::RequestBody(change) => {
+            Fault::Change(change) => {
                 self.coordinators
                     .iter_mut()
                     .flatten()
-                    .for_each(|process| process.wishes = vec![change.clone()]);
+                    .for_each(|process| process.changes = vec![change.clone()]);
             }
         }
     }

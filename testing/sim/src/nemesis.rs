@@ -189,7 +189,7 @@ fn resize(world: &mut World, victim: usize) {
         world.inject(Fault::Start(Host::Server(stopped)));
     }
     let server = world.id(victim);
-    let drain = |drained| Fault::RequestBody(Change::Drain { server, drained });
+    let drain = |drained| Fault::Change(Change::Drain { server, drained });
     for_a_while(world, drain(true), drain(false));
 }
 
@@ -198,5 +198,5 @@ fn change_tables(world: &mut World, _: usize) {
     let TableInfo { spec, staleness, .. } = world.map.catalog.tables[0];
     let name = "scratch".to_owned();
     let open = Change::OpenTable { name: name.clone(), spec, staleness };
-    for_a_while(world, Fault::RequestBody(open), Fault::RequestBody(Change::DropTable { name }));
+    for_a_while(world, Fault::Change(open), Fault::Change(Change::DropTable { name }));
 }

@@ -125,6 +125,11 @@ impl Server {
         }
     }
 
+    pub fn check_invariants(&self) {
+        let replicas = self.process.iter().flat_map(|process| process.replicas.values());
+        replicas.for_each(|hosted| hosted.replica.check_invariants());
+    }
+
     /// The disk as a backup tool would find it now.
     pub fn copy_disk(&mut self) -> Folders {
         let open = self.process.iter_mut().flat_map(|process| &mut process.replicas);

@@ -59,7 +59,7 @@ impl World {
 
         let deadline = self.now() + RECOVERY_TIMEOUT;
         let (mut revision, mut changed) = (0, self.now());
-        while !(self.is_consistent() && self.now() >= changed + QUIET_PERIOD) {
+        while !(self.is_at_rest() && self.now() >= changed + QUIET_PERIOD) {
             assert!(self.now() < deadline, "stuck: the cluster does not come to rest\n{}", self.describe());
             // A server may yet stop because it was asked to.
             for host in self.stopped_hosts() {
@@ -92,7 +92,7 @@ impl World {
                 "shard {shard} is given up though no disk was harmed\n{}",
                 self.describe()
             );
-            self.inject(Fault::RequestBody(Change::AcceptLoss { shard: ShardId(shard) }));
+            self.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(shard) }));
         }
     }
 
@@ -103,7 +103,7 @@ impl World {
         })
     }
 
-    fn is_consistent(&self) -> bool {
+    fn is_at_rest(&self) -> bool {
         let has_no_strays = self.servers.iter().flat_map(|server| &server.process).all(|process| {
             process.replicas.keys().all(|&shard| self.map.names(shard, process.member.server))
         });

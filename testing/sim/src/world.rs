@@ -76,7 +76,10 @@ impl World {
         }
         let env = &mut self.env;
         match host {
-            Host::Server(number) => self.servers[number].handle(input, env),
+            Host::Server(number) => {
+                self.servers[number].handle(input, env);
+                self.servers[number].check_invariants();
+            }
             Host::Worker(number) => self.workers[number].handle(input, env),
             Host::Coordinator(number) => {
                 if let Some(process) = &mut self.coordinators[number] {

@@ -291,7 +291,7 @@ fn two_old_disks_keep_the_shard_down_until_the_loss_is_accepted() {
         }
         assert!(!trains(world, 10.0) && world.is_lost(0));
         world.expect_loss();
-        world.inject(Fault::RequestBody(Change::AcceptLoss { shard: ShardId(0) }));
+        world.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(0) }));
         assert!(trains(world, 5.0));
     });
     assert_eq!(counters["losses accepted"], SEEDS);
@@ -306,7 +306,7 @@ fn a_loss_can_be_accepted_whatever_is_left_of_the_only_copy() {
             world.inject(Fault::Start(Server(primary)));
             assert!(!trains(world, 2.0) && world.is_lost(0));
             world.expect_loss();
-            world.inject(Fault::RequestBody(Change::AcceptLoss { shard: ShardId(0) }));
+            world.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(0) }));
             assert!(trains(world, 3.0));
         });
     }
@@ -343,7 +343,7 @@ fn without_syncs_two_crashes_vouch_for_nothing_but_a_clean_stop_does() {
                 assert_eq!(trains(world, 5.0), recovers);
                 if !recovers {
                     world.expect_loss();
-                    world.inject(Fault::RequestBody(Change::AcceptLoss { shard: ShardId(0) }));
+                    world.inject(Fault::Change(Change::AcceptLoss { shard: ShardId(0) }));
                     assert!(trains(world, 5.0));
                 }
             },
@@ -438,7 +438,7 @@ fn a_follower_that_is_slower_than_the_load_catches_up_because_writes_wait() {
         |world, primary, backup| {
             // Its disk takes about a third of what the workers push.
             world.inject(Fault::SlowDisk(3 - primary - backup, seconds(0.05)));
-            world.inject(Fault::RequestBody(Change::Drain { server: world.id(backup), drained: true }));
+            world.inject(Fault::Change(Change::Drain { server: world.id(backup), drained: true }));
             wait(world, |world| !world.holders(0).contains(&backup));
         },
     );
@@ -468,7 +468,7 @@ fn an_idle_shard_moves() {
         3,
         |plan| plan.think = seconds(40.0),
         |world, _, backup| {
-            world.inject(Fault::RequestBody(Change::Drain { server: world.id(backup), drained: true }));
+            world.inject(Fault::Change(Change::Drain { server: world.id(backup), drained: true }));
             world.run_for(seconds(2.0));
             assert!(!world.holders(0).contains(&backup));
         },
@@ -490,7 +490,7 @@ fn a_cluster_grows_from_four_to_eight_shrinks_to_three_and_restarts_with_no_wait
                 && (0..8).all(|at| (count(world, at, 1), count(world, at, 3)) == (1, 2))
         });
         for server in 3..8 {
-            world.inject(Fault::RequestBody(Change::Drain { server: world.id(server), drained: true }));
+            world.inject(Fault::Change(Change::Drain { server: world.id(server), drained: true }));
             wait(world, |world| count(world, server, 3) == 0 && world.is_fully_replicated());
             world.inject(Fault::Stop(server, Stop::Clean));
         }

@@ -164,7 +164,7 @@ fn two_reads_from_one_cursor_hear_each_announcement_once() {
     rig.collect();
     // Between the two answers the log moves on.
     while let Some(packet) = rig.network.pop_front() {
-        rig.commit(packet.shard, embank_shard::LogEntry::Epoch);
+        rig.commit(packet.shard, embank_shard::LogEntry::Epoch).unwrap();
         rig.deliver(packet);
     }
     assert_eq!(rig.workers[0].stats().ids_announced, 20);
@@ -177,7 +177,7 @@ fn a_new_connection_throws_no_copy_away() {
     rig.lookup(0, &rows);
     for shard in (0..SHARDS).map(ShardId) {
         rig.workers[0].handle_reset(shard);
-        rig.commit(shard, embank_shard::LogEntry::Epoch);
+        rig.commit(shard, embank_shard::LogEntry::Epoch).unwrap();
         rig.workers[0].handle_connected(shard);
     }
     rig.wait(Duration::from_secs(5));

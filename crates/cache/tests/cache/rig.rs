@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use embank_cache::{Cache, CacheConfig, Error};
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{LogEntry, Outcome, Shard, WriterState};
+use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
 use embank_staleness::Staleness;
 use embank_wire::WantedRowsBuilder;
 use embank_wire::{
@@ -260,31 +260,30 @@ impl Rig {
         (values, version)
     }
 
-    pub fn commit(&mut self, shard: ShardId, entry: LogEntry) -> Outcome {
+    pub fn commit(&mut self, shard: ShardId, entry: LogEntry) -> Result<(), Refusal> {
         let shard = &mut self.shards[shard.0 as usize];
-        match shard.check(&entry) {
-            Ok(()) => shard.apply(shard.applied().next(), &entry).outcome,
-            Err(refusal) => Outcome::Refused(refusal),
-        }
+        shard.check(&entry)?;
+        shard.apply(shard.applied().next(), &entry);
+        Ok(())
     }
 
-    fn answer(&mut self, shard: ShardId, ask: RequestBody) -> Result<ReplyBody, Refusal> {
-        let table = self.table.id;
-        let (entry, id) = match ask {
-            RequestBody::Read(read) => {
-                return self.shards[shard.0 as usize].read(table, &read).map(ReplyBody::Rows);
-            }
+    /// Answers as a primary would whose entries commit at once.
+    fn answer(&mut self, id: ShardId, request: RequestBody) -> Result<ReplyBody, Refusal> {
+        let (table, subject, shard) = (self.table.id, request.subject(), &self.shards[id.0 as usize]);
+        let entry = match request {
+            RequestBody::Read(read) => return shard.read(table, &read).map(ReplyBody::Rows),
             RequestBody::Push(_) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
-            RequestBody::Push(push) => (LogEntry::Push { table, push }, RequestId(0)),
-            RequestBody::Close(writer) => (LogEntry::Close { writer }, RequestId(0)),
-            RequestBody::Open(id) => (LogEntry::Open { table }, id),
+            RequestBody::Push(push) => match shard.writer(push.writer) {
+                WriterState::Open { applied } if !is_repeated_push(push.sequence, applied)? => {
+                    Some(LogEntry::Push { table, push })
+                }
+                _ => None,
+            },
+            RequestBody::Close(writer) => Some(LogEntry::Close { writer }),
+            RequestBody::Open(_) => Some(LogEntry::Open { table }),
         };
-        match self.commit(shard, entry) {
-            Outcome::Opened { writer } => Ok(ReplyBody::Opened { id, writer }),
-            Outcome::Acknowledged { writer, applied } => Ok(ReplyBody::Acknowledged { writer, applied }),
-            Outcome::Closed { writer, applied } => Ok(ReplyBody::Closed { writer, applied }),
-            Outcome::Refused(refusal) => Err(refusal),
-            Outcome::Done => unreachable!("every entry of a worker has an outcome"),
-        }
+        entry.map_or(Ok(()), |entry| self.commit(id, entry))?;
+        let shard = &self.shards[id.0 as usize];
+        shard.reply(shard.catalog().history, subject, shard.applied())
     }
 }

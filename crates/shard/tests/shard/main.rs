@@ -4,9 +4,12 @@ mod pushes;
 mod scans;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{LogEntry, Outcome, Shard, ShardConfig};
+use embank_shard::{LogEntry, Shard, ShardConfig};
 use embank_staleness::Staleness;
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
+use embank_wire::{
+    Catalog, History, Push, PushedRow, PushedRowsBuilder, Refusal, ReplyBody, RequestId, Sequence, Subject,
+    TableInfo, WriterId,
+};
 
 const TABLE: TableId = TableId(1);
 const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
@@ -34,9 +37,22 @@ impl Logged {
         logged
     }
 
-    fn apply(&mut self, entry: LogEntry) -> Outcome {
+    fn apply(&mut self, entry: LogEntry) {
         self.log.push(LogEntry::decode(&entry.encode()).unwrap());
-        self.shard.apply(self.shard.applied().next(), &entry).outcome
+        self.shard.apply(self.shard.applied().next(), &entry);
+    }
+
+    /// Applies the entry of a worker of the first history, and returns what that worker is told.
+    fn request(&mut self, entry: LogEntry) -> Result<ReplyBody, Refusal> {
+        let subject = match &entry {
+            LogEntry::Open { .. } => Subject::Open(RequestId(0)),
+            LogEntry::Push { push, .. } => Subject::Push(push.writer, push.sequence),
+            LogEntry::Close { writer } => Subject::Close(*writer),
+            other => panic!("no worker asks for {other:?}"),
+        };
+        self.apply(entry);
+        self.shard.check_invariants();
+        self.shard.reply(History(0), subject, self.shard.applied())
     }
 
     fn change_catalog(&mut self, change: impl FnOnce(&mut Catalog)) {
@@ -49,8 +65,8 @@ impl Logged {
     }
 
     fn open(&mut self, table: TableId) -> WriterId {
-        match self.apply(LogEntry::Open { table }) {
-            Outcome::Opened { writer } => writer,
+        match self.request(LogEntry::Open { table }) {
+            Ok(ReplyBody::Opened { writer, .. }) => writer,
             other => panic!("{other:?}"),
         }
     }

@@ -1,9 +1,11 @@
 //! Exactly once, windows, the feed, and what is refused.
 
 use embank_rows::{Format, RowId, ShardId, TableId};
-use embank_shard::{LogEntry, Outcome, ShardConfig, WriterState};
+use embank_shard::{LogEntry, ShardConfig, WriterState, is_repeated_push};
 use embank_staleness::Staleness;
-use embank_wire::{Feed, Found, History, LogIndex, Read, Refusal, RequestId, Sequence, WantedRowsBuilder};
+use embank_wire::{
+    Feed, Found, History, LogIndex, Read, Refusal, ReplyBody, RequestId, Sequence, WantedRowsBuilder,
+};
 
 use crate::{ADAGRAD, Logged, SGD, TABLE, config, push};
 
@@ -27,9 +29,10 @@ fn row(logged: &Logged, id: u64) -> (u64, f32) {
 fn a_push_counts_once_and_only_in_its_turn() {
     let mut logged = Logged::new(config(), SGD, Staleness::default());
     let writer = logged.open(TABLE);
-    let acknowledged = |applied| Outcome::Acknowledged { writer, applied: Sequence(applied) };
-    let mut send = |sequence| logged.apply(push(TABLE, writer, sequence, &[(u64::MAX, 0, 1.0)]));
-    assert_eq!(send(2), Outcome::Refused(Refusal::Gap));
+    let acknowledged = |applied| Ok(ReplyBody::Acknowledged { writer, applied: Sequence(applied) });
+    let mut send = |sequence| logged.request(push(TABLE, writer, sequence, &[(u64::MAX, 0, 1.0)]));
+    assert_eq!(is_repeated_push(Sequence(2), Sequence(0)), Err(Refusal::Gap));
+    assert_eq!(send(2), acknowledged(0));
     assert_eq!([1, 1, 2, 1].map(&mut send), [1, 1, 2, 2].map(acknowledged));
     assert_eq!(row(&logged, u64::MAX), (2, -2.0));
     assert_eq!(row(&logged, 0), (0, 0.0));
@@ -44,16 +47,13 @@ fn a_closed_writer_learns_its_final_count_and_a_forgotten_one_is_never_new() {
     let mut logged = Logged::new(ShardConfig { tombstones: 1, ..config() }, SGD, Staleness::default());
     let (writer, other) = (logged.open(TABLE), logged.open(TABLE));
     logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
-    let closed = Outcome::Closed { writer, applied: Sequence(1) };
-    assert_eq!(logged.apply(LogEntry::Close { writer }), closed);
-    assert_eq!(logged.apply(push(TABLE, writer, 2, &[(7, 0, 1.0)])), closed);
+    let closed = Ok(ReplyBody::Closed { writer, applied: Sequence(1) });
+    assert_eq!(logged.request(LogEntry::Close { writer }), closed);
+    assert_eq!(logged.request(push(TABLE, writer, 2, &[(7, 0, 1.0)])), closed);
 
     logged.apply(LogEntry::Close { writer: other });
     assert_eq!(logged.shard.writer(writer), WriterState::Unknown);
-    assert_eq!(
-        logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)])),
-        Outcome::Refused(Refusal::UnknownWriter)
-    );
+    assert_eq!(logged.request(push(TABLE, writer, 1, &[(7, 0, 1.0)])), Err(Refusal::UnknownWriter));
     assert_eq!(row(&logged, 7), (1, -1.0));
 }
 
@@ -63,10 +63,7 @@ fn no_retry_crosses_into_a_new_history() {
     let writer = logged.open(TABLE);
     logged.change_catalog(|catalog| catalog.history = History(1));
     assert_eq!(logged.shard.check_history(History(0)), Err(Refusal::HistoryChanged));
-    assert_eq!(
-        logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)])),
-        Outcome::Refused(Refusal::HistoryChanged)
-    );
+    assert_eq!(logged.request(push(TABLE, writer, 1, &[(7, 0, 1.0)])), Err(Refusal::HistoryChanged));
     assert_eq!(row(&logged, 7), (0, 0.0));
 }
 

@@ -30,7 +30,7 @@ fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
             catalog.tables[0].staleness.window_rows = rng.random_range(0..200);
             catalog.tables.push(table(catalog.last_table.next(), ADAGRAD, staleness()));
         }),
-        (1, Some(writer)) => drop(logged.apply(LogEntry::Close { writer })),
+        (1, Some(writer)) => logged.apply(LogEntry::Close { writer }),
         (2, _) | (_, None) => drop(logged.open(chosen)),
         (_, Some(writer)) => {
             let WriterState::Open { applied } = logged.shard.writer(writer) else { unreachable!() };
@@ -81,7 +81,7 @@ fn replicas_that_differ_in_one_gradient_soon_differ_in_a_digest() {
         let apply = |sequence| {
             logged.shard.apply(LogIndex(sequence + 2), &push(TABLE, writer, sequence, &[(7, 0, 1.0)]))
         };
-        (2..300).map(apply).filter_map(|applied| applied.digest).collect::<Vec<_>>()
+        (2..300).filter_map(apply).collect::<Vec<_>>()
     };
     assert_eq!(digests(1.0), digests(1.0));
     assert_ne!(digests(1.0), digests(2.0));
