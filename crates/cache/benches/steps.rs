@@ -81,14 +81,14 @@ fn measure(name: &str, config: CacheConfig) {
 }
 
 fn exchange(now: Time, cache: &mut Cache, shards: &mut [Shard], spent: &mut Duration) {
-    while let Some((id, ask)) = timed(spent, || cache.poll_request(now)) {
+    while let Some((id, request)) = timed(spent, || cache.poll_request(now)) {
         let (shard, table) = (&mut shards[id.0 as usize], TableId(1));
-        let subject = ask.subject();
+        let subject = request.subject();
         let mut write = |entry| {
             commit(shard, entry);
             shard.reply(Default::default(), subject, shard.applied()).unwrap()
         };
-        let answer = match ask {
+        let answer = match request {
             RequestBody::Open(_) => write(LogEntry::Open { table }),
             RequestBody::Push(push) => write(LogEntry::Push { table, push }),
             RequestBody::Read(read) => ReplyBody::Rows(shard.read(table, &read).unwrap()),
@@ -112,8 +112,7 @@ fn timed<T>(spent: &mut Duration, call: impl FnOnce() -> T) -> T {
 fn draw(number: u64) -> Arc<Batch> {
     let power = 1.0 - 1.02;
     let (first, last) = (0.5f64.powf(power), 200e6f64.powf(power));
-    let rank = |place| {
-        (first + mix(number * IDS + place) as f64 / u64::MAX as f64 * (last - first)).powf(1.0 / power)
-    };
-    Arc::new(Batch::new(&(0..IDS).map(|place| RowId(rank(place).round() as u64)).collect::<Vec<_>>()))
+    let rank =
+        |i| (first + mix(number * IDS + i) as f64 / u64::MAX as f64 * (last - first)).powf(1.0 / power);
+    Arc::new(Batch::new(&(0..IDS).map(|i| RowId(rank(i).round() as u64)).collect::<Vec<_>>()))
 }

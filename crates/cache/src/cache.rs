@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_rows::{Invalid, RowId, ShardId, TableSpec, mix};
 use embank_staleness::{CachePolicy, Staleness};
 use embank_wire::{PushedRowsBuilder, Refusal, ReplyBody, RequestBody, Subject, TableInfo, Time};
@@ -164,10 +165,7 @@ impl Cache {
 
     /// Whatever was sent to this shard may be lost. Nothing is sent until [`Self::handle_connected`].
     pub fn handle_reset(&mut self, shard: ShardId) {
-        if embank_planted::is_on("failover-forgets-copies") {
-            (0..self.entries.slots())
-                .for_each(|slot| self.entries[slot as _].copy = crate::entry::CopyState::Missing);
-        }
+        planted!(Bug::FailoverForgetsCopies, crate::planted_bugs::forget_copies(&mut self.entries));
         let shard = &mut self.shards[shard.0 as usize];
         shard.is_disconnected = true;
         shard.reader.handle_reset();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_wire::Time;
 
 /// A hand that passes every slot within `flush_interval`, and sends what is buffered there.
@@ -31,8 +32,8 @@ impl FlushTimer {
 
     /// Moves the hand, and returns the parts of the slots that it passed.
     pub fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
-        let stride = if embank_planted::is_on("flushes-in-lockstep") { Self::TICKS_A_TURN } else { 1 };
-        let end = now.0 / self.tick_nanos / stride * stride + 1;
+        let end = now.0 / self.tick_nanos + 1;
+        planted!(Bug::FlushesInLockstep, let end = (end - 1) / Self::TICKS_A_TURN * Self::TICKS_A_TURN + 1);
         let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
         (start..end).map(|tick| (tick % Self::TICKS_A_TURN) as usize)
     }

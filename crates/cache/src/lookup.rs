@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use embank_planted::planted;
 use embank_rows::{Batch, ShardId, Version};
 use embank_wire::{Time, WantedRows, WantedRowsBuilder};
 
@@ -125,14 +126,13 @@ impl Cache {
         let waited = self.tick(now) - lookup.began;
         let step = lookup.step.as_mut().expect("a lookup is not polled once it is ready");
         assert_eq!(values.len(), step.slots.len() * self.spec.dim, "one line for each distinct row");
-        let gives_up = embank_planted::is_on("default-row-on-timeout") && waited.as_millis() > 300;
-        if !gives_up && (self.is_awaiting(step) || self.request_unverified(step, lookup.began)) {
+        let is_ready = !self.is_awaiting(step) && !self.request_unverified(step, lookup.began);
+        planted!(Bug::DefaultRowOnTimeout, let is_ready = is_ready || waited.as_millis() > 300);
+        if !is_ready {
             return Poll::Pending;
         }
         self.serve(step, values, versions);
-        if gives_up {
-            values.fill(0.0);
-        }
+        planted!(Bug::DefaultRowOnTimeout if waited.as_millis() > 300, values.fill(0.0));
         self.stats.lookup_wait_us.record(waited.as_micros() as u64);
         self.steps.served.extend(lookup.step.take());
         self.release_abandoned();
@@ -282,11 +282,8 @@ impl Cache {
         // The worker's clock may run slow, by as much as leases allow for.
         let max_read_delay =
             u64::try_from(self.config.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
-        let horizon = if embank_planted::is_on("stale-after-read-delay") {
-            0
-        } else {
-            began.0.saturating_sub(max_read_delay)
-        };
+        let horizon = began.0.saturating_sub(max_read_delay);
+        planted!(Bug::StaleAfterReadDelay, let horizon = 0);
         let mut wants = None;
         for &slot in &step.slots {
             let entry = &self.entries[slot];
@@ -340,7 +337,6 @@ impl Cache {
 
     fn serve(&mut self, step: &Step, values: &mut [f32], mut versions: Option<&mut [Version]>) {
         let mut had_late_rows = false;
-        let falls = embank_planted::is_on("version-falls") && step.id.0.is_multiple_of(7);
         for (i, (&slot, row)) in step.slots.iter().zip(values.chunks_exact_mut(self.spec.dim)).enumerate() {
             self.entries.prefetch_values(step.slots.get(i + AHEAD));
             row.copy_from_slice(self.entries.values(slot));
@@ -352,7 +348,8 @@ impl Cache {
                 self.oscillation.served(entry, count, row, self.workers);
             }
             if let Some(versions) = &mut versions {
-                versions[i] = Version(entry.version.0.saturating_sub(falls.into()));
+                versions[i] = entry.version;
+                planted!(Bug::VersionFalls if step.id.0.is_multiple_of(7), versions[i].0 -= versions[i].0.min(1));
             }
         }
         self.stats.lookups += step.batch.inverse().len() as u64;

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use embank_planted::planted;
 use embank_rows::{Version, number};
 use embank_wire::{LogIndex, Read, RequestId, Rows, Sequence, Time, WantedRows};
 
@@ -227,9 +228,7 @@ impl ReadStream {
         } else {
             self.heard = Heard { lapses: self.heard.lapses + 1, ids: 0 };
         }
-        if embank_planted::is_on("skipped-announcement") {
-            return;
-        }
+        planted!(Bug::SkippedAnnouncement, return);
         entries.visit(news, |entry| {
             if self.covers(entry) {
                 // Until this answer the copy was good, so steps that have already asked may use it

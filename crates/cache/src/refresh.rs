@@ -3,6 +3,7 @@
 //! A copy is the shard's value plus a preview of each of the worker's own updates that the value
 //! lacks. The answer says which pushes it holds; the rest are still with the writer, or in the buffer.
 
+use embank_planted::planted;
 use embank_rows::{Format, RowId, ShardId, TableSpec, Version};
 use embank_staleness::{CachePolicy, RowBudget};
 use embank_wire::{Found, Refusal, Rows, Time};
@@ -96,7 +97,7 @@ impl Cache {
             (entry.version, entry.squares) = (version, squares);
             entry.allow(budget.unwrap_or(self.policy.unwritten));
             entry.previewed = unacknowledged.try_into().unwrap_or(u16::MAX);
-            for _ in 0..=u8::from(embank_planted::is_on("own-gradient-twice")) {
+            let mut reapply_pending = || {
                 for (row, lr) in self.shards[shard.0 as usize].writer.in_flight(entry, self.spec.dim) {
                     format.decode(row, scratch);
                     optimizer.preview(values, squares, scratch, lr);
@@ -104,7 +105,9 @@ impl Cache {
                 if entry.buffered > 0 {
                     optimizer.preview(values, squares, buffered, self.lr);
                 }
-            }
+            };
+            reapply_pending();
+            planted!(Bug::OwnGradientTwice, reapply_pending());
         } else if let (Some(_), Found::StillGood { budget, .. }) = (entry.held(), found) {
             self.stats.rows_checked += 1;
             entry.allow(budget);

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use embank_planted::planted;
 use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_lr, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, Time};
 
@@ -101,7 +102,8 @@ impl Cache {
         for (i, &slot) in step.slots.iter().enumerate() {
             self.entries.prefetch_entry(step.slots.get(i + 2 * AHEAD));
             let entry = &self.entries[slot];
-            let in_flight = if embank_planted::is_on("in-flight-uncounted") { 0 } else { entry.in_flight };
+            let in_flight = entry.in_flight;
+            planted!(Bug::InFlightUncounted, let in_flight = 0);
             if is_any_full && self.shards[self.shard_of(entry.id).0 as usize].writer.rows() >= window {
                 return false;
             }

@@ -117,6 +117,10 @@ impl PushStream {
         self.rows
     }
 
+    pub fn row_refs(&self) -> impl Iterator<Item = &RowRef> {
+        self.pushes.iter().flat_map(|push| &push.row_refs)
+    }
+
     pub fn bytes(&self) -> usize {
         self.pushes.iter().map(|push| push.rows.bytes() + size_of_val(push.row_refs.as_slice())).sum()
     }

@@ -10,7 +10,7 @@
 mod switch;
 
 #[cfg(feature = "enabled")]
-pub use switch::{from_environment, is_on, with};
+pub use switch::{from_environment, with};
 
 /// Plants a bug. The line does nothing unless that [`Bug`] is switched on.
 ///
@@ -84,13 +84,6 @@ bugs! {
     VersionFalls = "version-falls",
     /// A server makes all workers wait for one that has fallen silent.
     WaitsForSlowWorker = "waits-for-slow-worker",
-}
-
-/// Whether the bug called `name` is switched on.
-#[cfg(not(feature = "enabled"))]
-#[inline(always)]
-pub fn is_on(_name: &str) -> bool {
-    false
 }
 
 impl Bug {

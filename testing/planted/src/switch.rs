@@ -19,11 +19,6 @@ impl Bug {
     }
 }
 
-/// Whether the bug called `name` is switched on.
-pub fn is_on(name: &str) -> bool {
-    crate::NAMES.iter().any(|&(bug, known)| known == name && bug.is_on())
-}
-
 /// The bug that `EMBANK_PLANTED` names, if it is set.
 pub fn from_environment() -> Result<Option<Bug>, String> {
     let name = std::env::var_os("EMBANK_PLANTED").filter(|name| !name.is_empty());

@@ -122,6 +122,7 @@ impl Worker {
         }
         while self.take_step(now, env) {}
         self.send(now, env);
+        self.cache.check_invariants();
         let host = Host::Worker(self.number);
         if let Some(timer) = self.cache.next_timer() {
             env.wake(host, self.clock.until(timer, env));

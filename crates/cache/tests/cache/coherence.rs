@@ -17,7 +17,7 @@ fn uncached() -> CacheConfig {
 
 /// How many ids the workers have sent since this was last called.
 fn ids_sent(rig: &mut Rig) -> usize {
-    let ids = |ask| match ask {
+    let ids = |request| match request {
         RequestBody::Read(read) => read.rows.ids().len(),
         RequestBody::Push(push) => push.rows.ids().len(),
         RequestBody::Open(_) | RequestBody::Close(_) => 0,

@@ -47,7 +47,7 @@ fn each_planted_bug_breaks_its_promise() {
 
 struct World {
     rig: Rig,
-    dice: StdRng,
+    rng: StdRng,
     trainers: Vec<Trainer>,
     /// When each row reached each of its versions.
     versions: Vec<Vec<(Time, Version)>>,
@@ -74,19 +74,19 @@ enum Call {
 
 impl World {
     fn new(seed: u64) -> Self {
-        let mut dice = StdRng::seed_from_u64(seed);
+        let mut rng = StdRng::seed_from_u64(seed);
         let staleness = Staleness {
-            read_bound: *[0, 3, 9, 30, 1000].choose(&mut dice).unwrap(),
-            write_bound: *[1, 2, 5, 64].choose(&mut dice).unwrap(),
-            adaptive: dice.random(),
+            read_bound: *[0, 3, 9, 30, 1000].choose(&mut rng).unwrap(),
+            write_bound: *[1, 2, 5, 64].choose(&mut rng).unwrap(),
+            adaptive: rng.random(),
             staleness_scale: Some(4.0),
             ..Staleness::default()
         };
         let config = [(); DIM].map(|()| CacheConfig {
-            max_read_delay: Duration::from_millis(*[0, 5, 100, 1000].choose(&mut dice).unwrap()),
-            flush_interval: Duration::from_millis(*[0, 50, 30_000].choose(&mut dice).unwrap()),
-            bytes: *[0, 2_000, 1 << 20, 1 << 20].choose(&mut dice).unwrap(),
-            feed: dice.random_bool(0.9),
+            max_read_delay: Duration::from_millis(*[0, 5, 100, 1000].choose(&mut rng).unwrap()),
+            flush_interval: Duration::from_millis(*[0, 50, 30_000].choose(&mut rng).unwrap()),
+            bytes: *[0, 2_000, 1 << 20, 1 << 20].choose(&mut rng).unwrap(),
+            feed: rng.random_bool(0.9),
             ..CacheConfig::default()
         });
         let trainer = |config: &CacheConfig| Trainer {
@@ -102,9 +102,9 @@ impl World {
             rig: Rig::new(SGD, staleness, &config),
             trainers: config.iter().map(trainer).collect(),
             versions: vec![vec![(Time(0), Version(0))]; ROWS],
-            loses_updates: dice.random_bool(0.25),
+            loses_updates: rng.random_bool(0.25),
             lookups: 0,
-            dice,
+            rng,
         }
     }
 
@@ -112,14 +112,15 @@ impl World {
     fn run(mut self) -> Result<u64, String> {
         for _ in 0..EVENTS {
             self.rig.now = self.rig.now + Duration::from_micros(100);
-            let worker = self.dice.random_range(0..DIM);
-            match self.dice.random_range(0..1000) {
+            let worker = self.rng.random_range(0..DIM);
+            match self.rng.random_range(0..1000) {
                 0..3 => self.fault(worker),
                 3..350 => self.act(worker)?,
                 _ => self.carry(),
             }
             self.rig.workers[worker].handle_timer(self.rig.now);
             self.rig.collect();
+            self.rig.workers[worker].check_invariants();
             self.rig.sent.clear();
         }
         self.check_totals()?;
@@ -127,15 +128,15 @@ impl World {
     }
 
     fn fault(&mut self, worker: usize) {
-        let shard = ShardId(self.dice.random_range(0..SHARDS));
-        match self.dice.random_range(0..5) {
-            0 => self.rig.now = self.rig.now + Duration::from_millis(self.dice.random_range(0..3000)),
-            1 => self.rig.holds_pushes = self.dice.random_bool(0.3),
+        let shard = ShardId(self.rng.random_range(0..SHARDS));
+        match self.rng.random_range(0..5) {
+            0 => self.rig.now = self.rig.now + Duration::from_millis(self.rng.random_range(0..3000)),
+            1 => self.rig.holds_pushes = self.rng.random_bool(0.3),
             2 if self.loses_updates => {
-                self.rig.refusal = self.dice.random_bool(0.3).then(|| Refusal::Full("on purpose".into()));
+                self.rig.refusal = self.rng.random_bool(0.3).then(|| Refusal::Full("on purpose".into()));
                 self.rig.expire_writers(shard);
             }
-            2 => self.rig.refusal = self.dice.random_bool(0.2).then_some(Refusal::NotPrimary),
+            2 => self.rig.refusal = self.rng.random_bool(0.2).then_some(Refusal::NotPrimary),
             _ => {
                 // What is already in the network may still arrive.
                 self.rig.workers[worker].handle_reset(shard);
@@ -147,19 +148,18 @@ impl World {
     /// Delivers, repeats or loses one message: mostly the oldest.
     fn carry(&mut self) {
         let network = &self.rig.network;
-        let skipped = if self.dice.random_bool(0.8) { 0 } else { self.dice.random_range(0..=network.len()) };
-        let Some(place) = (skipped..network.len()).find(|&place| self.rig.can_deliver(&network[place]))
-        else {
+        let skipped = if self.rng.random_bool(0.8) { 0 } else { self.rng.random_range(0..=network.len()) };
+        let Some(i) = (skipped..network.len()).find(|&i| self.rig.can_deliver(&network[i])) else {
             return;
         };
-        let packet = self.rig.network.remove(place).unwrap();
-        match self.dice.random_range(0..500) {
+        let packet = self.rig.network.remove(i).unwrap();
+        match self.rng.random_range(0..500) {
             0 => return,
             1..5 => self.rig.network.push_back(packet.clone()),
             _ => {}
         }
         let pushed = match &packet.message {
-            Message::RequestBody(RequestBody::Push(push)) => push.rows.ids().collect(),
+            Message::Request(RequestBody::Push(push)) => push.rows.ids().collect(),
             _ => Vec::new(),
         };
         self.rig.deliver(packet);
@@ -174,7 +174,7 @@ impl World {
             return Ok(());
         };
         let (cache, now) = (&mut self.rig.workers[worker], self.rig.now);
-        let gives_up = self.dice.random_bool(0.02);
+        let gives_up = self.rng.random_bool(0.02);
         self.trainers[worker].call = match call {
             Call::Lookup(batch, mut lookup, began) => {
                 let mut served = Served::blank(&batch);
@@ -222,10 +222,10 @@ impl World {
     }
 
     fn begin(&mut self, worker: usize) -> Option<Call> {
-        let skewed = |dice: &mut StdRng| (dice.random::<f64>().powi(3) * ROWS as f64) as u64;
-        let new = batch((0..self.dice.random_range(0..6)).map(|_| skewed(&mut self.dice)));
+        let skewed = |rng: &mut StdRng| (rng.random::<f64>().powi(3) * ROWS as f64) as u64;
+        let new = batch((0..self.rng.random_range(0..6)).map(|_| skewed(&mut self.rng)));
         let (trainer, cache, now) = (&mut self.trainers[worker], &mut self.rig.workers[worker], self.rig.now);
-        match self.dice.random_range(0..40) {
+        match self.rng.random_range(0..40) {
             0 => Some(Call::Read(new.clone(), cache.begin_read(now, &new), now)),
             1 => {
                 let _ = cache.begin_flush(now);

@@ -81,7 +81,7 @@ fn one_huge_batch_does_not_shrink_the_cache_for_good() {
     let (mut rig, rows) = rig();
     rig.lookup(0, &batch(1 << 40..(1 << 40) + 10 * rows));
     for step in 0..2000 {
-        rig.step(0, &batch((0..10).map(|place| (step * 10 + place) % rows)));
+        rig.step(0, &batch((0..10).map(|i| (step * 10 + i) % rows)));
     }
     assert!(rig.workers[0].stats().cached_rows > rows * 8 / 10);
 }

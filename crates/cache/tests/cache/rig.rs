@@ -45,8 +45,8 @@ pub struct Packet {
 
 #[derive(Clone)]
 pub enum Message {
-    RequestBody(RequestBody),
-    ReplyBody(ReplyBody),
+    Request(RequestBody),
+    Reply(ReplyBody),
 }
 
 /// What a lookup or a read returned.
@@ -74,7 +74,7 @@ pub fn fixed(read_bound: u32, write_bound: u32) -> Staleness {
 
 /// Gradients that add one to the worker's column.
 pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
-    (0..batch.distinct().len() * DIM).map(|place| if place % DIM == worker { -1.0 } else { 0.0 }).collect()
+    (0..batch.distinct().len() * DIM).map(|i| if i % DIM == worker { -1.0 } else { 0.0 }).collect()
 }
 
 impl Rig {
@@ -189,10 +189,10 @@ impl Rig {
         let mut has_moved = false;
         loop {
             self.collect();
-            let Some(place) = self.network.iter().position(|packet| self.can_deliver(packet)) else {
+            let Some(i) = self.network.iter().position(|packet| self.can_deliver(packet)) else {
                 return has_moved;
             };
-            let packet = self.network.remove(place).unwrap();
+            let packet = self.network.remove(i).unwrap();
             self.deliver(packet);
             has_moved = true;
         }
@@ -201,17 +201,17 @@ impl Rig {
     /// Moves the workers' requests into the network.
     pub fn collect(&mut self) {
         for (worker, cache) in self.workers.iter_mut().enumerate() {
-            while let Some((shard, ask)) = cache.poll_request(self.now) {
-                self.sent.push(ask.clone());
-                self.network.push_back(Packet { worker, shard, message: Message::RequestBody(ask) });
+            while let Some((shard, request)) = cache.poll_request(self.now) {
+                self.sent.push(request.clone());
+                self.network.push_back(Packet { worker, shard, message: Message::Request(request) });
             }
         }
     }
 
     pub fn can_deliver(&self, packet: &Packet) -> bool {
         let is_held = match &packet.message {
-            Message::RequestBody(RequestBody::Push(_)) => self.holds_pushes,
-            Message::RequestBody(RequestBody::Read(Read { writer: Some(writer), after, .. })) => {
+            Message::Request(RequestBody::Push(_)) => self.holds_pushes,
+            Message::Request(RequestBody::Read(Read { writer: Some(writer), after, .. })) => {
                 let writer = self.shards[packet.shard.0 as usize].writer(*writer);
                 matches!(writer, WriterState::Open { applied } if applied < *after)
             }
@@ -222,12 +222,13 @@ impl Rig {
 
     pub fn deliver(&mut self, Packet { worker, shard, message }: Packet) {
         match message {
-            Message::ReplyBody(answer) => self.workers[worker].handle_reply(self.now, shard, answer),
-            Message::RequestBody(ask) => {
-                let subject = ask.subject();
-                let answer =
-                    self.answer(shard, ask).unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
-                self.network.push_back(Packet { worker, shard, message: Message::ReplyBody(answer) });
+            Message::Reply(answer) => self.workers[worker].handle_reply(self.now, shard, answer),
+            Message::Request(request) => {
+                let subject = request.subject();
+                let answer = self
+                    .answer(shard, request)
+                    .unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
+                self.network.push_back(Packet { worker, shard, message: Message::Reply(answer) });
             }
         }
     }
@@ -253,10 +254,10 @@ impl Rig {
         };
         let found = self.shards[id.shard(SHARDS).0 as usize].read(self.table.id, &read).unwrap().rows;
         let mut values = [0.0; DIM];
-        let Some(Found::Row { version, values: line, .. }) = found.iter(Format::F32, DIM).next() else {
+        let Some(Found::Row { version, values: encoded, .. }) = found.iter(Format::F32, DIM).next() else {
             return (values, Version(0));
         };
-        Format::F32.decode(line, &mut values);
+        Format::F32.decode(encoded, &mut values);
         (values, version)
     }
 
