@@ -1,13 +1,24 @@
-"""Errors, sorted by what the caller should do next.
+"""Errors, sorted by what the caller should do next. Subclasses and attributes give the cause as data.
 
 Bad arguments are not among them: those raise `ValueError` or `TypeError` and change nothing.
 """
+
+from collections.abc import Sequence
+from typing import Literal
 
 
 class Error(Exception):
     """The base of embank's errors. Raised as it is for a client that was closed or forked."""
 
     __module__ = "embank"
+
+    def __init__(self, message: str, **attributes: object) -> None:
+        super().__init__(message)
+        vars(self).update(attributes)
+
+    def __init_subclass__(cls) -> None:
+        if cls.__module__ == __name__:
+            cls.__module__ = "embank"
 
 
 class Unavailable(Error):
@@ -17,44 +28,114 @@ class Unavailable(Error):
     the client goes on retrying them.
     """
 
-    __module__ = "embank"
+    shards: Sequence[int] = ()
+    """The shards that the call was waiting for. Empty if it was waiting for a coordinator."""
 
 
 class Refused(Error):
-    """The cluster answered, and said no. Trying again is useless until the cause is mended."""
+    """The cluster answered, and said no. Trying again is useless until the cause is fixed.
 
-    __module__ = "embank"
+    Each cause that a program may want to handle has a subclass, such as `TableDropped` or `Full`.
+    """
+
+
+class TableNotFound(Refused, ValueError):
+    """There is no table with that name."""
+
+    table: str
+    """The table's name."""
+
+
+class TableExists(Refused):
+    """A restore or an import would replace a live table. Pass `overwrite=True` to allow that."""
+
+    table: str
+    """The table's name."""
+
+
+class TableMismatch(Refused, ValueError):
+    """The table was created with another width, optimizer or initialiser than the one given."""
+
+    table: str
+    """The table's name."""
+
+
+class TableDropped(Refused):
+    """Someone dropped the table, or replaced it by an import, while it was in use."""
+
+    table: str | None
+    """The table's name; `None` if a checkpoint or an export found it gone."""
+
+
+class StalenessChanged(Refused):
+    """Someone opened the table with other limits on staleness. Open it again to follow them."""
+
+    table: str
+    """The table's name."""
+
+
+class Full(Refused):
+    """The cluster has run out of something. For buffered updates it is the `reason` of `UpdatesLost`."""
+
+    resource: Literal["memory", "disk", "rows", "writers", "tables"]
+    """What has run out."""
+    server: int | None
+    """For memory and disk, the id of the server that is full."""
+
+
+class ClusterReplaced(Refused):
+    """Another cluster now answers at this client's address. Connect again."""
+
+
+class Conflict(Refused):
+    """Someone else changed the same thing at the same time. Starting over may succeed."""
+
+
+class CheckpointNotFound(Refused):
+    """There is no such checkpoint."""
+
+    url: str
+    """Where it was looked for."""
+    checkpoint: int | None
+    """The number that was asked for, or `None` for the latest."""
+
+
+class FileError(Refused):
+    """A file of a checkpoint or an export cannot be read or written."""
+
+    path: str
+    """Its path or URL."""
+
+
+class FileMissing(FileError):
+    """A file of a checkpoint or an export does not exist."""
+
+
+class FileDamaged(FileError):
+    """A file of a checkpoint or an export is truncated or corrupt."""
+
+
+class InternalError(Refused):
+    """embank has hit a bug of its own. Please report it."""
 
 
 class Denied(Error):
     """The token, certificate or protocol version is wrong, or the call is not for this token."""
 
-    __module__ = "embank"
-
 
 class HistoryChanged(Error):
     """The cluster was restored, or a loss was accepted. Connect again and reload the dense model."""
 
-    __module__ = "embank"
-
 
 class UpdatesLost(Error):
-    """Updates that `update` had accepted will never be acknowledged. Each is reported once.
+    """Updates that `update` had accepted will never be acknowledged. Each is reported once."""
 
-    Attributes:
-        refused: Updates that certainly were not applied.
-        unknown: Updates that were applied either once or not at all.
-    """
-
-    __module__ = "embank"
-
-    def __init__(self, message: str, refused: int, unknown: int) -> None:
-        super().__init__(message, refused, unknown)
-        self.refused = refused
-        self.unknown = unknown
-
-    def __str__(self) -> str:
-        return str(self.args[0])
+    refused: int
+    """Updates that certainly were not applied."""
+    unknown: int
+    """Updates that were applied either once or not at all."""
+    reason: Error
+    """Why the first of them was lost, such as `Full`, `TableDropped` or `Unavailable`."""
 
 
 class StalenessWarning(RuntimeWarning):

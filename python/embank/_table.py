@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
-from embank._errors import Refused, StalenessWarning
+from embank._errors import StalenessWarning, TableDropped
 from embank._stats import Stats, parse_stats
 
 if TYPE_CHECKING:
@@ -173,7 +173,7 @@ class Table:
         if self._opened is None:
             now = self._client._existing(self.name)
             if now is None:
-                raise Refused(f"the table {self.name!r} was dropped")
+                raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)
             self._info = replace(now, dim=self.dim)
             self._opened = self._client._connect().table(self._info)
         return self._opened

@@ -120,7 +120,7 @@ def test_a_pickled_client_keeps_its_cache_config(connect):
 
 
 def test_errors_survive_pickling():
-    error = pickle.loads(pickle.dumps(embank.UpdatesLost("why", 1, 2)))
+    error = pickle.loads(pickle.dumps(embank.UpdatesLost("why", refused=1, unknown=2)))
     assert (str(error), error.refused, error.unknown) == ("why", 1, 2)
 
 

@@ -17,7 +17,7 @@ def open_table(client: embank.Client, name: str = "t") -> embank.Table:
     return client.table(name, dim=DIM, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
 
 
-def write_until_refused(table: embank.Table, cause: str) -> None:
+def write_until_refused(table: embank.Table, cause: str) -> embank.Full:
     """Write new rows, and then check that exactly those that were not reported as refused are there."""
     written = 0
     with pytest.raises(embank.UpdatesLost, match=cause) as lost:
@@ -36,6 +36,8 @@ def write_until_refused(table: embank.Table, cause: str) -> None:
     assert versions[:-ROWS].all()
     assert versions.sum() == written - refused
     assert (values == versions[:, None]).all()
+    assert isinstance(lost.value.reason, embank.Full)
+    return lost.value.reason
 
 
 def wait_until_writable(cluster: Cluster, table: embank.Table) -> None:
@@ -65,7 +67,8 @@ def test_the_memory_budget(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path, servers=2, shards=2)
     cluster.servers[0].args += ["--memory", "32MiB"]
     with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
-        write_until_refused(open_table(client), "memory budget")
+        full = write_until_refused(open_table(client), "memory budget")
+        assert (full.resource, full.server) == ("memory", cluster.id_of(cluster.servers[0]))
         wait_until(lambda: "is full" in cluster.run("status"), "the status says so")
         assert (cluster.describe(cluster.servers[0]) or {})["usage"]["memory_bytes"] < 48 << 20
         cluster.run("tables drop", "t")
@@ -81,7 +84,8 @@ def test_a_disk_that_the_log_fills(tmp_path: Path) -> None:
         clutter = disk_of(small) / "clutter"
         clutter.write_bytes(bytes(24 << 20))
         table = open_table(client)
-        write_until_refused(table, "disk of server . is full")
+        full = write_until_refused(table, "disk of server . is full")
+        assert (full.resource, full.server) == ("disk", cluster.id_of(small))
         clutter.unlink()
         wait_until_writable(cluster, table)
 

@@ -7,10 +7,10 @@ use embank_checkpoint::{Location, Upload};
 use embank_rows::ShardId;
 use embank_shard::{BlockRow, RowBlock};
 use embank_wire::transfer::Progress;
-use embank_wire::{LogIndex, TableInfo};
+use embank_wire::{Cause, LogIndex, TableInfo};
 
+use crate::Result;
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
-use crate::{Error, Result};
 
 /// A part's ids wait in memory while its weights stream out, so its rows are bounded as well as its size.
 const MAX_PART_ROWS: u64 = 1 << 22;
@@ -23,16 +23,15 @@ impl Transfers {
     /// As in a checkpoint, each shard's rows are those of one log position.
     pub fn export(&self, name: &str, location: &Location) -> Result<ExportIndex> {
         let catalog = self.catalog()?;
-        let table = catalog
-            .named(name)
-            .ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))?;
+        let table = catalog.named(name).ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
         let is_ours =
             |name: &str| name == INDEX || name.starts_with("part-") && name.ends_with(".safetensors");
         if let Some(file) = location.list("")?.iter().find(|file| is_ours(&file.name)) {
-            return Err(Error::Refused(format!(
+            return Err(Cause::Other(format!(
                 "{location} already has {}: export to an empty folder",
                 file.name
-            )));
+            ))
+            .into());
         }
         let run: u32 = rand::random();
         let discard = |prefix: &str| {
@@ -61,7 +60,7 @@ impl Transfers {
             .publish(INDEX, serde_json::to_vec_pretty(&exported).expect("an index is plain data").into())?
         {
             discard(&prefix(run, None));
-            return Err(Error::Refused(format!("another export to {location} finished first")));
+            return Err(Cause::Conflict(format!("another export to {location} finished first")).into());
         }
         Ok(exported)
     }

@@ -58,7 +58,8 @@ pub fn prune(location: &Location, keep: usize) -> Result<PruneSummary> {
     for (_, kept) in old.split_off(old.len().saturating_sub(keep)) {
         // An older checkpoint must not go for the sake of one that could not be restored.
         let kept = kept.and_then(|kept| kept.check_present(location).map(|()| kept));
-        let kept = kept.map_err(|error| Error::Refused(format!("nothing was pruned, because {error}")))?;
+        let kept = kept
+            .map_err(|error| error.reword_file_error(|why| format!("nothing was pruned, because {why}")))?;
         needed.extend(kept.files().map(|file| file.name.clone()));
     }
     let released: BTreeSet<_> =

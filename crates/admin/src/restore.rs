@@ -10,11 +10,12 @@ use embank_checkpoint::manifest::Checkpoint;
 use embank_checkpoint::row_file;
 use embank_planted::planted;
 use embank_rows::{ShardId, TableId};
+use embank_wire::Cause;
 use embank_wire::transfer::{RestorePlan, RestoredTable, TransferRequest};
 
+use crate::Result;
 use crate::staging::{NewTable, SwapOptions};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
-use crate::{Error, Result};
 
 /// What to restore, and how.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,10 +75,11 @@ impl Transfers {
         for (saved, found) in checkpoint.tables.iter().zip(self.table_stats(ids)?) {
             planted!(Bug::CheckpointMissesRows, continue);
             if (saved.rows, saved.versions) != (found.rows, found.versions) {
-                return Err(Error::Refused(format!(
+                return Err(Cause::Internal(format!(
                     "table {:?} came to {} rows and {} updates, but checkpoint {} recorded {} and {}",
                     saved.name, found.rows, found.versions, checkpoint.id, saved.rows, saved.versions
-                )));
+                ))
+                .into());
             }
         }
         Ok(())

@@ -9,8 +9,8 @@ use embank_rows::ShardId;
 use embank_wire::transfer::{SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, LogIndex, TableInfo};
 
+use crate::Result;
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, unexpected};
-use crate::{Error, Result};
 
 /// A shard starts afresh after this many files, however small they are.
 const MAX_FILES: usize = 32;
@@ -95,7 +95,9 @@ impl Save<'_> {
             shards,
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
-            true => Error::Refused(format!("{error}: do the servers and this machine share that location?")),
+            true => error.reword_file_error(|why| {
+                format!("{why}: do the servers and this machine share that location?")
+            }),
             false => error,
         })?;
         Ok(checkpoint)

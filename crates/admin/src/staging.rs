@@ -1,7 +1,7 @@
 //! Hidden tables that are filled and then put in place by one change of the map, or else dropped.
 
 use embank_rows::{TableId, TableSpec};
-use embank_wire::{Catalog, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, Staleness, TableInfo};
 
 use crate::transfers::Transfers;
 use crate::{Error, Result};
@@ -69,7 +69,7 @@ impl Transfers {
             }
             next.revision += 1;
             match self.replace_catalog(next.clone()) {
-                Err(Error::Refused(_)) if attempts < ATTEMPTS => attempts += 1,
+                Err(Error::Refused(Cause::Conflict(_))) if attempts < ATTEMPTS => attempts += 1,
                 outcome => return outcome.map(|()| next),
             }
         }
@@ -113,16 +113,17 @@ fn put_in_place(
         return Ok(());
     }
     if catalog.history != staged.history {
-        return Err(Error::Refused(
+        return Err(Cause::Conflict(
             "the cluster began a new history while the rows were loaded: try again".into(),
-        ));
+        )
+        .into());
     }
     for (NewTable { name, .. }, &id) in tables.iter().zip(ids) {
         check_free(catalog, name, swap)?;
         catalog.tables.retain(|table| table.loading || table.name != *name);
         let table = catalog.tables.iter_mut().find(|table| table.id == id);
         let table = table.ok_or_else(|| {
-            Error::Refused(format!(
+            Cause::Conflict(format!(
                 "{name:?} was dropped while it was loading, or another restore or import took over"
             ))
         })?;
@@ -138,7 +139,5 @@ fn check_free(catalog: &Catalog, name: &str, swap: SwapOptions) -> Result<()> {
     if swap.overwrite || catalog.named(name).is_none() {
         return Ok(());
     }
-    Err(Error::Refused(format!(
-        "table {name:?} exists: to replace it, pass --overwrite (overwrite=True in Python)"
-    )))
+    Err(Cause::TableExists { table: name.into() }.into())
 }

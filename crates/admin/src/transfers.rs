@@ -10,7 +10,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::transfer::{JobId, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
-use embank_wire::{Catalog, ClusterId, History, LogIndex};
+use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Outage};
 
 use crate::task_pool::{self, TaskPool};
 use crate::{Error, Result};
@@ -112,7 +112,7 @@ impl Transfers {
             job.is_begun = true;
             match read(&mut job, snapshot_info) {
                 Err(Error::Unavailable(why)) if attempts < ATTEMPTS => {
-                    tracing::warn!(%shard, why, "starting again")
+                    tracing::warn!(%shard, %why, "starting again")
                 }
                 outcome => return outcome,
             }
@@ -135,7 +135,7 @@ impl Transfers {
             .call_primary(shard, ServerCall::Transfer { cluster: self.id, shard, transfer })?
         {
             ServerAnswer::Transfer(TransferReply::Lost(why)) => {
-                Err(Error::Unavailable(format!("shard {shard}: {why}")))
+                Err(Outage { shards: vec![shard], detail: format!("shard {shard}: {why}") }.into())
             }
             ServerAnswer::Transfer(answer) => Ok(answer),
             other => Err(unexpected(other)),
@@ -201,5 +201,5 @@ pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableSta
 }
 
 pub(crate) fn unexpected(answer: impl Debug) -> Error {
-    Error::Refused(format!("the cluster's answer makes no sense: {:.200}", format!("{answer:?}")))
+    Cause::Internal(format!("the cluster's answer makes no sense: {:.200}", format!("{answer:?}"))).into()
 }

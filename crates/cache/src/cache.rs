@@ -6,11 +6,12 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_rows::{Invalid, RowId, ShardId, TableSpec, mix};
 use embank_staleness::{CachePolicy, Staleness};
-use embank_wire::{PushedRowsBuilder, Refusal, ReplyBody, RequestBody, Subject, TableInfo, Time};
+use embank_wire::{
+    Error, Lost, PushedRowsBuilder, Refusal, ReplyBody, RequestBody, Subject, TableInfo, Time,
+};
 
 use crate::config::CacheConfig;
 use crate::entry::{Entries, Slot};
-use crate::error::{Error, Lost};
 use crate::eviction::Eviction;
 use crate::flush_timer::FlushTimer;
 use crate::oscillation::Oscillation;
@@ -30,6 +31,7 @@ const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
 /// Shards start out connected. After every call, send what [`Self::poll_request`] yields, and then
 /// arrange for [`Self::handle_timer`] to be called at [`Self::next_timer`].
 pub struct Cache {
+    table_name: String,
     pub(crate) spec: TableSpec,
     pub(crate) staleness: Staleness,
     pub(crate) config: CacheConfig,
@@ -63,8 +65,8 @@ pub struct Cache {
 
     pub(crate) is_closing: bool,
     /// Why the cache is of no more use, or of none for reading.
-    failure: Option<Refusal>,
-    read_failure: Option<Refusal>,
+    failure: Option<Error>,
+    read_failure: Option<Error>,
     /// What has not been reported yet.
     pub(crate) lost: Option<Lost>,
     pub(crate) stats: Stats,
@@ -95,6 +97,7 @@ impl Cache {
         }
         let (capacity, seed) = (config.rows(spec.dim), mix(seed));
         Ok(Self {
+            table_name: table.name.clone(),
             spec,
             staleness,
             config,
@@ -181,8 +184,9 @@ impl Cache {
     /// Ends the cache's use because its table was dropped or its history is over. Every later call
     /// fails, and [`Self::abandon`] says what was lost.
     pub fn fail(&mut self, refusal: Refusal) {
-        self.give_up(&refusal.to_string());
-        self.failure.get_or_insert(refusal);
+        let error = refusal.into_error(Some(&self.table_name));
+        self.give_up(&error);
+        self.failure.get_or_insert(error);
     }
 
     /// Whether the cache's use has been ended by [`Self::fail`].
@@ -262,7 +266,7 @@ impl Cache {
 
     pub(crate) fn check_usable(&self) -> Result<(), Error> {
         match &self.failure {
-            Some(refusal) => Err(refusal.clone().into()),
+            Some(error) => Err(error.clone()),
             None if self.is_closing => Err(Error::Closed),
             None => Ok(()),
         }
@@ -270,10 +274,10 @@ impl Cache {
 
     pub(crate) fn check_readable(&self) -> Result<(), Error> {
         self.check_usable()?;
-        self.read_failure.clone().map_or(Ok(()), |refusal| Err(refusal.into()))
+        self.read_failure.clone().map_or(Ok(()), Err)
     }
 
-    pub(crate) fn failure(&self) -> Option<&Refusal> {
+    pub(crate) fn failure(&self) -> Option<&Error> {
         self.failure.as_ref()
     }
 
@@ -314,6 +318,6 @@ impl Cache {
     }
 
     pub(crate) fn fail_reads(&mut self, refusal: Refusal) {
-        self.read_failure.get_or_insert(refusal);
+        self.read_failure.get_or_insert(refusal.into_error(Some(&self.table_name)));
     }
 }

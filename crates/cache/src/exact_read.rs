@@ -3,11 +3,10 @@
 use std::task::Poll;
 
 use embank_rows::{Batch, Format, RowId, Version};
-use embank_wire::{Found, Time, WantedRows, WantedRowsBuilder};
+use embank_wire::{Error, Found, Time, WantedRows, WantedRowsBuilder};
 
 use crate::cache::Cache;
 use crate::entry::CopyState;
-use crate::error::Error;
 use crate::reader::{CallId, Gathered, PendingRead, Purpose};
 
 /// An exact read under way, until it is ready or given to [`Cache::cancel_read`].

@@ -3,11 +3,10 @@
 use std::task::Poll;
 
 use embank_rows::ShardId;
-use embank_wire::Time;
+use embank_wire::{Error, Lost, Outage, Time};
 
 use crate::cache::Cache;
 use crate::entry::{AHEAD, CopyState};
-use crate::error::{Error, Lost};
 use crate::stats::PushCause;
 use crate::writer::Outcome;
 
@@ -36,10 +35,10 @@ impl Cache {
         )
     }
 
-    /// Ready once those updates are acknowledged, or else reported as [`Error::Lost`].
+    /// Ready once those updates are acknowledged, or else reported as [`Error::UpdatesLost`].
     pub fn poll_flush(&mut self, flush: &mut Flush) -> Poll<Result<(), Error>> {
-        if let Some(refusal) = self.failure() {
-            return Poll::Ready(Err(refusal.clone().into()));
+        if let Some(error) = self.failure() {
+            return Poll::Ready(Err(error.clone()));
         }
         let mut is_done = true;
         for (shard, awaited) in self.shards.iter().zip(&mut flush.0) {
@@ -73,8 +72,10 @@ impl Cache {
     /// Stops for good, and reports every update that was neither acknowledged nor reported before.
     pub fn abandon(&mut self) -> Result<(), Lost> {
         self.is_closing = true;
-        let shards: Vec<_> = self.awaited_shards().map(|shard| shard.to_string()).collect();
-        self.give_up(&format!("no answer in time from shard {}", shards.join(", ")));
+        let shards: Vec<_> = self.awaited_shards().collect();
+        let listed: Vec<_> = shards.iter().map(|shard| shard.to_string()).collect();
+        let detail = format!("no answer in time from shard {}", listed.join(", "));
+        self.give_up(&Outage { shards, detail }.into());
         self.report_lost()
     }
 
@@ -84,7 +85,7 @@ impl Cache {
     }
 
     /// Writes off all that is buffered or in flight.
-    pub(crate) fn give_up(&mut self, reason: &str) {
+    pub(crate) fn give_up(&mut self, reason: &Error) {
         for shard in self.shard_ids() {
             self.shards[shard.0 as usize].writer.give_up(reason);
             self.settle_pushes(shard);
@@ -94,7 +95,7 @@ impl Cache {
             updates += u64::from(std::mem::take(&mut self.entries[slot].buffered));
             self.entries.set_dirty(slot, false);
         }
-        self.count_outcome(updates, Outcome::Refused(reason.to_owned()));
+        self.count_outcome(updates, Outcome::Refused(reason.clone()));
     }
 
     /// Takes the outcomes of a shard's pushes to their rows.
@@ -123,7 +124,7 @@ impl Cache {
         };
         self.stats.updates_refused += refused;
         self.stats.updates_unknown += unknown;
-        let lost = self.lost.get_or_insert(Lost { reason, ..Lost::default() });
+        let lost = self.lost.get_or_insert(Lost { refused: 0, unknown: 0, reason: reason.into() });
         lost.refused += refused;
         lost.unknown += unknown;
     }

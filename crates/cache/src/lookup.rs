@@ -9,11 +9,10 @@ use std::task::Poll;
 
 use embank_planted::planted;
 use embank_rows::{Batch, ShardId, Version};
-use embank_wire::{Time, WantedRows, WantedRowsBuilder};
+use embank_wire::{Error, Time, WantedRows, WantedRowsBuilder};
 
 use crate::cache::Cache;
 use crate::entry::{AHEAD, CacheEntry, CopyState, READ_NOTHING, Slot};
-use crate::error::Error;
 use crate::reader::{PendingRead, Purpose, Ticket};
 use crate::stats::PushCause;
 use crate::steps::{self, Step};

@@ -8,11 +8,10 @@ use std::task::Poll;
 
 use embank_planted::planted;
 use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_lr, mix, prefetch};
-use embank_wire::{PushedRow, PushedRowsBuilder, Time};
+use embank_wire::{Error, PushedRow, PushedRowsBuilder, Time};
 
 use crate::cache::Cache;
 use crate::entry::{AHEAD, CopyState, READ_NOTHING, Slot};
-use crate::error::Error;
 use crate::flush_timer::FlushTimer;
 use crate::stats::PushCause;
 use crate::steps::{self, Step};

@@ -7,7 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embank_wire::{Push, PushedRows, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId};
+use embank_wire::{
+    Error, Push, PushedRows, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId,
+};
 
 use crate::backoff::{Backoff, CongestionWindow};
 use crate::entry::{CacheEntry, Slot};
@@ -30,8 +32,8 @@ pub(crate) struct RowRef {
 #[derive(Clone)]
 pub(crate) enum Outcome {
     Acknowledged,
-    Refused(String),
-    Unknown(String),
+    Refused(Error),
+    Unknown(Error),
 }
 
 /// Which writer a read was made under, if any.
@@ -75,7 +77,7 @@ enum WriterState {
     /// The pushes that the shard turns out not to have will be reported as refused.
     Closing {
         id: WriterId,
-        reason: String,
+        reason: Error,
         is_sent: bool,
     },
 }
@@ -249,7 +251,7 @@ impl PushStream {
         self.window.lost(self.sent);
         self.rewind();
         self.backoff.refused(now);
-        let reason = refusal.to_string();
+        let reason = refusal.clone().into_error(None);
         match self.state {
             // An earlier copy of the push may yet be applied. Only closing the writer rules that out.
             WriterState::Open(id) if is_final => {
@@ -262,7 +264,7 @@ impl PushStream {
 
     /// The shard no longer knows the writer. The pushes that were never sent can go under the next.
     pub fn handle_forgotten(&mut self, refusal: &Refusal) {
-        self.settle(self.ever_sent, &Outcome::Unknown(refusal.to_string()));
+        self.settle(self.ever_sent, &Outcome::Unknown(refusal.clone().into_error(None)));
         self.end();
     }
 
@@ -272,9 +274,9 @@ impl PushStream {
     }
 
     /// Stops trying, and settles every push as far as can be known without the shard.
-    pub fn give_up(&mut self, reason: &str) {
-        self.settle(self.ever_sent, &Outcome::Unknown(reason.to_owned()));
-        self.settle(self.pushes.len(), &Outcome::Refused(reason.to_owned()));
+    pub fn give_up(&mut self, reason: &Error) {
+        self.settle(self.ever_sent, &Outcome::Unknown(reason.clone()));
+        self.settle(self.pushes.len(), &Outcome::Refused(reason.clone()));
         self.pending_close = self.id();
         self.end();
     }

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::RowFile;
-use embank_wire::{ClusterId, History, LogIndex, Staleness, frame};
+use embank_wire::{Cause, ClusterId, History, LogIndex, Staleness, frame};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::location::Location;
-use crate::{Error, Result, row_file};
+use crate::{Result, row_file};
 
 /// The folder that holds all row files.
 pub const ROWS: &str = "rows";
@@ -90,12 +90,8 @@ impl Checkpoint {
     pub fn load(location: &Location, id: Option<u64>) -> Result<Self> {
         let ids = ids(location)?;
         let Some(&id) = ids.iter().rfind(|&&found| id.is_none_or(|id| id == found)) else {
-            return Err(Error::Refused(match (id, ids.last()) {
-                (Some(id), Some(latest)) => {
-                    format!("there is no checkpoint {id} in {location}; the latest is {latest}")
-                }
-                _ => format!("there is no checkpoint in {location}"),
-            }));
+            let (url, latest) = (location.to_string(), ids.last().copied());
+            return Err(Cause::CheckpointNotFound { url, checkpoint: id, latest }.into());
         };
         Self::read(location, id)
     }

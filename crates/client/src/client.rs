@@ -48,7 +48,7 @@ impl Client {
             // Without waiting for a name server that may never answer.
             runtime.shutdown_background();
         });
-        let thread = thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        let thread = thread.map_err(|error| Error::unavailable(format!("cannot start a thread: {error}")))?;
         Ok(Self { shared, control, router: Mutex::new(Some(thread)) })
     }
 
@@ -151,8 +151,11 @@ impl Client {
         shared.wake_callers.notify_all();
         match (lost, delivered) {
             (None, delivered) => delivered,
-            (Some(lost), Ok(())) => Err(lost.into()),
-            (Some(lost), Err(why)) => Err(Lost { reason: format!("{}; {why}", lost.reason), ..lost }.into()),
+            // The timeout says more about the shards than a cache knows.
+            (Some(lost), Err(why)) if matches!(*lost.reason, Error::Unavailable(_)) => {
+                Err(Lost { reason: why.into(), ..lost }.into())
+            }
+            (Some(lost), _) => Err(lost.into()),
         }
     }
 }

@@ -11,7 +11,7 @@ use embank_link::Link;
 use embank_rows::{ShardId, TableSpec};
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
-use embank_wire::{Role, Routes, Staleness, TableInfo};
+use embank_wire::{Cause, Outage, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -65,12 +65,12 @@ impl ControlClient {
 
     /// Makes any call on a coordinator. The answers that say no come back as errors.
     pub fn call(&self, call: Call) -> Result<Answer> {
-        self.retry(COORDINATOR_TIMEOUT, async || self.try_coordinator(&call).await)
+        self.retry(None, async || self.try_coordinator(&call).await)
     }
 
     /// Makes any call on the primary of `shard`. The answers that say no come back as errors.
     pub fn call_primary(&self, shard: ShardId, call: ServerCall) -> Result<ServerAnswer> {
-        self.retry(SERVER_TIMEOUT, async || self.try_primary(shard, &call).await)
+        self.retry(Some(shard), async || self.try_primary(shard, &call).await)
     }
 
     /// The cluster as a coordinator sees it.
@@ -83,7 +83,7 @@ impl ControlClient {
 
     /// Where the shards are served now.
     pub fn routes(&self) -> Result<Routes> {
-        self.retry(COORDINATOR_TIMEOUT, async || self.try_routes().await)
+        self.retry(None, async || self.try_routes().await)
     }
 
     /// Creates the table unless it exists with this `spec`, and sets its bounds.
@@ -93,20 +93,19 @@ impl ControlClient {
         spec: TableSpec,
         staleness: Staleness,
     ) -> Result<(TableInfo, Routes)> {
+        TableInfo::check_name(name)?;
         spec.check()?;
         staleness.check()?;
-        match self.call(Call::OpenTable { name: name.into(), spec, staleness }) {
-            Ok(Answer::Table(table, routes)) => Ok((table, routes)),
-            Ok(other) => Err(unexpected(other)),
-            Err(Error::Refused(why)) => Err(Error::Invalid(why)),
-            Err(error) => Err(error),
+        match self.call(Call::OpenTable { name: name.into(), spec, staleness })? {
+            Answer::Table(table, routes) => Ok((*table, routes)),
+            other => Err(unexpected(other)),
         }
     }
 
     /// The table called `name`.
     pub fn table(&self, name: &str) -> Result<TableInfo> {
         let table = self.status()?.tables.into_iter().find(|table| table.name == name);
-        table.ok_or_else(|| Error::Invalid(format!("there is no table called {name:?}")))
+        table.ok_or_else(|| Cause::TableNotFound { table: name.into() }.into())
     }
 
     /// Deletes the table called `name`, and returns what it was.
@@ -122,15 +121,16 @@ impl ControlClient {
         from_preferred.take(self.coordinators.len()).cloned().collect()
     }
 
-    /// Repeats `attempt` for as long as it is unavailable.
-    fn retry<T>(&self, attempt_timeout: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    /// Repeats `attempt`, on `shard` or else on a coordinator, for as long as it is unavailable.
+    fn retry<T>(&self, shard: Option<ShardId>, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let attempt_timeout = if shard.is_some() { SERVER_TIMEOUT } else { COORDINATOR_TIMEOUT };
         let mut trouble = format!("no answer from {}", self.coordinators.join(", "));
         let attempts = async {
             let mut failures = 0;
             loop {
                 let tried = self.preferred.load(Relaxed);
                 match timeout(attempt_timeout * (failures + 1), attempt()).await {
-                    Ok(Err(Error::Unavailable(why))) => trouble = why,
+                    Ok(Err(Error::Unavailable(outage))) => trouble = outage.detail,
                     Ok(settled) => return settled,
                     Err(_silence) => {}
                 }
@@ -154,7 +154,9 @@ impl ControlClient {
                 }
             }
         };
-        ended.unwrap_or_else(|| Err(timed_out(self.options.timeout, &trouble)))
+        ended.unwrap_or_else(|| {
+            Err(timed_out(self.options.timeout, Outage { shards: Vec::from_iter(shard), detail: trouble }))
+        })
     }
 
     async fn try_coordinator(&self, call: &Call) -> Result<Answer> {
@@ -163,7 +165,7 @@ impl ControlClient {
         match exchange(address, &mut self.connect(address, role).await?, call).await? {
             Answer::Refused(why) => Err(Error::Refused(why)),
             Answer::Denied(why) => Err(Error::Denied(why)),
-            Answer::Unavailable(why) => Err(Error::Unavailable(format!("{address}: {why}"))),
+            Answer::Unavailable(why) => Err(Error::unavailable(format!("{address}: {why}"))),
             answer => Ok(answer),
         }
     }
@@ -183,7 +185,7 @@ impl ControlClient {
         };
         let address = routes
             .address(shard)
-            .ok_or_else(|| Error::Unavailable(format!("shard {shard} has no primary")))?;
+            .ok_or_else(|| Error::unavailable(format!("shard {shard} has no primary")))?;
         let idle = self.idle.lock().get_mut(address).and_then(Vec::pop);
         let mut link = match idle {
             Some(link) => link,
@@ -193,7 +195,7 @@ impl ControlClient {
         self.idle.lock().entry(address.into()).or_default().push(link);
         match answer {
             ServerAnswer::Refused(why) => Err(Error::Refused(why)),
-            ServerAnswer::Unavailable(why) => Err(Error::Unavailable(format!("shard {shard}: {why}"))),
+            ServerAnswer::Unavailable(why) => Err(Error::unavailable(format!("shard {shard}: {why}"))),
             answer => Ok(answer),
         }
     }
@@ -207,7 +209,7 @@ impl ControlClient {
 
 pub(crate) fn new_runtime() -> Result<Runtime> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(|error| Error::Unavailable(format!("cannot set up sockets: {error}")))
+    runtime.map_err(|error| Error::unavailable(format!("cannot set up sockets: {error}")))
 }
 
 async fn exchange<A: DeserializeOwned>(address: &str, link: &mut Link, call: &impl Serialize) -> Result<A> {
@@ -216,5 +218,5 @@ async fn exchange<A: DeserializeOwned>(address: &str, link: &mut Link, call: &im
 }
 
 fn unexpected(answer: impl Debug) -> Error {
-    Error::Refused(format!("the cluster's answer makes no sense: {answer:?}"))
+    Cause::Internal(format!("the cluster's answer makes no sense: {answer:?}")).into()
 }

@@ -72,7 +72,7 @@ impl Shared {
             self.send(state);
             let needed = state.needed.take();
             if now >= deadline {
-                return Err(timed_out(timeout, &state.blame()));
+                return Err(timed_out(timeout, state.outage()));
             } else if now < next_check {
                 state.sleepers.push(needed);
                 self.wake_callers.wait_for(state, next_check.min(deadline) - now);

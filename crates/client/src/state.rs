@@ -7,7 +7,7 @@ use std::time::Duration;
 use embank_cache::{Awaited, Cache, CacheConfig, Lost, Stats};
 use embank_rows::{ShardId, TableId};
 use embank_wire::{
-    ClusterId, History, Refusal, Reply, Request, RequestBody, Routes, TableInfo, Target, Time,
+    Cause, ClusterId, History, Outage, Refusal, Reply, Request, RequestBody, Routes, TableInfo, Target, Time,
 };
 
 use crate::connection::Outbox;
@@ -88,7 +88,7 @@ impl State {
             return Err(Error::Closed);
         }
         if routes.cluster != self.cluster {
-            return Err(Error::Refused("another cluster has started at this address: connect again".into()));
+            return Err(Cause::ClusterReplaced.into());
         }
         let is_alike = |it: &Open| (&it.table, it.history, it.config) == (table, routes.history, config);
         if let Some((&handle, _)) = self.open.iter().find(|(_, it)| is_alike(it)) {
@@ -130,7 +130,9 @@ impl State {
 
     pub fn cache(&mut self, handle: Handle) -> Result<&mut Cache> {
         if self.is_broken {
-            return Err(Error::Refused("the client has hit a bug: please report what it printed".into()));
+            return Err(
+                Cause::Internal("the client has hit a bug: please report what it printed".into()).into()
+            );
         }
         self.open.get_mut(&handle).map(|open| &mut open.cache).ok_or(Error::Closed)
     }
@@ -237,8 +239,8 @@ impl State {
         wake
     }
 
-    /// Why calls are still waiting, for a person.
-    pub fn blame(&self) -> String {
+    /// Which shards calls are still waiting for, and why.
+    pub fn outage(&self) -> Outage {
         let awaited: BTreeSet<_> = self.open.values().flat_map(|open| open.cache.awaited_shards()).collect();
         let mut text = format!("{} of {} shards have not answered", awaited.len(), self.reach.len());
         for shard in awaited.iter().take(SHARDS_BLAMED) {
@@ -251,7 +253,7 @@ impl State {
         if let Some(why) = &self.coordinator_trouble {
             let _ = write!(text, "; nor has any coordinator: {why}");
         }
-        text + ". `embank status` may say more"
+        Outage { shards: awaited.into_iter().collect(), detail: text + ". `embank status` may say more" }
     }
 }
 

@@ -55,7 +55,7 @@ impl Table {
     pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<()> {
         let mut state = self.shared.state.lock();
         self.shared.wait(&mut state, self.shared.options.timeout, |state, now| {
-            state.cache(self.handle)?.poll_update(now, batch, gradients, lr).map_err(Error::from)
+            state.cache(self.handle)?.poll_update(now, batch, gradients, lr)
         })?;
         state.send_soon(self.shared.now());
         self.shared.watch_timers(&mut state);
@@ -73,7 +73,7 @@ impl Table {
         let mut state = self.shared.state.lock();
         let read = state.cache(self.handle)?.begin_read(self.shared.now(), batch);
         let result = self.shared.wait(&mut state, self.shared.options.timeout, |state, _| {
-            state.cache(self.handle)?.poll_read(&read, values, versions).map_err(Error::from)
+            state.cache(self.handle)?.poll_read(&read, values, versions)
         });
         if let Ok(cache) = state.cache(self.handle) {
             cache.cancel_read(read);

@@ -88,6 +88,6 @@ impl Patience<'_> {
     }
 
     fn trouble(&self, why: &str) -> Error {
-        Error::Unavailable(format!("{}: {why}", self.address))
+        Error::unavailable(format!("{}: {why}", self.address))
     }
 }

@@ -1,7 +1,7 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 
 use embank_rows::{ShardId, TableSpec};
-use embank_wire::{Catalog, Epoch, ServerId, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, Epoch, Full, ServerId, Staleness, TableInfo};
 
 use crate::map::{ClusterMap, Member, Pair, ServerState};
 use crate::monitor::Monitor;
@@ -26,12 +26,7 @@ pub enum Change {
     AcceptLoss { shard: ShardId },
 }
 
-/// Why a [`Change`] was not made.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Refusal(pub String);
-
-pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Refusal> {
+pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Cause> {
     match change {
         Change::OpenTable { name, spec, staleness } => open_table(&mut map.catalog, name, spec, staleness),
         Change::DropTable { name } => {
@@ -49,8 +44,8 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
     }
 }
 
-fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Refusal> {
-    if holds { Ok(()) } else { Err(Refusal(otherwise())) }
+fn ensure(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), Cause> {
+    if holds { Ok(()) } else { Err(Cause::Other(otherwise())) }
 }
 
 fn open_table(
@@ -58,29 +53,26 @@ fn open_table(
     name: &str,
     spec: &TableSpec,
     staleness: &Staleness,
-) -> Result<(), Refusal> {
+) -> Result<(), Cause> {
     TableInfo::check_name(name)
         .and(spec.check())
         .and(staleness.check())
-        .map_err(|invalid| Refusal(invalid.0))?;
+        .map_err(|invalid| Cause::Other(invalid.0))?;
 
     let revision = catalog.revision + 1;
     if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.loading) {
-        ensure(table.spec == *spec, || {
-            format!(
-                "table {name:?} was created with {:?} and cannot be opened with {spec:?}: \
-                 pass the same settings, use another name, or drop the table",
-                table.spec
-            )
-        })?;
+        if table.spec != *spec {
+            let (stored, requested) = (format!("{:?}", table.spec), format!("{spec:?}"));
+            return Err(Cause::TableMismatch { table: name.into(), stored, requested });
+        }
         if table.staleness == *staleness {
             return Ok(());
         }
         (table.staleness, table.revision) = (*staleness, revision);
     } else {
-        ensure(catalog.tables.len() < MAX_TABLES, || {
-            format!("there are {MAX_TABLES} tables: drop one first")
-        })?;
+        if catalog.tables.len() >= MAX_TABLES {
+            return Err(Full::Tables.into());
+        }
         catalog.last_table = catalog.last_table.next();
         let (id, name) = (catalog.last_table, name.to_owned());
         catalog.tables.push(TableInfo {
@@ -96,11 +88,13 @@ fn open_table(
     Ok(())
 }
 
-fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal> {
+fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
     if next == catalog {
         return Ok(());
     }
-    ensure(next.revision == catalog.revision + 1, || "the tables changed meanwhile: try again".to_owned())?;
+    if next.revision != catalog.revision + 1 {
+        return Err(Cause::Conflict("the tables changed meanwhile: try again".into()));
+    }
     let keeps_its_spec = |table: &TableInfo| match catalog.table(table.id) {
         Some(old) => old.spec == table.spec,
         None => catalog.last_table < table.id && table.id <= next.last_table,
@@ -112,13 +106,13 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Refusal>
         && next.tables.iter().all(keeps_its_spec);
     ensure(is_valid, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
     for table in &next.tables {
-        table.spec.check().and(table.staleness.check()).map_err(|invalid| Refusal(invalid.0))?;
+        table.spec.check().and(table.staleness.check()).map_err(|invalid| Cause::Other(invalid.0))?;
     }
     catalog.clone_from(next);
     Ok(())
 }
 
-fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Refusal> {
+fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Cause> {
     if map.retired.iter().any(|retired| retired.server == server) {
         map.retired.retain(|retired| drained || retired.server != server);
         return Ok(());
@@ -129,7 +123,7 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Re
         .collect();
     let has_room = others.iter().any(|&other| map.are_apart(others[0], other));
     let entry =
-        map.servers.get_mut(&server).ok_or_else(|| Refusal(format!("there is no server {server}")))?;
+        map.servers.get_mut(&server).ok_or_else(|| Cause::Other(format!("there is no server {server}")))?;
     ensure(has_room || !drained || entry.drained, || {
         format!("draining server {server} would leave fewer than two machines: add a server first")
     })?;
@@ -154,7 +148,7 @@ fn has_rows_for(monitor: &Monitor, shard: ShardId, retiring: Member, primary: Me
     kept.map_or(retiring == primary, |kept| kept.rows != RowsHeld::Missing && kept.tip >= base)
 }
 
-fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Refusal> {
+fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Result<(), Cause> {
     ensure(shard.0 < map.settings.shards, || format!("there is no shard {shard}"))?;
     ensure(is_lost(map, monitor, shard), || {
         format!("shard {shard} is not lost: a server holds all of it, or has not been silent for long")
@@ -181,7 +175,7 @@ fn accept_loss(map: &mut ClusterMap, monitor: &Monitor, shard: ShardId) -> Resul
         (first, members.iter().copied().find(|other| map.are_apart(first.server, other.server)))
     });
     let (primary, backup) =
-        best.or(any).ok_or_else(|| Refusal("no server is running: start one".to_owned()))?;
+        best.or(any).ok_or_else(|| Cause::Other("no server is running: start one".to_owned()))?;
     ensure(backup.is_some() || map.settings.min_copies < 2, || {
         "the shard needs servers on two machines: start another".to_owned()
     })?;

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use embank_rows::ShardId;
-use embank_wire::{ServerId, Time};
+use embank_wire::{Cause, ServerId, Time};
 
-use crate::change::{self, Change, Refusal};
+use crate::change::{self, Change};
 use crate::map::{ClusterMap, CoordinatorId};
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
@@ -96,7 +96,7 @@ impl Coordinator {
 
     /// The map with an operator's or worker's change made, or `None` if it holds already.
     /// Any coordinator may make one.
-    pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Refusal> {
+    pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Cause> {
         self.tick(now);
         let mut next = ClusterMap::clone(&self.map);
         change::apply(&mut next, &self.monitor, change)?;

@@ -18,7 +18,7 @@ mod monitor;
 mod repair;
 mod report;
 
-pub use change::{Change, Refusal};
+pub use change::Change;
 pub use coordinator::Coordinator;
 pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,

@@ -89,7 +89,7 @@ impl Cluster {
     }
 
     fn change(&mut self, change: Change) -> Result<bool, String> {
-        let next = self.coordinator.change(self.now, &change).map_err(|refusal| refusal.0)?;
+        let next = self.coordinator.change(self.now, &change).map_err(|refusal| refusal.to_string())?;
         Ok(next.map(|next| self.coordinator.handle_stored(self.now, Arc::new(next))).is_some())
     }
 

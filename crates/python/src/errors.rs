@@ -2,17 +2,13 @@
 
 use std::cell::Cell;
 
-use embank_client::Error;
+use embank_wire::{Cause, Error, FileFault, Full};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 
 mod raised {
-    pyo3::import_exception!(embank, Denied);
     pyo3::import_exception!(embank, Error);
-    pyo3::import_exception!(embank, HistoryChanged);
-    pyo3::import_exception!(embank, Refused);
-    pyo3::import_exception!(embank, Unavailable);
-    pyo3::import_exception!(embank, UpdatesLost);
 }
 
 thread_local! {
@@ -33,20 +29,72 @@ pub(crate) fn detached<T: Send>(
 ) -> PyResult<T> {
     py.detach(call).map_err(|error| {
         let interruption = INTERRUPTION.take();
-        let message = error.to_string();
-        let raised = match error {
-            Error::Interrupted => return interruption.unwrap_or_else(|| PyKeyboardInterrupt::new_err(())),
-            Error::Invalid(_) => PyValueError::new_err(message),
-            Error::Unavailable(_) => raised::Unavailable::new_err(message),
-            Error::Refused(_) => raised::Refused::new_err(message),
-            Error::Denied(_) => raised::Denied::new_err(message),
-            Error::HistoryChanged => raised::HistoryChanged::new_err(message),
-            Error::UpdatesLost(lost) => raised::UpdatesLost::new_err((message, lost.refused, lost.unknown)),
-            Error::Closed => raised::Error::new_err(message),
-        };
+        if error == Error::Interrupted {
+            return interruption.unwrap_or_else(|| PyKeyboardInterrupt::new_err(()));
+        }
+        let raised = to_python(py, error).unwrap_or_else(|failure| failure);
         raised.set_cause(py, interruption);
         raised
     })
+}
+
+/// The exception of `python/embank/_errors.py` that stands for `error`, with its cause as attributes.
+fn to_python(py: Python<'_>, error: Error) -> PyResult<PyErr> {
+    let (message, attributes) = (error.to_string(), PyDict::new(py));
+    let class = match error {
+        Error::Invalid(_) => return Ok(PyValueError::new_err(message)),
+        Error::Unavailable(outage) => {
+            attributes.set_item("shards", Vec::from_iter(outage.shards.iter().map(|shard| shard.0)))?;
+            "Unavailable"
+        }
+        Error::Refused(cause) => describe(cause, &attributes)?,
+        Error::Denied(_) => "Denied",
+        Error::HistoryChanged => "HistoryChanged",
+        Error::UpdatesLost(lost) => {
+            attributes.set_item("refused", lost.refused)?;
+            attributes.set_item("unknown", lost.unknown)?;
+            attributes.set_item("reason", to_python(py, *lost.reason)?.into_value(py))?;
+            "UpdatesLost"
+        }
+        Error::Interrupted | Error::Closed => "Error",
+    };
+    Ok(PyErr::from_value(py.import("embank")?.getattr(class)?.call((message,), Some(&attributes))?))
+}
+
+/// Fills in the `attributes` of a refusal, and names its class.
+fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static str> {
+    let about = |table: Option<String>, class| attributes.set_item("table", table).map(|()| class);
+    match cause {
+        Cause::TableNotFound { table } => about(Some(table), "TableNotFound"),
+        Cause::TableExists { table } => about(Some(table), "TableExists"),
+        Cause::TableMismatch { table, .. } => about(Some(table), "TableMismatch"),
+        Cause::TableDropped { table } => about(table, "TableDropped"),
+        Cause::StalenessChanged { table } => about(table, "StalenessChanged"),
+        Cause::Full(full) => {
+            let (resource, server) = match full {
+                Full::Memory(server) => ("memory", Some(server.0)),
+                Full::Disk(server) => ("disk", Some(server.0)),
+                Full::Rows => ("rows", None),
+                Full::Writers => ("writers", None),
+                Full::Tables => ("tables", None),
+            };
+            attributes.set_item("resource", resource)?;
+            attributes.set_item("server", server).map(|()| "Full")
+        }
+        Cause::CheckpointNotFound { url, checkpoint, .. } => {
+            attributes.set_item("url", url)?;
+            attributes.set_item("checkpoint", checkpoint).map(|()| "CheckpointNotFound")
+        }
+        Cause::File { path, fault, .. } => attributes.set_item("path", path).map(|()| match fault {
+            FileFault::Missing => "FileMissing",
+            FileFault::Damaged => "FileDamaged",
+            FileFault::Inaccessible => "FileError",
+        }),
+        Cause::ClusterReplaced => Ok("ClusterReplaced"),
+        Cause::Conflict(_) => Ok("Conflict"),
+        Cause::Internal(_) => Ok("InternalError"),
+        Cause::Other(_) => Ok("Refused"),
+    }
 }
 
 /// A value that works only in the process that made it.

@@ -8,7 +8,7 @@ use embank_placement::{FollowerStatus, Learner, Member, Pair, RowsHeld};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
-use embank_wire::{Epoch, LogIndex, Refusal, ServerId};
+use embank_wire::{Epoch, Full, LogIndex, Refusal, ServerId};
 
 use crate::Core;
 use crate::message::Headroom;
@@ -147,12 +147,10 @@ impl Primary {
         let backup = self.backup.iter().map(|backup| (backup.member.server, backup.headroom));
         for (server, Headroom { memory, disk }) in backup.chain([(core.me.server, core.headroom)]) {
             if !memory {
-                return Err(Refusal::Full(format!(
-                    "server {server} has reached its memory budget: raise it, add servers or drop a table"
-                )));
+                return Err(Refusal::Full(Full::Memory(server)));
             }
             if !disk {
-                return Err(Refusal::Full(format!("the disk of server {server} is full: free some of it")));
+                return Err(Refusal::Full(Full::Disk(server)));
             }
         }
         Ok(())

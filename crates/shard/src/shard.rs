@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use embank_rows::{Format, RowId, TableId, Version, check_lr, mix};
 use embank_store::{RowStore, Slot};
 use embank_wire::{
-    Catalog, Feed, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence,
+    Catalog, Feed, Full, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence,
     Subject, WriterId, frame,
 };
 use serde::{Deserialize, Serialize};
@@ -289,9 +289,7 @@ impl Shard {
 
     fn check_ids(&self, table: &ShardTable, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
         if table.rows.count() >= RowStore::MAX_ROWS {
-            return Err(Refusal::Full(
-                "the table has as many rows as one shard can index: use more shards".into(),
-            ));
+            return Err(Refusal::Full(Full::Rows));
         }
         match ids.find(|id| id.shard(self.config.shards) != self.config.shard) {
             Some(id) => Err(invalid(format_args!("row {id} belongs to another shard"))),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use embank_planted::planted;
 use embank_rows::TableId;
 use embank_staleness::WorkerStats;
-use embank_wire::{LogIndex, Refusal, Sequence, WriterId};
+use embank_wire::{Full, LogIndex, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// Many times a thousand workers on dozens of tables, and still a few megabytes.
@@ -81,7 +81,7 @@ impl Writers {
 
     pub fn check_capacity(&self) -> Result<(), Refusal> {
         if self.open.len() >= MAX_OPEN_WRITERS {
-            return Err(Refusal::Full(format!("a shard takes at most {MAX_OPEN_WRITERS} writers")));
+            return Err(Refusal::Full(Full::Writers));
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::activity::WorkerReport;
 use crate::cluster::{Catalog, ClusterId, Routes, ServerId, TableInfo};
+use crate::error::{Cause, Error};
 use crate::status::Status;
 pub use crate::transfer::TableStats;
 use crate::transfer::{TransferReply, TransferRequest};
@@ -56,7 +57,7 @@ pub enum Answer {
     /// The last routes still hold.
     Alive,
     /// The table, and routes from the same map, whose history it belongs to.
-    Table(TableInfo, Routes),
+    Table(Box<TableInfo>, Routes),
     /// The cluster as this coordinator sees it.
     Status(Box<Status>),
     /// The sum of the workers' reports to this coordinator, since it started.
@@ -66,7 +67,7 @@ pub enum Answer {
     /// The change is stored in the map.
     Done,
     /// The call cannot succeed as it stands, and changed nothing.
-    Refused(String),
+    Refused(Cause),
     /// The caller's role does not allow the call.
     Denied(String),
     /// Try again, with another coordinator if there is one. The change may have been stored.
@@ -91,7 +92,20 @@ pub enum ServerAnswer {
     /// How the transfer stands.
     Transfer(TransferReply),
     /// The call cannot succeed as it stands.
-    Refused(String),
+    Refused(Cause),
     /// Try again, wherever the routes then point.
     Unavailable(String),
+}
+
+impl From<Error> for ServerAnswer {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable(outage) => Self::Unavailable(outage.detail),
+            Error::Refused(cause) => Self::Refused(cause),
+            Error::HistoryChanged => {
+                Self::Refused(Cause::Conflict("the cluster has started a new history".into()))
+            }
+            other => Self::Refused(Cause::Other(other.to_string())),
+        }
+    }
 }

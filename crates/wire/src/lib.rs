@@ -23,7 +23,7 @@ mod worker;
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::MAX_ROWS_BYTES;
 pub use embank_staleness::{Staleness, Tuning};
-pub use error::{Error, Lost, Result};
+pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;

@@ -7,6 +7,7 @@ use embank_rows::{RowId, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, LogIndex};
+use crate::error::{Cause, Error, Full};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
@@ -205,7 +206,7 @@ pub enum Refusal {
     Gap,
     /// Ask again, or close the writer to learn that the push is refused for good.
     #[error("the server is full: {0}")]
-    Full(String),
+    Full(Full),
     /// The shard no longer knows the writer, so the outcome of its unacknowledged pushes is unknown.
     #[error("the writer expired long ago")]
     UnknownWriter,
@@ -221,4 +222,21 @@ pub enum Refusal {
     /// Give up: the request can never succeed.
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Refusal {
+    /// What this means for a call that will not ask again, about the `table` with that name.
+    pub fn into_error(self, table: Option<&str>) -> Error {
+        let table = table.map(String::from);
+        match self {
+            Self::NotPrimary | Self::Busy | Self::Gap | Self::UnknownWriter => {
+                Error::unavailable(self.to_string())
+            }
+            Self::Full(full) => Cause::Full(full).into(),
+            Self::BoundsChanged => Cause::StalenessChanged { table }.into(),
+            Self::Dropped => Cause::TableDropped { table }.into(),
+            Self::HistoryChanged => Error::HistoryChanged,
+            Self::Invalid(why) => Cause::Other(why).into(),
+        }
+    }
 }

@@ -32,7 +32,7 @@ pub(crate) struct Worker {
     /// Each read that was sent, with the true time when it first was.
     reads: BTreeMap<(ShardId, RequestId), (Time, Read)>,
     /// Updates that were reported lost, or that died with an earlier cache.
-    pub lost: Lost,
+    pub lost: LostUpdates,
     /// It takes no more steps, and flushes.
     pub is_finishing: bool,
     /// The longest that a call has waited.
@@ -74,7 +74,7 @@ impl Worker {
             step: Step::Thinking(env.now),
             prefetched: None,
             reads: BTreeMap::new(),
-            lost: Lost::default(),
+            lost: LostUpdates::default(),
             is_finishing: false,
             longest_wait: Duration::ZERO,
             steps: 0,
@@ -245,8 +245,8 @@ impl Worker {
             }
             (Step::Flush { is_last: true, .. }, Ok(())) => self.step = Step::Done,
             (_, Ok(())) => {}
-            (_, Err(Error::Lost(lost))) => self.note(&lost, env),
-            (_, Err(Error::Refused(Refusal::HistoryChanged))) => {
+            (_, Err(Error::UpdatesLost(lost))) => self.note(&lost, env),
+            (_, Err(Error::HistoryChanged)) => {
                 let rest = std::mem::replace(&mut self.step, Step::Done);
                 self.restart(env);
                 self.step = rest;
@@ -287,6 +287,13 @@ impl Worker {
         self.lost.refused += lost.refused;
         self.lost.unknown += lost.unknown;
     }
+}
+
+/// The sum of the losses that a worker was told of.
+#[derive(Default)]
+pub(crate) struct LostUpdates {
+    pub refused: u64,
+    pub unknown: u64,
 }
 
 fn new_cache(table: &TableInfo, env: &mut Env) -> Cache {

@@ -239,7 +239,7 @@ fn a_new_history_fails_every_call_and_reports_what_was_held() {
     rig.step(0, &rows);
     rig.workers[0].fail(Refusal::HistoryChanged);
     ids_sent(&mut rig);
-    let error = Error::Refused(Refusal::HistoryChanged);
+    let error = Error::HistoryChanged;
     assert_eq!(rig.try_lookup(0, &rows), Some(Err(error.clone())));
     assert_eq!([rig.try_update(0, &rows), rig.try_flush(0)], [(); 2].map(|()| Some(Err(error.clone()))));
     assert_eq!(rig.workers[0].abandon().unwrap_err().refused, 20);

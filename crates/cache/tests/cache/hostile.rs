@@ -12,7 +12,7 @@ use embank_cache::{CacheConfig, Error, ExactRead, Lookup};
 use embank_planted::Bug;
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_staleness::Staleness;
-use embank_wire::{Refusal, RequestBody, Time};
+use embank_wire::{Full, Refusal, RequestBody, Time};
 use rand::prelude::*;
 
 use crate::rig::{DIM, Message, Rig, SGD, SHARDS, Served, batch, tally};
@@ -133,7 +133,7 @@ impl World {
             0 => self.rig.now = self.rig.now + Duration::from_millis(self.rng.random_range(0..3000)),
             1 => self.rig.holds_pushes = self.rng.random_bool(0.3),
             2 if self.loses_updates => {
-                self.rig.refusal = self.rng.random_bool(0.3).then(|| Refusal::Full("on purpose".into()));
+                self.rig.refusal = self.rng.random_bool(0.3).then_some(Refusal::Full(Full::Rows));
                 self.rig.expire_writers(shard);
             }
             2 => self.rig.refusal = self.rng.random_bool(0.2).then_some(Refusal::NotPrimary),
@@ -211,7 +211,7 @@ impl World {
             Call::Update(batch) => match cache.poll_update(now, &batch, &tally(worker, &batch), None) {
                 Poll::Pending => (!gives_up).then_some(Call::Update(batch)),
                 Poll::Ready(Ok(())) => return self.check_update(worker, &batch),
-                Poll::Ready(Err(Error::Lost(lost))) => {
+                Poll::Ready(Err(Error::UpdatesLost(lost))) => {
                     self.trainers[worker].reported += lost.refused + lost.unknown;
                     None
                 }

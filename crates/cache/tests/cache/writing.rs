@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Error, Lost};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_wire::Refusal;
+use embank_wire::{Full, Refusal, ServerId};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed, tally};
 
@@ -81,7 +81,7 @@ fn pushes_of_a_forgotten_writer_are_reported_as_unknown_and_never_sent_again() {
     rig.update(0, &row);
     rig.expire_writers(RowId(1).shard(SHARDS));
     rig.holds_pushes = false;
-    assert!(matches!(rig.try_flush(0), Some(Err(Error::Lost(Lost { refused: 0, unknown: 1, .. })))));
+    assert!(matches!(rig.try_flush(0), Some(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1, .. })))));
     rig.update(0, &row);
     rig.flush(0);
     assert_eq!(rig.truth(RowId(1)).0[0], 2.0);
@@ -91,13 +91,15 @@ fn pushes_of_a_forgotten_writer_are_reported_as_unknown_and_never_sent_again() {
 fn a_full_server_has_its_refusals_reported_once_and_taken_out_of_the_copies() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let rows = batch(0..50);
-    rig.refusal = Some(Refusal::Full("no room on the disk".into()));
+    rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
     rig.step(0, &rows);
     assert_eq!(rig.try_flush(0), None);
     rig.wait(Duration::from_secs(2));
-    let Some(Err(Error::Lost(lost))) = rig.try_update(0, &rows) else { panic!("the loss went unreported") };
+    let Some(Err(Error::UpdatesLost(lost))) = rig.try_update(0, &rows) else {
+        panic!("the loss went unreported")
+    };
     assert_eq!((lost.refused, lost.unknown), (50, 0));
-    assert!(lost.reason.contains("no room on the disk"));
+    assert_eq!(*lost.reason, Error::Refused(Full::Disk(ServerId(3)).into()));
     assert_eq!(rig.lookup(0, &rows).values, [0.0; 50 * DIM]);
 
     rig.refusal = None;

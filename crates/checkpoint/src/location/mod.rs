@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use embank_wire::{Cause, FileFault};
 
 pub use self::roots::CheckpointRoots;
 use crate::{Error, Result};
@@ -136,7 +137,8 @@ impl Location {
 
     /// The error for a file that does not hold what it should.
     pub fn damaged(&self, name: &str, why: impl fmt::Display) -> Error {
-        Error::Refused(format!("{} is damaged: {why}", self.path(name)))
+        let path = self.path(name);
+        Cause::File { detail: format!("{path} is damaged: {why}"), fault: FileFault::Damaged, path }.into()
     }
 
     fn path(&self, name: &str) -> String {
@@ -267,8 +269,9 @@ fn check_name(name: &str) -> Result<()> {
 }
 
 fn failed(verb: &str, what: impl fmt::Display, cause: io::Error) -> Error {
-    match cause.kind() {
-        io::ErrorKind::NotFound if verb == "read" => Error::Refused(format!("{what} is missing")),
-        _ => Error::Refused(format!("cannot {verb} {what}: {cause}")),
-    }
+    let (fault, detail) = match cause.kind() {
+        io::ErrorKind::NotFound if verb == "read" => (FileFault::Missing, format!("{what} is missing")),
+        _ => (FileFault::Inaccessible, format!("cannot {verb} {what}: {cause}")),
+    };
+    Cause::File { path: what.to_string(), fault, detail }.into()
 }

@@ -2,6 +2,8 @@
 
 use std::path::{Component, Path, PathBuf};
 
+use embank_wire::{Cause, FileFault};
+
 use super::{Location, Url, check_name};
 use crate::{Error, Result};
 
@@ -43,7 +45,8 @@ impl CheckpointRoots {
             return Ok(());
         }
         let roots: Vec<_> = self.0.iter().map(Url::to_string).collect();
-        Err(Error::Refused(format!("{url} is outside the server's --checkpoint-root ({})", roots.join(", "))))
+        let detail = format!("{url} is outside the server's --checkpoint-root ({})", roots.join(", "));
+        Err(Cause::File { path: url.to_string(), fault: FileFault::Inaccessible, detail }.into())
     }
 }
 

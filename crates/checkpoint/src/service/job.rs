@@ -71,7 +71,7 @@ impl Job {
         self.rest();
         let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
         visit(primary, |shard| {
-            self.reader.lock().as_mut().ok_or_else(|| Error::Unavailable(dropped.into()))?.take(shard)
+            self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard)
         })
     }
 
@@ -84,7 +84,7 @@ impl Job {
             _ if call == last.as_ref().map_or(0, |(answered, _)| answered + 1) => {
                 Ok(last.insert((call, self.take(primary)?)).1.clone())
             }
-            _ => Err(Error::Unavailable("rows were asked for out of turn".into())),
+            _ => Err(Error::unavailable("rows were asked for out of turn")),
         }
     }
 
@@ -107,7 +107,7 @@ impl Job {
                 job.state.lock().outcome = Some(outcome);
                 job.finished.notify_all();
             });
-            thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+            thread.map_err(|error| Error::unavailable(format!("cannot start a thread: {error}")))?;
             state.has_thread = true;
         }
         self.finished.wait_while_for(&mut state, |state| state.outcome.is_none(), LONG_POLL);

@@ -13,7 +13,7 @@ use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
 use embank_wire::control::{ServerAnswer, TableStats};
 use embank_wire::transfer::{JobId, SnapshotInfo, TransferReply, TransferRequest};
-use embank_wire::{History, LogIndex, Refusal};
+use embank_wire::{Cause, History, LogIndex, Refusal};
 use parking_lot::Mutex;
 
 use self::job::{Job, SnapshotReader};
@@ -62,11 +62,10 @@ impl TransferService {
         match self.carry_out(shard, primary, transfer) {
             Ok(answer) => ServerAnswer::Transfer(answer),
             // Repeating such a call is no use, here or on another server: the snapshot is gone.
-            Err(Error::Unavailable(why)) if needs_snapshot => {
-                ServerAnswer::Transfer(TransferReply::Lost(why))
+            Err(Error::Unavailable(outage)) if needs_snapshot => {
+                ServerAnswer::Transfer(TransferReply::Lost(outage.detail))
             }
-            Err(Error::Unavailable(why)) => ServerAnswer::Unavailable(why),
-            Err(error) => ServerAnswer::Refused(error.to_string()),
+            Err(error) => error.into(),
         }
     }
 
@@ -124,13 +123,13 @@ impl TransferService {
     fn add(&self, id: JobId, job: Job) -> Result<Arc<Job>> {
         let mut jobs = self.jobs.lock();
         if jobs.len() >= MAX_JOBS && !jobs.contains_key(&id) {
-            return Err(Error::Unavailable("the server has too many transfers under way".into()));
+            return Err(Error::unavailable("the server has too many transfers under way"));
         }
         Ok(jobs.entry(id).or_insert_with(|| Arc::new(job)).clone())
     }
 
     fn find(&self, id: JobId) -> Result<Arc<Job>> {
-        self.jobs.lock().get(&id).cloned().ok_or_else(|| Error::Unavailable("its primary changed".into()))
+        self.jobs.lock().get(&id).cloned().ok_or_else(|| Error::unavailable("its primary changed"))
     }
 
     fn end(&self, id: JobId) {
@@ -170,9 +169,10 @@ fn begin(
             return Err(refused(Refusal::Busy));
         }
         if tables.iter().any(|&(_, since)| since > shard.applied()) {
-            return Err(Error::Refused(
+            return Err(Cause::Other(
                 "the last checkpoint is ahead of the shard's log: take a full one".into(),
-            ));
+            )
+            .into());
         }
         let snapshot = shard.snapshot(&tables).map_err(snapshot_error)?;
         let counts = tables.iter().filter_map(|&(table, _)| shard.table_stats(table));
@@ -202,15 +202,12 @@ fn visit<T>(primary: &dyn PrimaryReplica, mut visit: impl FnMut(&mut Shard) -> R
 }
 
 fn refused(refusal: Refusal) -> Error {
-    match refusal {
-        Refusal::NotPrimary | Refusal::Busy => Error::Unavailable(refusal.to_string()),
-        _ => Error::Refused(refusal.to_string()),
-    }
+    refusal.into_error(None)
 }
 
 fn snapshot_error(error: SnapshotError) -> Error {
     match error {
-        SnapshotError::Dropped => Error::Refused(error.to_string()),
-        SnapshotError::Reloaded | SnapshotError::Overrun => Error::Unavailable(error.to_string()),
+        SnapshotError::Dropped => refused(Refusal::Dropped),
+        SnapshotError::Reloaded | SnapshotError::Overrun => Error::unavailable(error.to_string()),
     }
 }

@@ -74,7 +74,7 @@ async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<An
             None => coordinator.jobs.change(planner(call.clone())).await?,
         };
         let table = map.catalog.named(name).expect("the change has just made it");
-        return Ok(Answer::Table(table.clone(), map.routes()));
+        return Ok(Answer::Table(table.clone().into(), map.routes()));
     }
     if call == Call::Catalog {
         return coordinator.jobs.change(planner(call)).await.map(|map| Answer::Catalog(map.catalog.clone()));

@@ -8,8 +8,8 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_placement::{Change, ClusterMap, Refusal, ServerState};
-use embank_wire::ServerId;
+use embank_placement::{Change, ClusterMap, ServerState};
+use embank_wire::{Cause, ServerId};
 use tokio::sync::oneshot;
 
 use super::Coordinator;
@@ -24,7 +24,7 @@ const MAX_JOBS: usize = 4096;
 
 /// Why a job was not done.
 pub(super) enum Failure {
-    Refused(String),
+    Refused(Cause),
     Unavailable(String),
 }
 
@@ -129,7 +129,7 @@ impl MapSync {
     ) -> Result<Option<Arc<ClusterMap>>, Failure> {
         let next = plan(self.store.map())
             .map_or(Ok(None), |change| self.coordinator.placement.lock().change(host::now(), &change))
-            .map_err(|Refusal(why)| Failure::Refused(why))?;
+            .map_err(Failure::Refused)?;
         let is_stored = next.map_or(Ok(true), |next| self.with_store(|store| store.replace(next)))?;
         Ok(is_stored.then(|| self.store.map().clone()))
     }

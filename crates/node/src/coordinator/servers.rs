@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use anyhow::{Result, bail, ensure};
 use embank_link::Link;
 use embank_placement::{Incarnation, Member};
+use embank_wire::Cause;
 use embank_wire::status::Usage;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,8 +38,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         Ok(admitted) => admitted,
         Err(Failure::Unavailable(why)) => bail!(why),
         Err(Failure::Refused(why)) => {
-            tracing::warn!(peer = %link.peer, why, "refused a server");
-            return Ok(link.sender.send(&CoordinatorMessage::Refused(why)).await?);
+            tracing::warn!(peer = %link.peer, %why, "refused a server");
+            return Ok(link.sender.send(&CoordinatorMessage::Refused(why.to_string())).await?);
         }
     };
     link.sender
@@ -79,11 +80,11 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
         None => Identity { cluster: map.cluster, server: coordinator.jobs.assign_server_id().await? },
         Some(identity) if identity.cluster == map.cluster => identity,
         Some(Identity { cluster, .. }) => {
-            return Err(Failure::Refused(format!(
+            return Err(Failure::Refused(Cause::Other(format!(
                 "the data folder belongs to another cluster ({cluster}) than the coordinator ({}): \
                  check --coordinator, or start this server on an empty folder",
                 map.cluster
-            )));
+            ))));
         }
     };
     // An earlier run on a machine that lost power keeps its registration until its silence is noticed.
@@ -94,10 +95,10 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
         }
         sleep(map.settings.heartbeat() / 4).await;
     }
-    Err(Failure::Refused(format!(
+    Err(Failure::Refused(Cause::Other(format!(
         "server {} is already running on a copy of this data folder: start this one on an empty folder",
         identity.server
-    )))
+    ))))
 }
 
 fn register_server(

@@ -24,7 +24,7 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
                 transfer(server, cluster, shard, call).await
             }
         };
-        link.sender.send(&outcome.unwrap_or_else(refuse)).await?;
+        link.sender.send(&outcome.unwrap_or_else(|refusal| refusal.into_error(None).into())).await?;
     }
 }
 
@@ -89,11 +89,4 @@ async fn proven_primary(
     let hosted = replica(server, cluster, shard)?;
     hosted.submit(LogEntry::Epoch).await?;
     Ok(hosted)
-}
-
-fn refuse(refusal: Refusal) -> ServerAnswer {
-    match refusal {
-        Refusal::NotPrimary | Refusal::Busy => ServerAnswer::Unavailable(refusal.to_string()),
-        _ => ServerAnswer::Refused(refusal.to_string()),
-    }
 }
