@@ -31,8 +31,8 @@ def plain_pytorch(options: argparse.Namespace, workers: int) -> Scores:
 
     # nn.Embedding needs ids from 0, and a table that nobody has trained has the first values.
     vocabulary = embank.Batch(np.concatenate([batch.ids for batch in steps + heldout]))
-    lines = torch.from_numpy(vocabulary.inverse).split([len(batch.ids) for batch in steps + heldout])
-    batches = [batch._replace(ids=ids) for batch, ids in zip(steps + heldout, lines, strict=True)]
+    indices = torch.from_numpy(vocabulary.inverse).split([len(batch.ids) for batch in steps + heldout])
+    batches = [batch._replace(ids=ids) for batch, ids in zip(steps + heldout, indices, strict=True)]
     with embank.local() as client:
         weight, _ = train.open_table(client, options).read(vocabulary)
     embedding = nn.Embedding.from_pretrained(torch.from_numpy(weight), freeze=False, sparse=True)
@@ -54,8 +54,8 @@ def plain_pytorch(options: argparse.Namespace, workers: int) -> Scores:
 @torch.no_grad()
 def rowwise_adagrad(weight: torch.Tensor, squares: torch.Tensor, lr: float) -> None:
     assert weight.grad is not None
-    rows, lines = weight.grad._indices()[0].unique(return_inverse=True)
-    gradient = torch.zeros(len(rows), weight.shape[1]).index_add_(0, lines, weight.grad._values())
+    rows, indices = weight.grad._indices()[0].unique(return_inverse=True)
+    gradient = torch.zeros(len(rows), weight.shape[1]).index_add_(0, indices, weight.grad._values())
     squares[rows] += gradient.square().mean(1)
     weight[rows] -= lr * gradient / (squares[rows].sqrt() + 1e-10).unsqueeze(1)
 

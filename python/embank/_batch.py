@@ -15,7 +15,7 @@ Versions = NDArray[np.uint64]
 class Batch:
     """Ids with their duplicates removed once, for use in `prefetch`, `lookup` and `update`.
 
-    Given a `Batch`, those calls take and return one line for each *distinct* row.
+    Given a `Batch`, those calls take and return one vector for each *distinct* id.
 
     >>> batch = Batch([[7, 9], [7, 3]])
     >>> batch.distinct[batch.inverse].tolist()
@@ -37,7 +37,7 @@ class Batch:
 
     @property
     def inverse(self) -> NDArray[np.int64]:
-        """For each id given, its place in `distinct`. It has the shape of the ids."""
+        """For each id given, its index in `distinct`. It has the shape of the ids."""
         return self._native.inverse().reshape(self.shape)
 
     @property
@@ -82,7 +82,7 @@ def as_gradients(gradients: ArrayLike, shape: tuple[int, ...]) -> Values:
     if array.dtype.kind not in ("fiu" if isinstance(gradients, list | tuple) else "f"):
         raise TypeError(f"gradients must be floats, not {array.dtype}; use .astype('float32')")
     if array.shape != shape and not array.size == 0 == np.prod(shape):
-        raise ValueError(f"gradients must have shape {shape}, one line for each id, not {array.shape}")
+        raise ValueError(f"gradients must have shape {shape}, one vector for each id, not {array.shape}")
     if array.dtype != np.float32:
         with np.errstate(over="ignore"):  # What overflows is refused later, as infinite.
             array = array.astype(np.float32)

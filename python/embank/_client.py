@@ -16,11 +16,11 @@ from typing import Any
 from numpy.typing import ArrayLike
 
 from embank import _checkpoints, _native
-from embank._batch import Ids, Values, as_batch, as_ids, as_weights
+from embank._batch import Ids, Values, Versions, as_batch, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
 from embank._config import DEFAULTS, CacheConfig, Init, Optimizer, Staleness, TableInfo
 from embank._errors import Error
-from embank._table import Rows, Table
+from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
 
@@ -227,24 +227,47 @@ class Client:
         self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
     ) -> list[Values]:
         """Do `table.lookup(ids, out=...)` for each pair, in one exchange with each server."""
-        outs = [None] * len(wanted) if out is None else out
-        rows = [Rows(table, ids, into) for (table, ids), into in zip(wanted, outs, strict=True)]
-        _native.lookup([each.for_native() for each in rows])
-        return [each.values for each in rows]
+        outputs = _outputs(wanted, out)
+        _native.lookup([output.for_native() for output in outputs])
+        return [output.values for output in outputs]
+
+    def read_many(
+        self, wanted: Sequence[tuple[Table, Ids]], *, out: Sequence[Values | None] | None = None
+    ) -> list[tuple[Values, Versions]]:
+        """Do `table.read(ids)` for each pair, in one exchange with each server. `out` takes the values."""
+        outputs = _outputs(wanted, out)
+        _native.read([output.for_native() for output in outputs])
+        return [(output.values, output.versions) for output in outputs]
+
+    def update_many(
+        self, updates: Sequence[tuple[Table, Ids, ArrayLike]], *, lr: Sequence[float | None] | None = None
+    ) -> None:
+        """Do `table.update(ids, gradients, lr)` for each triple: for all of them or, if this raises, none.
+
+        The tables must be different ones of one client. Their pushes share frames, but each shard
+        applies each table's push on its own.
+        """
+        rates, prepared = [None] * len(updates) if lr is None else lr, []
+        for (table, ids, gradients), rate in zip(updates, rates, strict=True):
+            prepared.append(table._prepare_update(ids, gradients, rate))
+        _native.update(prepared)
 
     def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]]) -> None:
         """Do `table.prefetch(ids)` for each pair, in one exchange with each server."""
         _native.prefetch([(table._open(), as_batch(ids)._native) for table, ids in wanted])
 
-    def flush(self) -> None:
-        """Flush every table that this client has opened.
+    def flush(self, tables: Sequence[Table] | None = None) -> None:
+        """Flush `tables` together: by default, every table that this client has opened.
 
         Raises:
             Unavailable: Some updates are still waiting after the timeout. They go on being retried.
             UpdatesLost: Some will never be acknowledged, perhaps because their table was dropped or
                 their history is over. Each is reported once.
         """
-        self._connect().flush()
+        if tables is None:
+            self._connect().flush()
+        else:
+            _native.flush([table._open() for table in tables])
 
     def close(self) -> None:
         """Flush, then disconnect. Closing again does nothing.
@@ -301,3 +324,8 @@ class Client:
                     # Its forked children end without running atexit's functions.
                     multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
             return self._connected
+
+
+def _outputs(wanted: Sequence[tuple[Table, Ids]], out: Sequence[Values | None] | None) -> list[Output]:
+    arrays = [None] * len(wanted) if out is None else out
+    return [Output(table, ids, array) for (table, ids), array in zip(wanted, arrays, strict=True)]

@@ -22,7 +22,7 @@ _UPDATES_BETWEEN_CHECKS = 64
 class Table:
     """A table on the cluster, with this worker's cache of it. `Client.table` makes one.
 
-    Every call takes ids of any shape, or a `Batch`. Below, `lines` stands for `ids.shape`, or for
+    Every call takes ids of any shape, or a `Batch`. Below, `shape` stands for `ids.shape`, or for
     `(len(batch),)`. Calls release the GIL, may come from several threads, and honour Ctrl-C.
 
     A table pickles as its cluster's address and its settings, with no token and no rows. The copy
@@ -85,18 +85,18 @@ class Table:
 
         Args:
             ids: The rows wanted.
-            versions: Also return the version of each row, as uint64 of shape `lines`.
+            versions: Also return the version of each row, as uint64.
             out: A C-contiguous float32 array to fill and return, such as pinned memory.
 
         Returns:
-            float32 of shape `lines + (dim,)`.
+            float32 of shape `shape + (dim,)`.
 
         Raises:
             Unavailable: A shard that holds some of the rows did not answer within the timeout.
         """
-        rows = Rows(self, ids, out)
-        _native.lookup([rows.for_native()])
-        return (rows.values, rows.versions) if versions else rows.values
+        output = Output(self, ids, out)
+        _native.lookup([output.for_native()])
+        return (output.values, output.versions) if versions else output.values
 
     def update(self, ids: Ids, gradients: ArrayLike, lr: float | None = None) -> None:
         """Accept one step's gradients: all of them or, if this raises, none.
@@ -110,19 +110,14 @@ class Table:
 
         Args:
             ids: The rows to update.
-            gradients: Finite floats of shape `lines + (dim,)`.
+            gradients: Finite floats of shape `shape + (dim,)`.
             lr: The rate for these updates, if not the table's own.
 
         Raises:
             Unavailable: There was no room within the timeout.
             UpdatesLost: Earlier updates were refused. This call's were not accepted.
         """
-        batch = as_batch(ids)
-        flat = as_gradients(gradients, (*_lines(ids, batch), self.dim))
-        self._updates += 1
-        if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
-            self._warn_of_oscillation()  # First, because a filter may turn the warning into an error.
-        self._open().update(batch._native, flat, not isinstance(ids, Batch), lr)
+        self._client.update_many([(self, ids, gradients)], lr=[lr])
 
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by two machines.
@@ -131,7 +126,7 @@ class Table:
             Unavailable: Some are still waiting after the timeout. They go on being retried.
             UpdatesLost: Some will never be acknowledged.
         """
-        self._open().flush()
+        self._client.flush([self])
 
     def read(self, ids: Ids) -> tuple[Values, Versions]:
         """Return `(values, versions)` as the shards hold them now, shaped as by `lookup`.
@@ -139,9 +134,7 @@ class Table:
         This creates no rows and leaves the cache alone, so it suits evaluation. Updates that this
         worker still buffers are not included: `flush` first.
         """
-        rows = Rows(self, ids, None)
-        _native.read(rows.for_native())
-        return rows.values, rows.versions
+        return self._client.read_many([(self, ids)])[0]
 
     def stats(self) -> Stats:
         """Return this worker's counts for the table, since it was opened."""
@@ -158,6 +151,14 @@ class Table:
         if old is not None:
             self._client._connect().forget_if_superseded(old)
 
+    def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":
+        batch = as_batch(ids)
+        flat = as_gradients(gradients, (*_shape(ids, batch), self.dim))
+        self._updates += 1
+        if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
+            self._warn_of_oscillation()  # First, because a filter may turn the warning into an error.
+        return self._open(), batch._native, flat, not isinstance(ids, Batch), lr
+
     def _warn_of_oscillation(self) -> None:
         if not self._has_warned and self.stats().oscillating_steps:
             self._has_warned = True
@@ -166,7 +167,7 @@ class Table:
                 "`adaptive` and `window_rows` at their defaults; "
                 "if they are, halve `staleness_scale` or else `lr`.",
                 StalenessWarning,
-                stacklevel=3,
+                stacklevel=5,
             )
 
     def _open(self) -> _native.Table:
@@ -188,24 +189,23 @@ class Table:
         return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer})"
 
 
-class Rows:
+class Output:
     """The arrays that one lookup or read fills."""
 
     def __init__(self, table: Table, ids: Ids, out: Values | None) -> None:
         self._table = table
         self._batch = as_batch(ids)
-        self._line_per_id = not isinstance(ids, Batch)
-        lines = _lines(ids, self._batch)
-        shape = (*lines, table.dim)
+        self._per_id = not isinstance(ids, Batch)
+        shape = (*_shape(ids, self._batch), table.dim)
         self.values = np.empty(shape, np.float32) if out is None else _checked_out(out, shape)
-        self.versions = np.empty(lines, np.uint64)
+        self.versions = np.empty(shape[:-1], np.uint64)
 
     def for_native(self) -> tuple[_native.Table, _native.Batch, Values, Versions, bool]:
         flat = self.values.reshape(-1), self.versions.reshape(-1)
-        return self._table._open(), self._batch._native, *flat, self._line_per_id
+        return self._table._open(), self._batch._native, *flat, self._per_id
 
 
-def _lines(ids: Ids, batch: Batch) -> tuple[int, ...]:
+def _shape(ids: Ids, batch: Batch) -> tuple[int, ...]:
     return (len(batch),) if isinstance(ids, Batch) else batch.shape
 
 

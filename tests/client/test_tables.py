@@ -63,7 +63,7 @@ def test_arrays_may_be_strided_read_only_or_float64(new_table):
     assert (table.lookup(ids.astype(">i8")) == -gradients).all()
 
 
-def test_a_batch_has_one_line_for_each_distinct_row(new_table):
+def test_a_batch_has_one_vector_for_each_distinct_id(new_table):
     table = new_table(dim=1)
     batch = embank.Batch([[7, 9], [7, 3]])
     assert (batch.distinct.tolist(), batch.counts.tolist()) == ([7, 9, 3], [2, 1, 1])
@@ -82,6 +82,38 @@ def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory
         alone.lookup_many(wanted, out=list(out))
         assert wanted[0][0].stats().frames_sent == before + 1
     assert (out == np.arange(3)[:, None, None]).all()
+
+
+def test_several_tables_are_flushed_and_read_with_one_frame_each(connect, name):
+    client, ids = connect(), np.arange(100)
+    settings = {
+        "optimizer": embank.Sgd(1.0),
+        "init": embank.Zeros(),
+        "staleness": embank.Staleness(adaptive=False),
+    }
+    tables = [client.table(f"{name}.{n}", dim=2, **settings) for n in range(3)]
+    for _ in range(2):  # The first round makes the writers.
+        client.lookup_many([(table, ids) for table in tables])
+        client.update_many([(table, ids, -np.ones((100, 2))) for table in tables], lr=[1, 2, None])
+        before = tables[0].stats().frames_sent
+        client.flush(tables)
+    read = client.read_many([(table, ids) for table in tables])
+    assert tables[0].stats().frames_sent == before + 2
+    assert [(np.unique(values).tolist(), set(versions)) for values, versions in read] == [
+        ([n], {2}) for n in (2, 4, 2)
+    ]
+
+
+def test_an_update_of_several_tables_accepts_all_or_none(client, connect, name):
+    first, second = (client.table(f"{name}.{n}", dim=1) for n in range(2))
+    for other, gradient, says in [
+        (second, np.nan, "finite"),
+        (first, 1, "different tables"),
+        (connect().table(second.name), 1, "one client"),
+    ]:
+        with pytest.raises(ValueError, match=says):
+            client.update_many([(first, [1], [[1]]), (other, [1], [[gradient]])])
+    assert first.stats().updates_accepted == 0
 
 
 @pytest.mark.parametrize(

@@ -32,7 +32,7 @@ def random_ids(*shape: int) -> Tensor:
 
 
 def loss_of(output: Tensor) -> Tensor:
-    """A mean, as in real training, whose gradient depends on both the values and their places."""
+    """A mean, as in real training, whose gradient depends on both the values and their positions."""
     target = torch.arange(output.numel(), device=output.device).view(output.shape).sin()
     return (output.float() - target).square().mean()
 

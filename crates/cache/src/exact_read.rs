@@ -45,7 +45,7 @@ impl Cache {
         &mut self,
         read: &ExactRead,
         values: &mut [f32],
-        versions: &mut [Version],
+        versions: Option<&mut [Version]>,
     ) -> Poll<Result<(), Error>> {
         let result = self.check_readable();
         if result.is_ok() {
@@ -54,7 +54,9 @@ impl Cache {
                 return Poll::Pending;
             }
             values.copy_from_slice(&gathered.values);
-            versions.copy_from_slice(&gathered.versions);
+            if let Some(versions) = versions {
+                versions.copy_from_slice(&gathered.versions);
+            }
         }
         self.cancel_read(ExactRead(read.0));
         Poll::Ready(result)

@@ -39,3 +39,4 @@ pub use exact_read::ExactRead;
 pub use flush::Flush;
 pub use lookup::{Awaited, Lookup};
 pub use stats::{Counter, Stats};
+pub use update::ReservedUpdate;

@@ -4,7 +4,7 @@
 //! of acknowledged, refused and unknown updates.
 
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use embank_planted::planted;
 use embank_rows::{Batch, Invalid, ShardId, accumulate, check_gradients, check_lr, mix, prefetch};
@@ -23,6 +23,14 @@ struct PushDraft {
     row_refs: Vec<RowRef>,
 }
 
+/// An update that is sure to be accepted. It must be accepted or cancelled before the cache's next call.
+#[must_use]
+pub struct ReservedUpdate {
+    step: Step,
+    batch: Arc<Batch>,
+    lr: f32,
+}
+
 impl Cache {
     /// Accepts one gradient for each of the batch's distinct rows, at `lr` or else the table's.
     ///
@@ -35,6 +43,20 @@ impl Cache {
         gradients: &[f32],
         lr: Option<f32>,
     ) -> Poll<Result<(), Error>> {
+        let reserved = ready!(self.poll_reserve(now, batch, gradients, lr))?;
+        self.accept_reserved(now, reserved, gradients);
+        Poll::Ready(Ok(()))
+    }
+
+    /// The first half of [`Self::poll_update`]: everything that can fail or wait. An owner that updates
+    /// several caches reserves in all of them before it accepts in any.
+    pub fn poll_reserve(
+        &mut self,
+        now: Time,
+        batch: &Arc<Batch>,
+        gradients: &[f32],
+        lr: Option<f32>,
+    ) -> Poll<Result<ReservedUpdate, Error>> {
         let lr = lr.unwrap_or(self.spec.optimizer.lr());
         self.check_usable()?;
         check_lr(lr)?;
@@ -42,20 +64,32 @@ impl Cache {
         if gradients.len() != floats {
             Err(Invalid(format!("the batch needs {floats} floats of gradients; got {}", gradients.len())))?;
         }
-        let now = self.tick(now);
+        self.tick(now);
         let step = steps::take(&mut self.steps.served, batch).unwrap_or_else(|| self.begin_blind_step(batch));
         let verdict = match self.lost.take() {
             Some(lost) => Poll::Ready(Err(lost.into())),
             None if self.can_accept(&step) => Poll::Ready(check_gradients(gradients).map_err(Error::from)),
             None => Poll::Pending,
         };
+        let reserved = ReservedUpdate { step, batch: batch.clone(), lr };
         if verdict == Poll::Ready(Ok(())) {
-            self.accept(now, &step, batch.counts(), gradients, lr);
-        } else {
-            self.steps.served.push_back(step);
-            self.release_abandoned();
+            return Poll::Ready(Ok(reserved));
         }
-        verdict
+        self.cancel_reserved(reserved);
+        ready!(verdict)?;
+        Poll::Pending
+    }
+
+    /// Accepts the gradients that room was reserved for.
+    pub fn accept_reserved(&mut self, now: Time, reserved: ReservedUpdate, gradients: &[f32]) {
+        let now = self.tick(now);
+        self.accept(now, &reserved.step, reserved.batch.counts(), gradients, reserved.lr);
+    }
+
+    /// Gives a reservation back, with nothing accepted.
+    pub fn cancel_reserved(&mut self, reserved: ReservedUpdate) {
+        self.steps.served.push_back(reserved.step);
+        self.release_abandoned();
     }
 
     /// Queues the row's buffered gradient, if it has one.

@@ -14,11 +14,12 @@ use parking_lot::Mutex;
 use crate::connection::Traffic;
 use crate::control::{ControlClient, new_runtime};
 use crate::error::{Error, Result};
+use crate::exchange::{FlushCall, exchange};
 use crate::options::Options;
 use crate::router;
 use crate::shared::Shared;
 use crate::state::State;
-use crate::table::{self, Table};
+use crate::table::Table;
 
 /// Telling shards that a writer is done is a courtesy, since it would expire anyway.
 const FAREWELL: Duration = Duration::from_millis(500);
@@ -96,7 +97,7 @@ impl Client {
         let has_failed = |&handle: &_| state.has_failed(handle);
         let (failed, live): (Vec<_>, Vec<_>) = state.handles().into_iter().partition(has_failed);
         failed.into_iter().try_for_each(|handle| Ok::<_, Error>(state.cache(handle)?.report_lost()?))?;
-        table::flush(&self.shared, &mut state, &live, self.shared.options.timeout)
+        exchange(&self.shared, &mut state, live.into_iter().map(|handle| (handle, FlushCall)).collect())
     }
 
     /// Frees the cache of `table` if its history is over, and gives up its updates without a word.

@@ -1,15 +1,19 @@
-//! The calls on an open table. Values and gradients have one line for each distinct row of a batch.
+//! The calls on open tables, one at a time or many together.
+//!
+//! Values and gradients have one vector for each distinct row of a batch.
 
+use std::collections::BTreeSet;
+use std::iter;
 use std::sync::Arc;
-use std::task::{Poll, ready};
-use std::time::Duration;
+use std::task::Poll;
 
-use embank_cache::Stats;
+use embank_cache::{ReservedUpdate, Stats};
 use embank_rows::{Batch, Version};
-use parking_lot::MutexGuard;
+use embank_wire::Time;
 
 use crate::connection::Traffic;
 use crate::error::{Error, Result};
+use crate::exchange::{Call, FlushCall, LookupCall, ReadCall, exchange};
 use crate::shared::Shared;
 use crate::state::{Handle, State};
 
@@ -19,15 +23,6 @@ pub struct Table {
     pub(crate) shared: Arc<Shared>,
     pub(crate) handle: Handle,
     pub(crate) description: embank_wire::TableInfo,
-}
-
-/// One table's part in [`lookup_many`].
-#[allow(missing_docs, reason = "they are the arguments of `Table::lookup`")]
-pub struct Lookup<'a> {
-    pub table: &'a Table,
-    pub batch: &'a Arc<Batch>,
-    pub values: &'a mut [f32],
-    pub versions: Option<&'a mut [Version]>,
 }
 
 impl Table {
@@ -53,32 +48,17 @@ impl Table {
 
     /// Accepts all of the gradients or, if it fails, none. `lr` overrides the table's.
     pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<()> {
-        let mut state = self.shared.state.lock();
-        self.shared.wait(&mut state, self.shared.options.timeout, |state, now| {
-            state.cache(self.handle)?.poll_update(now, batch, gradients, lr)
-        })?;
-        state.send_soon(self.shared.now());
-        self.shared.watch_timers(&mut state);
-        Ok(())
+        update_many(&[Update { table: self, batch, gradients, lr }])
     }
 
     /// Returns once every update accepted so far is acknowledged.
     pub fn flush(&self) -> Result<()> {
-        flush(&self.shared, &mut self.shared.state.lock(), &[self.handle], self.shared.options.timeout)
+        flush_many(&[self])
     }
 
     /// Writes the rows exactly as their shards have them, and leaves the cache alone.
-    pub fn read(&self, batch: &Batch, values: &mut [f32], versions: &mut [Version]) -> Result<()> {
-        self.check_sizes(batch, values, Some(versions))?;
-        let mut state = self.shared.state.lock();
-        let read = state.cache(self.handle)?.begin_read(self.shared.now(), batch);
-        let result = self.shared.wait(&mut state, self.shared.options.timeout, |state, _| {
-            state.cache(self.handle)?.poll_read(&read, values, versions)
-        });
-        if let Ok(cache) = state.cache(self.handle) {
-            cache.cancel_read(read);
-        }
-        result
+    pub fn read(&self, batch: &Arc<Batch>, values: &mut [f32], versions: &mut [Version]) -> Result<()> {
+        read_many(&mut [Lookup { table: self, batch, values, versions: Some(versions) }])
     }
 
     /// What the cache has done so far. It can still be read after closing.
@@ -91,20 +71,33 @@ impl Table {
         *self.shared.traffic.lock()
     }
 
-    fn check_sizes(&self, batch: &Batch, values: &[f32], versions: Option<&[Version]>) -> Result<()> {
-        let (rows, dim) = (batch.distinct().len(), self.description.spec.dim);
-        if values.len() != rows * dim || versions.is_some_and(|versions| versions.len() != rows) {
-            return Err(Error::Invalid(format!(
-                "the outputs must have room for exactly {rows} rows of {dim}"
-            )));
-        }
-        Ok(())
+    fn shares_client_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared)
     }
+}
+
+/// One table's part in [`lookup_many`] or [`read_many`].
+#[allow(missing_docs, reason = "they are the arguments of `Table::lookup`")]
+pub struct Lookup<'a> {
+    pub table: &'a Table,
+    pub batch: &'a Arc<Batch>,
+    pub values: &'a mut [f32],
+    pub versions: Option<&'a mut [Version]>,
+}
+
+/// One table's part in [`update_many`].
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "they are the arguments of `Table::update`")]
+pub struct Update<'a> {
+    pub table: &'a Table,
+    pub batch: &'a Arc<Batch>,
+    pub gradients: &'a [f32],
+    pub lr: Option<f32>,
 }
 
 /// Prefetches from several tables, with one frame to each server.
 pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)]) -> Result<()> {
-    wanted.chunk_by(|(a, _), (b, _)| Arc::ptr_eq(&a.shared, &b.shared)).try_for_each(|of_one_client| {
+    wanted.chunk_by(|(a, _), (b, _)| a.shares_client_with(b)).try_for_each(|of_one_client| {
         let shared = &of_one_client[0].0.shared;
         let mut state = shared.state.lock();
         let asked = of_one_client
@@ -117,59 +110,87 @@ pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)]) -> Result<()> {
 
 /// Looks up in several tables, with one frame to each server.
 pub fn lookup_many(lookups: &mut [Lookup<'_>]) -> Result<()> {
-    lookups.iter().try_for_each(|it| it.table.check_sizes(it.batch, it.values, it.versions.as_deref()))?;
-    lookups
-        .chunk_by_mut(|a, b| Arc::ptr_eq(&a.table.shared, &b.table.shared))
-        .try_for_each(lookup_in_one_client)
+    lookups.iter().try_for_each(Lookup::check_sizes)?;
+    exchange_by_client(lookups.iter_mut().map(|it| {
+        let call = LookupCall { batch: it.batch, values: it.values, versions: it.versions.as_deref_mut() };
+        (it.table, call)
+    }))
 }
 
-fn lookup_in_one_client(lookups: &mut [Lookup<'_>]) -> Result<()> {
-    let shared = &lookups[0].table.shared;
+/// Reads from several tables exactly, with one frame to each server.
+pub fn read_many(reads: &mut [Lookup<'_>]) -> Result<()> {
+    reads.iter().try_for_each(Lookup::check_sizes)?;
+    exchange_by_client(reads.iter_mut().map(|it| {
+        let call = LookupCall { batch: it.batch, values: it.values, versions: it.versions.as_deref_mut() };
+        (it.table, ReadCall(call))
+    }))
+}
+
+/// Flushes several tables, with one frame to each server.
+pub fn flush_many(tables: &[&Table]) -> Result<()> {
+    exchange_by_client(tables.iter().map(|&table| (table, FlushCall)))
+}
+
+/// Accepts the gradients of all the tables or, if it fails, of none. They must be of one client.
+pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
+    let Some(Update { table: first, .. }) = updates.first() else { return Ok(()) };
+    let mut handles = BTreeSet::new();
+    if !updates.iter().all(|it| it.table.shares_client_with(first) && handles.insert(it.table.handle)) {
+        return Err(Error::Invalid("one call updates different tables of one client".into()));
+    }
+    let shared = &first.shared;
     let mut state = shared.state.lock();
-    lookups.iter().try_for_each(|it| state.cache(it.table.handle).map(drop))?;
-    let mut begun = Vec::with_capacity(lookups.len());
-    for it in lookups.iter() {
-        begun.push(state.cache(it.table.handle)?.begin_lookup(shared.now(), it.batch));
-    }
-    // Before serving, which takes a while, and even if nothing is missing: the feed must keep moving.
-    shared.send(&mut state);
-
-    let mut served = 0;
-    let result = shared.wait(&mut state, shared.options.timeout, |state, now| {
-        for (it, lookup) in lookups.iter_mut().zip(&mut begun).skip(served) {
-            let cache = state.cache(it.table.handle)?;
-            if cache.poll_lookup(now, lookup, it.values, it.versions.as_deref_mut())?.is_pending() {
-                state.needed = lookup.awaited().map(|awaited| (it.table.handle, awaited));
-                return Poll::Pending;
+    shared.wait(&mut state, shared.options.timeout, |state, now| {
+        let mut reserved = Vec::with_capacity(updates.len());
+        let verdict = reserve_all(state, now, updates, &mut reserved);
+        for (update, reserved) in reserved {
+            let cache = state.cache(update.table.handle)?;
+            match verdict {
+                Poll::Ready(Ok(())) => cache.accept_reserved(now, reserved, update.gradients),
+                _ => cache.cancel_reserved(reserved),
             }
-            served += 1;
         }
-        Poll::Ready(Ok(()))
-    });
-    for (it, lookup) in lookups.iter().zip(begun) {
-        if let Ok(cache) = state.cache(it.table.handle) {
-            cache.cancel_lookup(lookup);
-        }
-    }
-    shared.send(&mut state);
-    result
+        verdict
+    })?;
+    state.send_soon(shared.now());
+    shared.watch_timers(&mut state);
+    Ok(())
 }
 
-/// Flushes several tables at once.
-pub(crate) fn flush(
-    shared: &Shared,
-    state: &mut MutexGuard<'_, State>,
-    handles: &[Handle],
-    timeout: Duration,
-) -> Result<()> {
-    let mut begin = |&handle| Ok((handle, state.cache(handle)?.begin_flush(shared.now())));
-    let mut flushes = handles.iter().map(&mut begin).collect::<Result<Vec<_>>>()?;
-    shared.send(state);
-    shared.wait(state, timeout, |state, _| {
-        while let Some((handle, flush)) = flushes.last_mut() {
-            ready!(state.cache(*handle)?.poll_flush(flush))?;
-            flushes.pop();
+/// Goes on past a table that has to wait, so that all of them start to make room at once.
+fn reserve_all<'a>(
+    state: &mut State,
+    now: Time,
+    updates: &[Update<'a>],
+    reserved: &mut Vec<(Update<'a>, ReservedUpdate)>,
+) -> Poll<Result<()>> {
+    for &it in updates {
+        let cache = state.cache(it.table.handle)?;
+        if let Poll::Ready(room) = cache.poll_reserve(now, it.batch, it.gradients, it.lr)? {
+            reserved.push((it, room));
         }
-        Poll::Ready(Ok(()))
-    })
+    }
+    if reserved.len() == updates.len() { Poll::Ready(Ok(())) } else { Poll::Pending }
+}
+
+fn exchange_by_client<'a, C: Call>(calls: impl Iterator<Item = (&'a Table, C)>) -> Result<()> {
+    let mut calls = calls.peekable();
+    while let Some(&(first, _)) = calls.peek() {
+        let of_this_client = iter::from_fn(|| calls.next_if(|(table, _)| table.shares_client_with(first)));
+        let calls = of_this_client.map(|(table, call)| (table.handle, call)).collect();
+        exchange(&first.shared, &mut first.shared.state.lock(), calls)?;
+    }
+    Ok(())
+}
+
+impl Lookup<'_> {
+    fn check_sizes(&self) -> Result<()> {
+        let (rows, dim) = (self.batch.distinct().len(), self.table.description.spec.dim);
+        if self.values.len() != rows * dim || self.versions.as_ref().is_some_and(|it| it.len() != rows) {
+            return Err(Error::Invalid(format!(
+                "the outputs must have room for exactly {rows} rows of {dim}"
+            )));
+        }
+        Ok(())
+    }
 }

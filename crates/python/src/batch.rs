@@ -28,7 +28,7 @@ impl Batch {
     }
 
     fn inverse<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<i64>> {
-        PyArray1::from_iter(py, self.0.inverse().iter().map(|&place| place.into()))
+        PyArray1::from_iter(py, self.0.inverse().iter().map(|&index| index.into()))
     }
 
     fn counts<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<i64>> {

@@ -42,6 +42,6 @@ mod _native {
         client::Client,
         config::defaults,
         run_command,
-        table::{Table, counters, lookup, prefetch, read},
+        table::{Table, counters, flush, lookup, prefetch, read, update},
     };
 }

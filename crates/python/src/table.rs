@@ -1,11 +1,9 @@
-//! The calls on an open table.
+//! The calls on open tables. Each takes a list, so that many tables share one exchange.
 //!
-//! Arrays have one line for each distinct row, as the client wants them, or else one `line_per_id`,
-//! and are then expanded or summed here.
+//! The client wants one vector for each distinct row. An array that is `per_id` has one for each id
+//! instead, and is expanded or summed here.
 
-use std::borrow::Cow;
-
-use embank_client::{Lookup, Stats, Traffic};
+use embank_client::{Lookup, Stats, Traffic, Update};
 use embank_rows::Version;
 use numpy::{PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
@@ -17,7 +15,7 @@ use crate::errors::{Unforked, detached};
 #[pyclass(frozen, module = "embank._native")]
 pub(crate) struct Table(pub Unforked<embank_client::Table>);
 
-/// A table, a batch, the arrays for its values and versions, and whether they have a line per id.
+/// A table, a batch, the arrays for its values and versions, and whether they are `per_id`.
 #[derive(FromPyObject)]
 pub(crate) struct Wanted<'py>(
     Py<Table>,
@@ -27,32 +25,13 @@ pub(crate) struct Wanted<'py>(
     bool,
 );
 
+/// A table, a batch, its gradients, whether they are `per_id`, and the learning rate.
+type Gradients<'py> = (Py<Table>, Py<Batch>, PyReadonlyArray1<'py, f32>, bool, Option<f32>);
+
 #[pymethods]
 impl Table {
     fn info<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         config::info(py, self.0.get()?.description())
-    }
-
-    fn update(
-        &self,
-        py: Python<'_>,
-        batch: &Batch,
-        gradients: PyReadonlyArray1<'_, f32>,
-        line_per_id: bool,
-        lr: Option<f32>,
-    ) -> PyResult<()> {
-        let (table, Batch(batch), mut gradients) = (self.0.get()?, batch, Cow::from(gradients.as_slice()?));
-        detached(py, || {
-            if line_per_id && has_duplicates(batch) {
-                gradients = batch.sum(&gradients, table.description().spec.dim).into();
-            }
-            table.update(batch, &gradients, lr)
-        })
-    }
-
-    fn flush(&self, py: Python<'_>) -> PyResult<()> {
-        let table = self.0.get()?;
-        detached(py, || table.flush())
     }
 
     /// The cache's counts and the client's traffic, as JSON.
@@ -79,22 +58,48 @@ pub(crate) fn prefetch(py: Python<'_>, wanted: Vec<(Py<Table>, Py<Batch>)>) -> P
 }
 
 #[pyfunction]
-pub(crate) fn lookup(py: Python<'_>, mut wanted: Vec<Wanted<'_>>) -> PyResult<()> {
-    let mut outputs = wanted.iter_mut().map(Output::new).collect::<PyResult<Vec<_>>>()?;
+pub(crate) fn lookup(py: Python<'_>, wanted: Vec<Wanted<'_>>) -> PyResult<()> {
+    fill(py, wanted, embank_client::lookup_many)
+}
+
+#[pyfunction]
+pub(crate) fn read(py: Python<'_>, wanted: Vec<Wanted<'_>>) -> PyResult<()> {
+    fill(py, wanted, embank_client::read_many)
+}
+
+#[pyfunction]
+pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()> {
+    let given = updates.iter().map(|(table, batch, gradients, per_id, lr)| {
+        let (table, batch, gradients) = (table.get().0.get()?, &batch.get().0, gradients.as_slice()?);
+        Ok((Update { table, batch, gradients, lr: *lr }, *per_id && has_duplicates(batch)))
+    });
+    let given = given.collect::<PyResult<Vec<_>>>()?;
     detached(py, || {
-        embank_client::lookup_many(&mut outputs.iter_mut().map(Output::per_row).collect::<Vec<_>>())?;
-        outputs.into_iter().for_each(Output::expand);
-        Ok(())
+        let sum = |it: &Update<'_>| it.batch.sum(it.gradients, it.table.description().spec.dim);
+        let sums: Vec<_> = given.iter().map(|(update, needs_sum)| needs_sum.then(|| sum(update))).collect();
+        let summed = given.iter().zip(&sums).map(|(&(update, _), sum)| Update {
+            gradients: sum.as_deref().unwrap_or(update.gradients),
+            ..update
+        });
+        embank_client::update_many(&summed.collect::<Vec<_>>())
     })
 }
 
 #[pyfunction]
-pub(crate) fn read(py: Python<'_>, mut wanted: Wanted<'_>) -> PyResult<()> {
-    let mut output = Output::new(&mut wanted)?;
+pub(crate) fn flush(py: Python<'_>, tables: Vec<Py<Table>>) -> PyResult<()> {
+    let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+    detached(py, || embank_client::flush_many(&tables))
+}
+
+fn fill(
+    py: Python<'_>,
+    mut wanted: Vec<Wanted<'_>>,
+    fetch: fn(&mut [Lookup<'_>]) -> embank_client::Result<()>,
+) -> PyResult<()> {
+    let mut outputs = wanted.iter_mut().map(Output::new).collect::<PyResult<Vec<_>>>()?;
     detached(py, || {
-        let Lookup { table, batch, values, versions } = output.per_row();
-        table.read(batch, values, versions.unwrap_or_default())?;
-        output.expand();
+        fetch(&mut outputs.iter_mut().map(Output::per_row).collect::<Vec<_>>())?;
+        outputs.into_iter().for_each(Output::expand);
         Ok(())
     })
 }
@@ -109,11 +114,11 @@ struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    fn new(Wanted(table, batch, values, versions, line_per_id): &'a mut Wanted<'_>) -> PyResult<Self> {
+    fn new(Wanted(table, batch, values, versions, per_id): &'a mut Wanted<'_>) -> PyResult<Self> {
         let (table, batch) = (table.get().0.get()?, batch.get());
         let (rows, dim) = (batch.0.distinct().len(), table.description().spec.dim);
-        let distinct = (*line_per_id && has_duplicates(&batch.0))
-            .then(|| (vec![0.0; rows * dim], vec![Version(0); rows]));
+        let distinct =
+            (*per_id && has_duplicates(&batch.0)).then(|| (vec![0.0; rows * dim], vec![Version(0); rows]));
         let (values, versions) = (values.as_slice_mut()?, zerocopy::transmute_mut!(versions.as_slice_mut()?));
         Ok(Self { table, batch, values, versions, distinct })
     }

@@ -18,7 +18,7 @@ from torch import nn
 
 from embank import Table, prune_checkpoints
 from embank.torch._gradients import pending_gradient
-from embank.torch._pull import TableModule
+from embank.torch._table_module import TableModule
 
 T = TypeVar("T")
 

@@ -11,7 +11,7 @@ from torch import Tensor
 
 from embank import Table
 from embank.torch._pooling import pool
-from embank.torch._pull import Ids, TableModule, host_ids
+from embank.torch._table_module import Ids, TableModule, host_ids
 
 
 class KeyedTensor:
@@ -92,8 +92,8 @@ class EmbeddingBagCollection(TableModule):
         bags = self._parse(features)
         pooled: dict[str, Tensor] = {}
         pulled = self._pull(self._join_ids(bags))
-        for names, (rows, lines) in zip(self._names_by_table, pulled, strict=True):
-            pooled.update(self._pool({name: bags[name] for name in names}, rows, lines))
+        for names, (rows, indices) in zip(self._names_by_table, pulled, strict=True):
+            pooled.update(self._pool({name: bags[name] for name in names}, rows, indices))
         return KeyedTensor({name: pooled[name] for name in self.modes})
 
     def extra_repr(self) -> str:
@@ -127,7 +127,7 @@ class EmbeddingBagCollection(TableModule):
             raise ValueError(f"the features differ in their number of samples: {samples}")
         return bags
 
-    def _pool(self, bags: dict[str, _Bags], rows: Tensor, lines: Tensor) -> dict[str, Tensor]:
+    def _pool(self, bags: dict[str, _Bags], rows: Tensor, indices: Tensor) -> dict[str, Tensor]:
         """Pools all of one table's features with one kernel."""
         lengths = np.concatenate([feature.lengths for feature in bags.values()])
         offsets = self._to_device(torch.from_numpy(np.cumsum(lengths) - lengths))
@@ -135,7 +135,7 @@ class EmbeddingBagCollection(TableModule):
         if self.is_weighted:
             parts = [feature.weights for feature in bags.values() if feature.weights is not None]
             weights = self._to_device(torch.cat(parts))
-        sums = pool(rows, lines, offsets, mode="sum", weights=weights)
+        sums = pool(rows, indices, offsets, mode="sum", weights=weights)
         samples = len(lengths) // len(bags)
         means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
         if means.any():

@@ -1,6 +1,6 @@
 """Where a table's gradient waits between ``backward()`` and ``Optimizer.step()``.
 
-However many modules and micro-batches use a table, it has one pending gradient with one line per
+However many modules and micro-batches use a table, it has one pending gradient with one vector per
 distinct row. Duplicates must be summed before the optimizer sees them, because Adagrad and Adam
 are not linear, and before clipping, because a norm is not either.
 """
@@ -29,7 +29,7 @@ class PendingGradient:
         self.batch: Batch | None = None
 
     def add(self, batch: Batch, gradient: Tensor) -> None:
-        """Adds ``gradient``, which has a line for each of ``batch.distinct``."""
+        """Adds ``gradient``, which has a vector for each of ``batch.distinct``."""
         if self.batch is not None and self.holder.grad is not None:
             batch, gradient = _merge([(self.batch, self.holder.grad), (batch, gradient)])
         self.holder.grad = None
@@ -80,7 +80,7 @@ def _merge(parts: list[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
     # Ids are repeated as they occurred, because a row's staleness budget grows with its samples.
     merged = Batch(np.concatenate([np.repeat(batch.distinct, batch.counts) for batch, _ in parts]))
     counts = np.concatenate([batch.counts for batch, _ in parts])
-    lines = torch.from_numpy(merged.inverse[np.cumsum(counts) - counts])
+    indices = torch.from_numpy(merged.inverse[np.cumsum(counts) - counts])
     gradients = torch.cat([gradient for _, gradient in parts])
     total = gradients.new_zeros(len(merged), gradients.shape[1])
-    return merged, total.index_add_(0, lines.to(total.device), gradients)
+    return merged, total.index_add_(0, indices.to(total.device), gradients)

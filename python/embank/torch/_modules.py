@@ -9,7 +9,7 @@ from torch import Tensor
 
 from embank import Table
 from embank.torch._pooling import expand, pool
-from embank.torch._pull import Ids, TableModule, host_ids
+from embank.torch._table_module import Ids, TableModule, host_ids
 
 # PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
 _UNSUPPORTED: dict[str, tuple[object, str]] = {
@@ -85,8 +85,8 @@ class Embedding(_OneTable):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, input: Tensor) -> Tensor:
-        [(rows, lines)] = self._pull(self._ids_by_table(input))
-        return expand(rows, lines.view(input.shape)).to(self.anchor.dtype)
+        [(rows, indices)] = self._pull(self._ids_by_table(input))
+        return expand(rows, indices.view(input.shape)).to(self.anchor.dtype)
 
 
 class EmbeddingBag(_OneTable):
@@ -136,10 +136,10 @@ class EmbeddingBag(_OneTable):
         offsets: Tensor | None = None,
         per_sample_weights: Tensor | None = None,
     ) -> Tensor:
-        [(rows, lines)] = self._pull(self._ids_by_table(input))
+        [(rows, indices)] = self._pull(self._ids_by_table(input))
         return pool(
             rows,
-            lines.view(input.shape),
+            indices.view(input.shape),
             None if offsets is None else self._to_device(offsets.long()),
             mode=self.mode,
             weights=None if per_sample_weights is None else self._to_device(per_sample_weights),

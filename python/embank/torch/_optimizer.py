@@ -11,7 +11,7 @@ from torch import Tensor, nn
 
 from embank import Table
 from embank.torch._gradients import pending_gradient
-from embank.torch._pull import table_modules
+from embank.torch._table_module import table_modules
 
 
 class Optimizer(torch.optim.Optimizer):
@@ -90,8 +90,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def flush(self) -> None:
         """Returns once every update that this worker has pushed is acknowledged."""
-        for table in self.tables:
-            table.flush()
+        self.tables[0].client.flush(self.tables)
 
     def _ranks(self) -> int:
         return dist.get_world_size(self._group) if dist.is_initialized() else 1

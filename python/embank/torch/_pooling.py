@@ -15,14 +15,14 @@ from torch import Tensor
 from torch.nn import functional
 
 
-def expand(rows: Tensor, lines: Tensor) -> Tensor:
+def expand(rows: Tensor, indices: Tensor) -> Tensor:
     """``functional.embedding``, whose backward pass is slower than ``index_select``'s."""
-    return rows.index_select(0, lines.view(-1)).view(*lines.shape, rows.shape[1])
+    return rows.index_select(0, indices.view(-1)).view(*indices.shape, rows.shape[1])
 
 
 def pool(
     rows: Tensor,
-    lines: Tensor,
+    indices: Tensor,
     offsets: Tensor | None,
     *,
     mode: str,
@@ -34,7 +34,7 @@ def pool(
     weights = None if weights is None else weights.float()
     transpose = rows.is_cpu and mode != "max" and not (weights is not None and weights.requires_grad)
     pooled = functional.embedding_bag(
-        lines,
+        indices,
         rows.detach() if transpose else rows,
         offsets,
         mode=mode,
@@ -45,14 +45,14 @@ def pool(
     if not (transpose and rows.requires_grad):
         return pooled
     if offsets is None:
-        lengths = np.full(len(lines), lines.shape[1])
+        lengths = np.full(len(indices), indices.shape[1])
     else:
-        lengths = np.diff(offsets.numpy(), append=len(lines))
+        lengths = np.diff(offsets.numpy(), append=len(indices))
         # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
         if include_last_offset and lengths[-1]:
-            raise ValueError(f"the last offset must be the input's length, {len(lines)}")
+            raise ValueError(f"the last offset must be the input's length, {len(indices)}")
     bags = np.repeat(np.arange(len(lengths)), lengths)
-    flat = lines.numpy().reshape(-1)
+    flat = indices.numpy().reshape(-1)
     if mode == "mean":
         sizes = lengths if padding is None else np.bincount(bags[flat != padding], minlength=len(lengths))
         weights = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bags])
@@ -64,8 +64,8 @@ class _Transposed(torch.autograd.Function):
     """A row's gradient is itself a bag: of the gradients of the bags that the row is in."""
 
     @staticmethod
-    def forward(ctx: Any, rows: Tensor, pooled: Tensor, lines: Any, bags: Any, weights: Any) -> Tensor:
-        ctx.rows, ctx.lines, ctx.bags = len(rows), lines, bags
+    def forward(ctx: Any, rows: Tensor, pooled: Tensor, indices: Any, bags: Any, weights: Any) -> Tensor:
+        ctx.rows, ctx.indices, ctx.bags = len(rows), indices, bags
         ctx.save_for_backward(weights)
         return pooled.detach()
 
@@ -73,8 +73,8 @@ class _Transposed(torch.autograd.Function):
     def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
         [weights] = ctx.saved_tensors
         # NumPy sorts 16-bit keys by radix, ten times faster than PyTorch sorts these.
-        order = np.argsort(ctx.lines.astype(np.min_scalar_type(ctx.rows)), kind="stable")
-        counts = np.bincount(ctx.lines, minlength=ctx.rows)
+        order = np.argsort(ctx.indices.astype(np.min_scalar_type(ctx.rows)), kind="stable")
+        counts = np.bincount(ctx.indices, minlength=ctx.rows)
         of_rows = functional.embedding_bag(
             torch.from_numpy(ctx.bags[order]),
             gradient.contiguous(),

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
-from embank.torch._pull import MAX_PREFETCH_DEPTH, TableModule
+from embank.torch._table_module import MAX_PREFETCH_DEPTH, TableModule
 
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)

@@ -226,7 +226,7 @@ impl Worker {
             Step::Flush { flush, .. } => self.cache.poll_flush(flush),
             Step::Read(batch, read) => {
                 let (mut values, mut versions) = outputs(batch);
-                let polled = self.cache.poll_read(read, &mut values, &mut versions);
+                let polled = self.cache.poll_read(read, &mut values, Some(&mut versions));
                 polled.map_ok(|()| self.promises.check_rising(batch.distinct(), &versions, env))
             }
         };

@@ -191,7 +191,7 @@ impl World {
             }
             Call::Read(batch, read, began) => {
                 let mut served = Served::blank(&batch);
-                match cache.poll_read(&read, &mut served.values, &mut served.versions) {
+                match cache.poll_read(&read, &mut served.values, Some(&mut served.versions)) {
                     Poll::Pending if gives_up => {
                         cache.cancel_read(read);
                         None

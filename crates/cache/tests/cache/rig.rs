@@ -123,8 +123,8 @@ impl Rig {
     pub fn read(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
         let read = self.workers[worker].begin_read(self.now, batch);
         let mut served = Served::blank(batch);
-        let result =
-            self.drive(worker, |cache, _| cache.poll_read(&read, &mut served.values, &mut served.versions));
+        let result = self
+            .drive(worker, |cache, _| cache.poll_read(&read, &mut served.values, Some(&mut served.versions)));
         result.expect("the read blocked").unwrap();
         served
     }

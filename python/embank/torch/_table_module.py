@@ -31,8 +31,8 @@ class Pull:
     """As given, flattened; by these a prefetched or repeated call is recognised."""
     batch: Batch
     """The ids without padding, deduplicated."""
-    lines: Tensor
-    """For each id, its line in ``rows``. Padding points one past the last."""
+    indices: Tensor
+    """For each id, its index in ``rows``. Padding points one past the last."""
     rows: Tensor | None = None
 
 
@@ -94,7 +94,7 @@ class TableModule(nn.Module):
         raise NotImplementedError
 
     def _pull(self, ids: list[Ids]) -> list[tuple[Tensor, Tensor]]:
-        """For each table, its distinct rows in float32 and each id's line in them, on the device.
+        """For each table, its distinct rows in float32 and each id's index in them, on the device.
 
         With a ``padding_idx``, the last row is the padding's and is zero.
         """
@@ -107,7 +107,7 @@ class TableModule(nn.Module):
             self._fetch(pulls)
             if self.training:
                 self._remembered.append(pulls)
-        return [(self._differentiable(pull), pull.lines) for pull in pulls]
+        return [(self._differentiable(pull), pull.indices) for pull in pulls]
 
     def _take_prefetched(self, ids: list[Ids]) -> list[Pull] | None:
         found = _find(self._prefetched, ids)
@@ -122,14 +122,14 @@ class TableModule(nn.Module):
         for table, ids in zip(self.tables, ids_by_table, strict=True):
             if self.padding_idx is None:
                 batch = Batch(ids)
-                lines = batch.inverse
+                indices = batch.inverse
             else:
                 real = ids.view(np.uint64) != self.padding_idx % 2**64
                 batch = Batch(ids[real])
-                lines = np.full(len(ids), len(batch), dtype=np.int64)
-                lines[real] = batch.inverse
+                indices = np.full(len(ids), len(batch), dtype=np.int64)
+                indices[real] = batch.inverse
             # A copy, since a loader may fill the same buffer again.
-            pulls.append(Pull(table, ids.copy(), batch, self._to_device(torch.from_numpy(lines))))
+            pulls.append(Pull(table, ids.copy(), batch, self._to_device(torch.from_numpy(indices))))
         return pulls
 
     def _fetch(self, pulls: list[Pull]) -> None:
@@ -142,14 +142,14 @@ class TableModule(nn.Module):
             )
             for pull in pulls
         ]
+        client, out = self.tables[0].client, [buffer.numpy() for buffer in buffers]
+        wanted = [(pull.table, pull.batch) for pull in pulls]
         if self.training and torch.is_grad_enabled():
-            wanted = [(pull.table, pull.batch) for pull in pulls]
-            self.tables[0].client.lookup_many(wanted, out=[buffer.numpy() for buffer in buffers])
+            client.lookup_many(wanted, out=out)
         else:
-            for pull, buffer in zip(pulls, buffers, strict=True):
-                # A read goes past the cache, so it would miss the updates that wait there.
-                pull.table.flush()
-                buffer.numpy()[:] = pull.table.read(pull.batch)[0]
+            # A read goes past the cache, so it would miss the updates that wait there.
+            client.flush(self.tables)
+            client.read_many(wanted, out=out)
         for pull, buffer in zip(pulls, buffers, strict=True):
             pull.rows = self._to_device(buffer)
 
