@@ -32,10 +32,10 @@ test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
 
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
-	cargo run --quiet --release -p embank-sim -- $(SIM)
+	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
 
 model: ## Check every interleaving of failover, within wider bounds than `make test` does
-	cargo test --release -p embank-placement --test model -- --include-ignored --nocapture
+	cargo test --profile checked -p embank-placement --test model -- --include-ignored --nocapture
 
 lint: .venv/test.installed ## Check formatting, lints and types
 	cargo fmt --all --check
@@ -60,6 +60,7 @@ unplanted: .venv/setup.installed ## Delete every planted bug's line in a copy, a
 	scripts/check-unplanted
 
 # For example: make chaos CHAOS="--seed 7 --runs 20 --jobs 10". See testing/audit/README.md.
+chaos: PROFILE = checked
 chaos: setup .tools/bin/etcd .tools/bin/nft ## Inject faults under load, and judge every promise
 	$(PY) -m testing.audit chaos target/chaos $(CHAOS)
 
