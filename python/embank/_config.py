@@ -1,6 +1,7 @@
 """The settings of a table (optimizer, initialiser and staleness), and those of a client's cache."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import Literal
 
 from embank import _native
@@ -87,6 +88,8 @@ class Staleness:
         window_rows: Gradients that were computed from the same version of a row are merged into one
             optimizer step, if they arrive before the shard has been pushed this many more rows.
             0 turns merging off.
+        tuning: For experiments: new values for the constants of the adaptive rules, by name. They are
+            listed in `crates/staleness/src/tuning.rs`, and may change from one release to the next.
     """
 
     read_bound: int = DEFAULTS["read_bound"]
@@ -94,6 +97,7 @@ class Staleness:
     adaptive: bool = DEFAULTS["adaptive"]
     staleness_scale: float | None = DEFAULTS["staleness_scale"]
     window_rows: int = DEFAULTS["window_rows"]
+    tuning: Mapping[str, float] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)

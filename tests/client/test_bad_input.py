@@ -63,6 +63,7 @@ def test_a_bad_update_accepts_none_of_its_rows(client, new_table, arguments, err
         ({"init": 0}, TypeError, "embank.Zeros"),
         ({"staleness": embank.Staleness(read_bound=-1)}, ValueError, "read_bound"),
         ({"staleness": embank.Staleness(write_bound=0)}, ValueError, "write_bound"),
+        ({"staleness": embank.Staleness(tuning={"speed": 11})}, ValueError, "no constant"),
         ({"staleness": {"read_bound": 1}}, TypeError, "embank.Staleness"),
     ],
 )

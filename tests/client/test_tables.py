@@ -151,6 +151,12 @@ def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table
     assert (changed.read_bound, changed.write_bound) == (7, 3)
 
 
+def test_a_changed_constant_stays_with_the_table(client, new_table, name):
+    staleness = embank.Staleness(tuning={"adam_scale": 0.7})
+    new_table(staleness=staleness)
+    assert client.table(name).info.staleness == staleness
+
+
 def test_opening_a_table_again_gives_the_same_cache(new_table):
     new_table(staleness=embank.Staleness(adaptive=False)).update([1], [[1, 1]])
     assert new_table().lookup([1]).tolist() == [[-1, -1]]

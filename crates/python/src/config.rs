@@ -1,10 +1,11 @@
 //! Settings, between the package's dataclasses and Rust's types.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_client::{CacheConfig, Options};
 use embank_rows::{Init, Optimizer, TableSpec};
-use embank_wire::Staleness;
+use embank_wire::{Staleness, Tuning};
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -41,24 +42,32 @@ fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
     require_class(it, "staleness", "Staleness")?;
     // A bound beyond the largest is kept by keeping the largest.
     let bound = |name| field::<u64>(it, name).map(|bound| bound.try_into().unwrap_or(u32::MAX));
+    let mut tuning = Tuning::default();
+    for (name, value) in field::<BTreeMap<String, f64>>(it, "tuning")? {
+        tuning.set(&name, value).map_err(|why| PyValueError::new_err(why.to_string()))?;
+    }
     Ok(Staleness {
         read_bound: bound("read_bound")?,
         write_bound: bound("write_bound")?,
         adaptive: field(it, "adaptive")?,
         staleness_scale: field(it, "staleness_scale")?,
         window_rows: field(it, "window_rows")?,
-        ..Staleness::default()
+        tuning,
     })
 }
 
 fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, PyDict>> {
-    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows, .. } = staleness;
+    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows, tuning } = staleness;
     let fields = PyDict::new(py);
     fields.set_item("read_bound", read_bound)?;
     fields.set_item("write_bound", write_bound)?;
     fields.set_item("adaptive", adaptive)?;
     fields.set_item("staleness_scale", staleness_scale.map(wide))?;
     fields.set_item("window_rows", window_rows)?;
+    let changed = tuning.values().zip(Tuning::default().values()).filter(|(value, default)| value != default);
+    let shown = |value: f64| if value.fract() == 0.0 { value } else { wide(value as f32) };
+    let changed: BTreeMap<_, _> = changed.map(|((name, value), _)| (name, shown(value))).collect();
+    fields.set_item("tuning", changed)?;
     Ok(fields)
 }
 
