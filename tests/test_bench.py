@@ -60,6 +60,14 @@ def test_one_worker_learns_what_the_synchronous_reference_learns():
     assert real["heldout_auc"] > 0.6
 
 
+def test_a_constant_of_the_staleness_rules_can_be_changed():
+    flags = "--workload clicks --workers 2 --batch 64 --dim 8 --steps 200 --heldout 1k"
+    assert (
+        report(f"{flags} --tune adagrad_max_scale=0.01")["rows_pushed"] > 1.3 * report(flags)["rows_pushed"]
+    )
+    assert "no constant" in run(f"{flags} --tune nonsense=1").stderr
+
+
 def test_a_trace_is_replayed_once_and_scored(tmp_path):
     write_trace(tmp_path, workers=3, samples=1000)
     figures = report(f"--trace {tmp_path} {SMALL}")

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::{Args, Parser, ValueEnum, value_parser};
 use embank_cli::LogArgs;
 use embank_client::CacheConfig;
@@ -179,6 +180,9 @@ pub(crate) struct TableArgs {
     /// Take one optimizer step for each push, even if it overlaps others
     #[arg(long)]
     pub no_windows: bool,
+    /// Change one constant of the staleness rules, for an experiment. May be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = tuning_constant)]
+    pub tune: Vec<(String, f64)>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum, Serialize, Deserialize)]
@@ -187,6 +191,12 @@ pub(crate) enum OptimizerKind {
     Adagrad,
     RowwiseAdagrad,
     Adam,
+}
+
+fn tuning_constant(text: &str) -> anyhow::Result<(String, f64)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Staleness::default().tuning.set(name, value.parse()?)?;
+    Ok((name.to_owned(), value.parse()?))
 }
 
 impl TableArgs {
@@ -209,6 +219,9 @@ impl TableArgs {
         (staleness.adaptive, staleness.staleness_scale) = (!self.no_adaptive, self.staleness_scale);
         if self.no_windows {
             staleness.window_rows = 0;
+        }
+        for (name, value) in &self.tune {
+            staleness.tuning.set(name, *value).expect("the flag's parser has tried it");
         }
         staleness
     }
