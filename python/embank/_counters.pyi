@@ -12,7 +12,7 @@ class Counters:
     """Rows looked up, each counted once for its batch."""
     hits: int
     """Rows that the cache served without sending even their id."""
-    misses_absent: int
+    misses_missing: int
     """Rows requested because the cache had no copy."""
     misses_announced: int
     """Rows requested because their shard's feed had invalidated the copy, or had lapsed."""

@@ -12,10 +12,10 @@ use crate::writer::Outcome;
 
 /// A flush under way. It holds nothing, so it can simply be dropped.
 #[must_use]
-pub struct Flush(Vec<Awaited>);
+pub struct Flush(Vec<FlushStage>);
 
 /// What a flush waits for from one shard.
-enum Awaited {
+enum FlushStage {
     /// That so many rows have left the queue of those due.
     Dequeued(u64),
     /// That so many pushes have had their outcome.
@@ -30,7 +30,7 @@ impl Cache {
         Flush(
             self.shards
                 .iter()
-                .map(|shard| Awaited::Dequeued(shard.dequeued + shard.due.len() as u64))
+                .map(|shard| FlushStage::Dequeued(shard.dequeued + shard.due.len() as u64))
                 .collect(),
         )
     }
@@ -43,10 +43,10 @@ impl Cache {
         let mut is_done = true;
         for (shard, awaited) in self.shards.iter().zip(&mut flush.0) {
             let (settled, made) = shard.writer.progress();
-            if matches!(*awaited, Awaited::Dequeued(rows) if shard.dequeued >= rows) {
-                *awaited = Awaited::Settled(made);
+            if matches!(*awaited, FlushStage::Dequeued(rows) if shard.dequeued >= rows) {
+                *awaited = FlushStage::Settled(made);
             }
-            is_done &= matches!(*awaited, Awaited::Settled(pushes) if settled >= pushes);
+            is_done &= matches!(*awaited, FlushStage::Settled(pushes) if settled >= pushes);
         }
         if !is_done {
             return Poll::Pending;

@@ -37,6 +37,6 @@ pub use embank_wire::Histogram;
 pub use embank_wire::{Error, Lost};
 pub use exact_read::ExactRead;
 pub use flush::Flush;
-pub use lookup::{Awaited, Lookup};
+pub use lookup::{AwaitedReply, Lookup};
 pub use stats::{Counter, Stats};
 pub use update::ReservedUpdate;

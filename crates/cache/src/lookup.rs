@@ -26,12 +26,12 @@ pub struct Lookup {
 
 /// An answer without which a pending lookup cannot be ready.
 #[derive(Clone, Copy)]
-pub struct Awaited(ShardId, Ticket);
+pub struct AwaitedReply(ShardId, Ticket);
 
 impl Lookup {
-    /// After a poll that was pending: there is no need to poll again before [`Cache::has_heard`] this.
-    pub fn awaited(&self) -> Option<Awaited> {
-        self.step.as_ref()?.awaited.last().map(|&(shard, ticket)| Awaited(shard, ticket))
+    /// After a poll that was pending: there is no need to poll again before [`Cache::is_answered`] this.
+    pub fn awaited(&self) -> Option<AwaitedReply> {
+        self.step.as_ref()?.awaited.last().map(|&(shard, ticket)| AwaitedReply(shard, ticket))
     }
 }
 
@@ -139,7 +139,7 @@ impl Cache {
     }
 
     /// Whether the answer has come, or never will.
-    pub fn has_heard(&self, Awaited(shard, ticket): Awaited) -> bool {
+    pub fn is_answered(&self, AwaitedReply(shard, ticket): AwaitedReply) -> bool {
         self.shards[shard.0 as usize].reader.is_done_with(ticket) || self.check_readable().is_err()
     }
 
@@ -183,7 +183,7 @@ impl Cache {
             {
                 self.eviction.prefetch(self.entries[later].id);
             }
-            let admit_at_once = self.policy.admits_at_once(self.entries[slot].budget());
+            let admit_at_once = self.policy.caches_on_first_use(self.entries[slot].budget());
             self.eviction.record_use(&mut self.entries, slot, admit_at_once, target_rows);
         }
         while let Some(slot) = self.eviction.evict(&mut self.entries, target_rows) {
@@ -226,7 +226,7 @@ impl Cache {
             let is_covered = self.config.feed && self.shards[shard].reader.covers(entry);
             let want = &mut wants.shards[shard];
             let reason = match entry.copy {
-                _ if !is_caching => &mut self.stats.misses_absent,
+                _ if !is_caching => &mut self.stats.misses_missing,
                 _ if is_covered && entry.watched => {
                     want.need = want.need.max(Need::Feed);
                     step.hits += 1;
@@ -238,7 +238,7 @@ impl Cache {
                     step.hits += 1;
                     continue;
                 }
-                CopyState::Missing => &mut self.stats.misses_absent,
+                CopyState::Missing => &mut self.stats.misses_missing,
                 _ if entry.watched && self.config.feed => &mut self.stats.misses_announced,
                 _ => &mut self.stats.misses_unwatched,
             };

@@ -72,7 +72,7 @@ counters! {
         hits: u64,
 
         /// Rows requested because the cache had no copy.
-        misses_absent: u64,
+        misses_missing: u64,
         /// Rows requested because their shard's feed had invalidated the copy, or had lapsed.
         misses_announced: u64,
         /// Rows requested because their staleness budget is too small for the feed to cover them.

@@ -11,18 +11,18 @@ use embank_rows::TableSpec;
 use embank_wire::Staleness;
 use parking_lot::Mutex;
 
-use crate::connection::Traffic;
+use crate::connection::NetworkStats;
 use crate::control::{ControlClient, new_runtime};
 use crate::error::{Error, Result};
 use crate::exchange::{FlushCall, exchange};
 use crate::options::Options;
 use crate::router;
 use crate::shared::Shared;
-use crate::state::State;
+use crate::state::ClientState;
 use crate::table::Table;
 
 /// Telling shards that a writer is done is a courtesy, since it would expire anyway.
-const FAREWELL: Duration = Duration::from_millis(500);
+const CLOSE_WRITERS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough for a full server to trim its log, so that a passing shortage costs no updates.
 const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -87,7 +87,7 @@ impl Client {
     }
 
     /// What has crossed the connections to servers.
-    pub fn traffic(&self) -> Traffic {
+    pub fn traffic(&self) -> NetworkStats {
         *self.shared.traffic.lock()
     }
 
@@ -130,13 +130,13 @@ impl Client {
         state.begin_closing(shared.now());
         shared.send(&mut state);
         let mut wait_until =
-            |is_done: fn(&State) -> bool, timeout| {
+            |is_done: fn(&ClientState) -> bool, timeout| {
                 shared.wait(&mut state, timeout, |state, _| {
                     if is_done(state) { Poll::Ready(Ok(())) } else { Poll::Pending }
                 })
             };
-        let delivered = wait_until(State::is_settled, timeout).and_then(|()| {
-            match wait_until(State::has_no_writers, FAREWELL) {
+        let delivered = wait_until(ClientState::is_settled, timeout).and_then(|()| {
+            match wait_until(ClientState::has_no_writers, CLOSE_WRITERS_TIMEOUT) {
                 Err(Error::Unavailable(_)) => Ok(()),
                 ended => ended,
             }

@@ -16,7 +16,7 @@ use crate::event::{ConnectionId, Event};
 
 /// A server that owes an answer and sends nothing for this long is dialled again. After a partition
 /// TCP would recover too, but only when its retransmission timer, by then very long, next fires.
-const SILENCE: Duration = Duration::from_secs(4);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence allowed is longer by the time that what was sent would take at this speed.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// More than a request takes without its rows.
@@ -25,7 +25,7 @@ const REQUEST_BYTES: usize = 128;
 embank_cache::counters! {
     /// What has crossed a client's connections to servers.
     #[derive(Copy)]
-    pub struct Traffic {
+    pub struct NetworkStats {
         /// Frames sent to servers, for all of the client's tables together.
         frames_sent: u64,
         /// Frames received from servers, for all of the client's tables together.
@@ -38,10 +38,10 @@ embank_cache::counters! {
 }
 
 /// What all of a client's connections have in common.
-pub(crate) struct Dialler {
+pub(crate) struct Connector {
     pub security: Security,
     pub events: mpsc::Sender<Event>,
-    pub traffic: Arc<Mutex<Traffic>>,
+    pub traffic: Arc<Mutex<NetworkStats>>,
 }
 
 /// The router's end of a connection. Dropping it closes the socket.
@@ -60,11 +60,11 @@ pub(crate) struct Outbox {
 
 impl Connection {
     /// Dials `address` after `pause`, and reports what happens as [`Event`]s.
-    pub fn open(dialler: &Arc<Dialler>, address: &str, pause: Duration) -> Self {
+    pub fn open(connector: &Arc<Connector>, address: &str, pause: Duration) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(NEXT.fetch_add(1, Relaxed));
         let (queue, requests) = mpsc::unbounded_channel();
-        let task = Task { id, dialler: dialler.clone(), owed: Mutex::default() };
+        let task = Task { id, connector: connector.clone(), reply_due: Mutex::default() };
         let address = address.to_owned();
         let task = tokio::spawn(async move {
             sleep(pause).await;
@@ -90,9 +90,9 @@ impl Drop for Connection {
 
 struct Task {
     id: ConnectionId,
-    dialler: Arc<Dialler>,
+    connector: Arc<Connector>,
     /// When the server must have sent something, if anything was sent since it last did.
-    owed: Mutex<Option<Instant>>,
+    reply_due: Mutex<Option<Instant>>,
 }
 
 impl Task {
@@ -101,7 +101,7 @@ impl Task {
         address: &str,
         requests: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
-        let link = embank_link::connect(address, &self.dialler.security, Role::Worker).await?;
+        let link = embank_link::connect(address, &self.connector.security, Role::Worker).await?;
         self.report(Event::Connected(self.id)).await;
         // Both at once: a server that cannot write to us may stop reading.
         tokio::select! {
@@ -130,16 +130,18 @@ impl Task {
     async fn read(&self, mut receiver: Receiver) -> Result<Infallible, Error> {
         loop {
             let before = receiver.bytes_received();
-            let received = timeout(SILENCE / 2, receiver.receive()).await;
+            let received = timeout(SILENCE_TIMEOUT / 2, receiver.receive()).await;
             let bytes = receiver.bytes_received() - before;
-            self.dialler.traffic.lock().bytes_received += bytes;
+            self.connector.traffic.lock().bytes_received += bytes;
             match received {
                 Ok(replies) => {
-                    *self.owed.lock() = None;
-                    self.dialler.traffic.lock().frames_received += 1;
+                    *self.reply_due.lock() = None;
+                    self.connector.traffic.lock().frames_received += 1;
                     self.report(Event::Replies(self.id, replies?)).await;
                 }
-                Err(silence) if bytes == 0 && self.owed.lock().is_some_and(|due| due < Instant::now()) => {
+                Err(silence)
+                    if bytes == 0 && self.reply_due.lock().is_some_and(|due| due < Instant::now()) =>
+                {
                     return Err(Error::Io(silence.into()));
                 }
                 Err(_) => {}
@@ -148,17 +150,17 @@ impl Task {
     }
 
     fn count_sent(&self, bytes: usize) {
-        let mut traffic = self.dialler.traffic.lock();
+        let mut traffic = self.connector.traffic.lock();
         traffic.frames_sent += 1;
         traffic.bytes_sent += bytes as u64;
-        let mut owed = self.owed.lock();
-        *owed.get_or_insert_with(|| Instant::now() + SILENCE) +=
+        let mut reply_due = self.reply_due.lock();
+        *reply_due.get_or_insert_with(|| Instant::now() + SILENCE_TIMEOUT) +=
             Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
     }
 
     async fn report(&self, event: Event) {
         // The router is gone only when the runtime is about to go too.
-        let _ = self.dialler.events.send(event).await;
+        let _ = self.connector.events.send(event).await;
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Result, link_error, timed_out};
-use crate::options::{self, BETWEEN_INTERRUPT_CHECKS, Options, backoff};
+use crate::options::{self, INTERRUPT_CHECK_INTERVAL, Options, backoff};
 
 /// How long the first attempt may take. Each later one gets this much more, so that a silent node is
 /// passed over quickly and a slow one still gets to answer in the end.
@@ -145,7 +145,7 @@ impl ControlClient {
             let began = std::time::Instant::now();
             loop {
                 // Outside the runtime, since a signal handler may well make calls of its own.
-                let slice = async { timeout(BETWEEN_INTERRUPT_CHECKS, &mut attempts).await };
+                let slice = async { timeout(INTERRUPT_CHECK_INTERVAL, &mut attempts).await };
                 match self.runtime.block_on(slice) {
                     Ok(settled) => break Some(settled),
                     Err(_) if (self.options.interrupted)() => break Some(Err(Error::Interrupted)),

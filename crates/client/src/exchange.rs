@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use embank_cache::{Awaited, Cache, ExactRead, Flush, Lookup};
+use embank_cache::{AwaitedReply, Cache, ExactRead, Flush, Lookup};
 use embank_rows::{Batch, Version};
 use embank_wire::Time;
 use parking_lot::MutexGuard;
 
 use crate::error::Result;
 use crate::shared::Shared;
-use crate::state::{Handle, State};
+use crate::state::{ClientState, Handle};
 
 /// One table's part in an [`exchange`].
 pub(crate) trait Call {
@@ -22,7 +22,7 @@ pub(crate) trait Call {
     fn poll(&mut self, cache: &mut Cache, now: Time, begun: &mut Self::Begun) -> Poll<Result<()>>;
 
     /// The one answer that a pending call needs first, if it can tell.
-    fn awaited(_: &Self::Begun) -> Option<Awaited> {
+    fn awaited(_: &Self::Begun) -> Option<AwaitedReply> {
         None
     }
 
@@ -33,7 +33,7 @@ pub(crate) trait Call {
 /// Begins all the calls, sends their requests together, and waits until each is done or one has failed.
 pub(crate) fn exchange<C: Call>(
     shared: &Shared,
-    state: &mut MutexGuard<'_, State>,
+    state: &mut MutexGuard<'_, ClientState>,
     calls: Vec<(Handle, C)>,
 ) -> Result<()> {
     calls.iter().try_for_each(|&(handle, _)| state.cache(handle).map(drop))?;
@@ -83,7 +83,7 @@ impl Call for LookupCall<'_> {
         cache.poll_lookup(now, lookup, self.values, self.versions.as_deref_mut())
     }
 
-    fn awaited(lookup: &Lookup) -> Option<Awaited> {
+    fn awaited(lookup: &Lookup) -> Option<AwaitedReply> {
         lookup.awaited()
     }
 

@@ -28,14 +28,14 @@ mod event;
 mod exchange;
 mod options;
 mod report;
+mod route_watch;
 mod router;
 mod shared;
 mod state;
 mod table;
-mod watch;
 
 pub use client::Client;
-pub use connection::Traffic;
+pub use connection::NetworkStats;
 pub use control::ControlClient;
 pub use embank_cache::{CacheConfig, Histogram, Lost, Stats};
 pub use error::{Error, Result};

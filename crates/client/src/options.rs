@@ -7,7 +7,7 @@ use embank_link::Security;
 use crate::error::{Result, link_error};
 
 /// How often a blocked call asks [`Options::interrupted`].
-pub(crate) const BETWEEN_INTERRUPT_CHECKS: Duration = Duration::from_millis(50);
+pub(crate) const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a [`crate::Client`] or an [`crate::ControlClient`] needs besides an address.
 #[derive(Clone, Debug)]

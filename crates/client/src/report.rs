@@ -8,7 +8,7 @@ use embank_wire::activity::{Activity, Holdings, WorkerReport};
 use crate::shared::Shared;
 
 /// Reports ride on the coordinator's heartbeats, so this makes one for every second heartbeat.
-const BETWEEN_REPORTS: Duration = Duration::from_millis(750);
+const REPORT_INTERVAL: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(crate) struct Reporter {
@@ -22,7 +22,7 @@ impl Reporter {
         if shared.now() < self.due {
             return None;
         }
-        self.due = shared.now() + BETWEEN_REPORTS;
+        self.due = shared.now() + REPORT_INTERVAL;
         let mut total = shared.traffic.lock().add_to(Activity::default());
         let mut held = Holdings { workers: 1, ..Holdings::default() };
         for stats in shared.state.lock().all_stats() {

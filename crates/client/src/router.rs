@@ -13,26 +13,26 @@ use embank_wire::{Routes, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{Connection, Dialler};
+use crate::connection::{Connection, Connector};
 use crate::event::{ConnectionId, Event};
 use crate::options::backoff;
+use crate::route_watch::watch;
 use crate::shared::Shared;
-use crate::state::{Reach, State};
-use crate::watch::watch;
+use crate::state::{ClientState, ShardLink};
 
 /// At this many unhandled events, connections stop reading.
 const MAX_EVENTS: usize = 1024;
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+const MAX_SLEEP: Duration = Duration::from_secs(1);
 
 /// Runs until the client is closed.
 pub(crate) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: Routes) {
     let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
     let security = shared.options.security.clone();
     tokio::spawn(watch(shared.clone(), coordinators, routes.cluster, events.clone()));
-    let dialler = Arc::new(Dialler { security, events, traffic: shared.traffic.clone() });
-    let mut router = Router { dialler, routes: None, servers: BTreeMap::new() };
+    let connector = Arc::new(Connector { security, events, traffic: shared.traffic.clone() });
+    let mut router = Router { connector, routes: None, servers: BTreeMap::new() };
     let mut heard = vec![Event::Routes(routes)];
-    let mut timer = std::pin::pin!(sleep(LONGEST_SLEEP));
+    let mut timer = std::pin::pin!(sleep(MAX_SLEEP));
     let mut timer_at = None;
     while let Some(due) = router.turn(&shared, &mut heard) {
         if timer_at.replace(due) != Some(due) || timer.is_elapsed() {
@@ -48,7 +48,7 @@ pub(crate) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: 
 }
 
 struct Router {
-    dialler: Arc<Dialler>,
+    connector: Arc<Connector>,
     routes: Option<Routes>,
     /// The servers that are some shard's primary.
     servers: BTreeMap<ConnectionId, Server>,
@@ -71,10 +71,10 @@ impl Router {
         heard.drain(..).for_each(|event| self.handle(&mut state, now, event));
         state.handle_timers(shared.now());
         // Waking too early is harmless, and saves callers from having to wake us for every step.
-        let planned = state.router_due.filter(|&planned| planned > now).unwrap_or(now + LONGEST_SLEEP);
+        let planned = state.router_due.filter(|&planned| planned > now).unwrap_or(now + MAX_SLEEP);
         let due = state.next_timer().map_or(planned, |due| due.min(planned));
         state.router_due = Some(due);
-        let (is_stopped, wake) = (state.is_stopped, has_news && state.take_sleepers());
+        let (is_stopped, wake) = (state.is_stopped, has_news && state.should_wake_callers());
         drop(state);
         if wake {
             shared.wake_callers.notify_all();
@@ -82,7 +82,7 @@ impl Router {
         (!is_stopped).then_some(due)
     }
 
-    fn handle(&mut self, state: &mut State, now: Time, event: Event) {
+    fn handle(&mut self, state: &mut ClientState, now: Time, event: Event) {
         match event {
             Event::Replies(id, replies) => {
                 let Some(server) = self.servers.get_mut(&id) else { return };
@@ -121,22 +121,22 @@ impl Router {
     }
 
     fn dial(&mut self, address: String, failures: u32, why: String) {
-        let connection = Connection::open(&self.dialler, &address, backoff(failures));
+        let connection = Connection::open(&self.connector, &address, backoff(failures));
         self.servers
             .insert(connection.outbox.id, Server { address, connection, failures, trouble: Some(why) });
     }
 
     /// Tells the caches how each shard can be reached now.
-    fn publish(&self, state: &mut State) {
+    fn publish(&self, state: &mut ClientState) {
         let Some(routes) = &self.routes else { return };
         let by_address: BTreeMap<_, _> = self.servers.values().map(|it| (it.address.as_str(), it)).collect();
         for shard in shards(routes) {
-            let reach = match routes.address(shard).map(|address| by_address[address]) {
-                None => Reach::Not("it has no primary".into()),
-                Some(Server { trouble: Some(why), .. }) => Reach::Not(why.clone()),
-                Some(server) => Reach::Via(server.connection.outbox.clone()),
+            let link = match routes.address(shard).map(|address| by_address[address]) {
+                None => ShardLink::Not("it has no primary".into()),
+                Some(Server { trouble: Some(why), .. }) => ShardLink::Not(why.clone()),
+                Some(server) => ShardLink::Via(server.connection.outbox.clone()),
             };
-            state.set_reach(shard, reach);
+            state.set_link(shard, link);
         }
     }
 }

@@ -8,15 +8,15 @@ use embank_wire::{Routes, Time};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::connection::Traffic;
+use crate::connection::NetworkStats;
 use crate::error::{Error, Result, timed_out};
-use crate::options::{BETWEEN_INTERRUPT_CHECKS, Options};
-use crate::state::State;
+use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
+use crate::state::ClientState;
 
 pub(crate) struct Shared {
     pub options: Options,
-    pub state: Mutex<State>,
-    pub traffic: Arc<Mutex<Traffic>>,
+    pub state: Mutex<ClientState>,
+    pub traffic: Arc<Mutex<NetworkStats>>,
     pub wake_router: Notify,
     pub wake_callers: Condvar,
     origin: Instant,
@@ -26,7 +26,7 @@ impl Shared {
     pub fn new(options: Options, routes: &Routes) -> Self {
         Self {
             options,
-            state: Mutex::new(State::new(routes)),
+            state: Mutex::new(ClientState::new(routes)),
             traffic: Arc::default(),
             wake_router: Notify::new(),
             wake_callers: Condvar::new(),
@@ -40,13 +40,13 @@ impl Shared {
     }
 
     /// Sends what the caches ask, from the calling thread.
-    pub fn send(&self, state: &mut State) {
+    pub fn send(&self, state: &mut ClientState) {
         state.send(self.now());
         self.watch_timers(state);
     }
 
     /// Wakes the router if it would otherwise sleep through a timer.
-    pub fn watch_timers(&self, state: &mut State) {
+    pub fn watch_timers(&self, state: &mut ClientState) {
         if let Some(due) =
             state.next_timer().filter(|&due| state.router_due.is_none_or(|planned| due < planned))
         {
@@ -58,12 +58,12 @@ impl Shared {
     /// Calls `poll` now and after all news until it is ready, for `timeout` at most.
     pub fn wait<T>(
         &self,
-        state: &mut MutexGuard<'_, State>,
+        state: &mut MutexGuard<'_, ClientState>,
         timeout: Duration,
-        mut poll: impl FnMut(&mut State, Time) -> Poll<Result<T>>,
+        mut poll: impl FnMut(&mut ClientState, Time) -> Poll<Result<T>>,
     ) -> Result<T> {
         let deadline = self.now() + timeout;
-        let mut next_check = self.now() + BETWEEN_INTERRUPT_CHECKS;
+        let mut next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
         loop {
             let now = self.now();
             if let Poll::Ready(result) = poll(state, now) {
@@ -79,7 +79,7 @@ impl Shared {
             } else if MutexGuard::unlocked(state, self.options.interrupted) {
                 return Err(Error::Interrupted);
             } else {
-                next_check = self.now() + BETWEEN_INTERRUPT_CHECKS;
+                next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
             }
         }
     }

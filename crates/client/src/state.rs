@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
-use embank_cache::{Awaited, Cache, CacheConfig, Lost, Stats};
+use embank_cache::{AwaitedReply, Cache, CacheConfig, Lost, Stats};
 use embank_rows::{ShardId, TableId};
 use embank_wire::{
     Cause, ClusterId, History, Outage, Refusal, Reply, Request, RequestBody, Routes, TableInfo, Target, Time,
@@ -17,24 +17,24 @@ use crate::event::ConnectionId;
 /// How long an update's pushes wait for the next step's reads, so that both share a frame.
 const LINGER: Duration = Duration::from_millis(1);
 /// A timeout's message names this many shards at most.
-const SHARDS_BLAMED: usize = 3;
+const MAX_SHARDS_NAMED: usize = 3;
 
 /// Tells a client's open tables apart. Never reused.
 pub(crate) type Handle = u32;
 
 /// How a shard can be reached.
 #[derive(Clone)]
-pub(crate) enum Reach {
+pub(crate) enum ShardLink {
     Via(Outbox),
     /// Not at all, for this reason.
     Not(String),
 }
 
-pub(crate) struct State {
+pub(crate) struct ClientState {
     cluster: ClusterId,
     history: History,
     /// For each shard.
-    reach: Vec<Reach>,
+    link: Vec<ShardLink>,
     open: BTreeMap<Handle, Open>,
     /// What is remembered of tables that were closed.
     closed: BTreeMap<Handle, Stats>,
@@ -42,11 +42,11 @@ pub(crate) struct State {
     lingering_until: Option<Time>,
     is_closing: bool,
     /// The writers that were asked to close since then, and have not been heard from.
-    parting: BTreeSet<Target>,
+    closing_writers: BTreeSet<Target>,
     /// For each caller that sleeps, the one answer that it needs first, or `None` if any may help.
-    pub sleepers: Vec<Option<(Handle, Awaited)>>,
+    pub sleepers: Vec<Option<(Handle, AwaitedReply)>>,
     /// What the poll in progress has found that it needs.
-    pub needed: Option<(Handle, Awaited)>,
+    pub needed: Option<(Handle, AwaitedReply)>,
     pub coordinator_trouble: Option<String>,
     /// When the router will next run of its own accord.
     pub router_due: Option<Time>,
@@ -62,17 +62,17 @@ struct Open {
     cache: Cache,
 }
 
-impl State {
+impl ClientState {
     pub fn new(routes: &Routes) -> Self {
         Self {
             cluster: routes.cluster,
             history: routes.history,
-            reach: vec![Reach::Not("not dialled yet".into()); routes.primaries.len()],
+            link: vec![ShardLink::Not("not dialled yet".into()); routes.primaries.len()],
             open: BTreeMap::new(),
             closed: BTreeMap::new(),
             lingering_until: None,
             is_closing: false,
-            parting: BTreeSet::new(),
+            closing_writers: BTreeSet::new(),
             sleepers: Vec::new(),
             needed: None,
             coordinator_trouble: None,
@@ -94,8 +94,8 @@ impl State {
         if let Some((&handle, _)) = self.open.iter().find(|(_, it)| is_alike(it)) {
             return Ok(handle);
         }
-        let mut cache = Cache::new(table, self.reach.len() as u32, config, rand::random())?;
-        for (shard, _) in (0..).zip(&self.reach).filter(|(_, reach)| reach.connection().is_none()) {
+        let mut cache = Cache::new(table, self.link.len() as u32, config, rand::random())?;
+        for (shard, _) in (0..).zip(&self.link).filter(|(_, link)| link.connection().is_none()) {
             cache.handle_reset(ShardId(shard));
         }
         let handle = (self.open.len() + self.closed.len()) as Handle;
@@ -117,7 +117,7 @@ impl State {
 
     /// Whether the shards have confirmed that this worker is gone.
     pub fn has_no_writers(&self) -> bool {
-        self.parting.is_empty()
+        self.closing_writers.is_empty()
     }
 
     /// Frees a cache, and says what it had yet to deliver or report.
@@ -169,12 +169,12 @@ impl State {
         let mut frames = BTreeMap::<ConnectionId, (&Outbox, Vec<Request>)>::new();
         for (&handle, Open { table, history, cache, .. }) in &mut self.open {
             while let Some((shard, ask)) = cache.poll_request(now) {
-                let Reach::Via(outbox) = &self.reach[shard.0 as usize] else {
+                let ShardLink::Via(outbox) = &self.link[shard.0 as usize] else {
                     unreachable!("a cache asks nothing of a shard that was reset")
                 };
                 let target = Target { shard, table: table.id, handle };
                 if self.is_closing && matches!(ask, RequestBody::Close(_)) {
-                    self.parting.insert(target);
+                    self.closing_writers.insert(target);
                 }
                 let (_, requests) = frames.entry(outbox.id).or_insert((outbox, Vec::new()));
                 requests.push(Request { target, cluster: self.cluster, history: *history, body: ask });
@@ -200,8 +200,8 @@ impl State {
     }
 
     pub fn handle_reply(&mut self, now: Time, via: ConnectionId, Reply { target, body: answer }: Reply) {
-        self.parting.remove(&target);
-        let is_current = self.reach.get(target.shard.0 as usize).and_then(Reach::connection) == Some(via);
+        self.closing_writers.remove(&target);
+        let is_current = self.link.get(target.shard.0 as usize).and_then(ShardLink::connection) == Some(via);
         if is_current && let Ok(cache) = self.cache(target.handle) {
             cache.handle_reply(now, target.shard, answer);
         }
@@ -215,9 +215,9 @@ impl State {
         }
     }
 
-    pub fn set_reach(&mut self, shard: ShardId, reach: Reach) {
-        let now_via = reach.connection();
-        if std::mem::replace(&mut self.reach[shard.0 as usize], reach).connection() != now_via {
+    pub fn set_link(&mut self, shard: ShardId, link: ShardLink) {
+        let now_via = link.connection();
+        if std::mem::replace(&mut self.link[shard.0 as usize], link).connection() != now_via {
             for Open { cache, .. } in self.open.values_mut() {
                 cache.handle_reset(shard);
                 if now_via.is_some() {
@@ -228,11 +228,11 @@ impl State {
     }
 
     /// Whether to wake the callers. With a hundred servers, waking them for every frame adds up.
-    pub fn take_sleepers(&mut self) -> bool {
-        let has_heard = |(handle, it): (Handle, Awaited)| {
-            self.open.get(&handle).is_none_or(|open| open.cache.has_heard(it))
+    pub fn should_wake_callers(&mut self) -> bool {
+        let is_answered = |(handle, it): (Handle, AwaitedReply)| {
+            self.open.get(&handle).is_none_or(|open| open.cache.is_answered(it))
         };
-        let wake = self.sleepers.iter().any(|sleeper| sleeper.is_none_or(has_heard));
+        let wake = self.sleepers.iter().any(|sleeper| sleeper.is_none_or(is_answered));
         if wake {
             self.sleepers.clear();
         }
@@ -242,11 +242,11 @@ impl State {
     /// Which shards calls are still waiting for, and why.
     pub fn outage(&self) -> Outage {
         let awaited: BTreeSet<_> = self.open.values().flat_map(|open| open.cache.awaited_shards()).collect();
-        let mut text = format!("{} of {} shards have not answered", awaited.len(), self.reach.len());
-        for shard in awaited.iter().take(SHARDS_BLAMED) {
-            let why = match &self.reach[shard.0 as usize] {
-                Reach::Via(_) => "its server is connected, but silent, busy or full",
-                Reach::Not(why) => why,
+        let mut text = format!("{} of {} shards have not answered", awaited.len(), self.link.len());
+        for shard in awaited.iter().take(MAX_SHARDS_NAMED) {
+            let why = match &self.link[shard.0 as usize] {
+                ShardLink::Via(_) => "its server is connected, but silent, busy or full",
+                ShardLink::Not(why) => why,
             };
             let _ = write!(text, "; shard {shard}: {why}");
         }
@@ -257,7 +257,7 @@ impl State {
     }
 }
 
-impl Reach {
+impl ShardLink {
     fn connection(&self) -> Option<ConnectionId> {
         match self {
             Self::Via(outbox) => Some(outbox.id),

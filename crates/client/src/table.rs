@@ -11,11 +11,11 @@ use embank_cache::{ReservedUpdate, Stats};
 use embank_rows::{Batch, Version};
 use embank_wire::Time;
 
-use crate::connection::Traffic;
+use crate::connection::NetworkStats;
 use crate::error::{Error, Result};
 use crate::exchange::{Call, FlushCall, LookupCall, ReadCall, exchange};
 use crate::shared::Shared;
-use crate::state::{Handle, State};
+use crate::state::{ClientState, Handle};
 
 /// A table on the cluster, with this worker's cache of it. Clones share that cache.
 #[derive(Clone)]
@@ -67,7 +67,7 @@ impl Table {
     }
 
     /// What has crossed the client's connections, for this table and all others.
-    pub fn traffic(&self) -> Traffic {
+    pub fn traffic(&self) -> NetworkStats {
         *self.shared.traffic.lock()
     }
 
@@ -159,7 +159,7 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
 
 /// Goes on past a table that has to wait, so that all of them start to make room at once.
 fn reserve_all<'a>(
-    state: &mut State,
+    state: &mut ClientState,
     now: Time,
     updates: &[Update<'a>],
     reserved: &mut Vec<(Update<'a>, ReservedUpdate)>,

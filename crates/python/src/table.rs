@@ -3,7 +3,7 @@
 //! The client wants one vector for each distinct row. An array that is `per_id` has one for each id
 //! instead, and is expanded or summed here.
 
-use embank_client::{Lookup, Stats, Traffic, Update};
+use embank_client::{Lookup, NetworkStats, Stats, Update};
 use embank_rows::Version;
 use numpy::{PyReadonlyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
@@ -46,7 +46,7 @@ impl Table {
 /// The name, Rust type and description of each count that [`Table::stats`] reports.
 #[pyfunction]
 pub(crate) fn counters() -> Vec<(&'static str, &'static str, &'static str)> {
-    let all = Stats::COUNTERS.iter().chain(Traffic::COUNTERS);
+    let all = Stats::COUNTERS.iter().chain(NetworkStats::COUNTERS);
     all.map(|counter| (counter.name, counter.type_name, counter.description.trim())).collect()
 }
 

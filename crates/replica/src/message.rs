@@ -90,7 +90,7 @@ pub(crate) struct Chunk {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Content {
-    Block(#[serde(with = "embank_wire::shared")] Bytes),
+    Block(#[serde(with = "embank_wire::zero_copy")] Bytes),
     /// The scan ended at this position.
     End(LogIndex),
 }

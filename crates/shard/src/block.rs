@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, IntoBytes};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowBlock {
     /// For each row, its header and its floats.
-    #[serde(with = "embank_wire::shared")]
+    #[serde(with = "embank_wire::zero_copy")]
     rows: Bytes,
     /// For each row that is marked as having a window, that window's header and floats.
     windows: Bytes,

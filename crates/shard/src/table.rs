@@ -125,7 +125,7 @@ impl ShardTable {
             let Row { header, floats } = self.rows.row(slot);
             let version = header.version;
             let budget = budgets.of_row(version, header.samples as f32);
-            if held.is_some_and(|held| budgets.is_still_good(id, held, version, budget)) {
+            if held.is_some_and(|held| budgets.is_within_budget(id, held, version, budget)) {
                 found.still_good(version, budget);
             } else {
                 let (values, state) = floats.split_at(self.spec.dim);

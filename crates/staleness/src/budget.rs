@@ -111,7 +111,7 @@ impl Budgets {
 
     /// The verdict of a conditional read: whether a copy `held` is as good as one read at `version`.
     #[inline]
-    pub fn is_still_good(&self, id: RowId, held: Version, version: Version, budget: RowBudget) -> bool {
+    pub fn is_within_budget(&self, id: RowId, held: Version, version: Version, budget: RowBudget) -> bool {
         version.0.checked_sub(held.0).is_some_and(|lag| lag <= u64::from(budget.updates))
             && !self.passed_mark(id, held, version, budget)
     }

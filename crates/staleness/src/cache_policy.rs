@@ -52,7 +52,7 @@ impl CachePolicy {
     /// Whether a row seen for the first time is worth a free slot. A budget of a round shows that
     /// the row is in use somewhere, and that a copy of it would last.
     #[inline]
-    pub fn admits_at_once(&self, budget: RowBudget) -> bool {
+    pub fn caches_on_first_use(&self, budget: RowBudget) -> bool {
         budget.updates >= self.workers
     }
 

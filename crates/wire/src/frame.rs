@@ -11,7 +11,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::shared;
+use crate::zero_copy;
 
 /// Raised with every change to any message. Processes that differ in it refuse each other.
 pub const PROTOCOL: u16 = 1;
@@ -165,7 +165,7 @@ impl postcard::ser_flavors::Flavor for &mut Outgoing {
 
     #[inline]
     fn try_extend(&mut self, part: &[u8]) -> postcard::Result<()> {
-        match shared::view(part) {
+        match zero_copy::view(part) {
             Some(view) => self.views.push_back((self.copied.len(), view)),
             None => self.copied.extend_from_slice(part),
         }
@@ -198,7 +198,7 @@ pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 
 /// Like [`deserialize`], but the value's [shared] fields may be views of `buffer`.
 pub fn deserialize_shared<T: DeserializeOwned>(buffer: &Bytes) -> Result<T, Malformed> {
-    shared::lending(buffer, || deserialize(buffer))
+    zero_copy::lending(buffer, || deserialize(buffer))
 }
 
 /// CRC-32C.

@@ -14,11 +14,11 @@ mod hello;
 mod histogram;
 mod pulled;
 mod pushed;
-pub mod shared;
 pub mod status;
 mod time;
 pub mod transfer;
 mod worker;
+pub mod zero_copy;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::MAX_ROWS_BYTES;

@@ -104,7 +104,7 @@ const FLAG_BITS: u32 = 3;
 pub struct FoundRows {
     /// For each row its version; unless that is 0, its budget and flags; with a row, its squares.
     counts: Bytes,
-    #[serde(with = "crate::shared")]
+    #[serde(with = "crate::zero_copy")]
     values: Bytes,
 }
 

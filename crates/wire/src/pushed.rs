@@ -26,7 +26,7 @@ pub struct PushedRows {
     format: Format,
     ids: Bytes,
     counts: Bytes,
-    #[serde(with = "crate::shared")]
+    #[serde(with = "crate::zero_copy")]
     gradients: Bytes,
 }
 

@@ -27,7 +27,7 @@ pub struct Record {
     /// Its position; the first record of a shard has index 1.
     pub index: LogIndex,
     /// The encoded entry.
-    #[serde(with = "embank_wire::shared")]
+    #[serde(with = "embank_wire::zero_copy")]
     pub payload: Bytes,
 }
 

@@ -18,7 +18,7 @@ use crate::report::Reporter;
 use crate::shared::Shared;
 
 /// Three missed heartbeats. A coordinator may die with a primary, and then this is part of the stall.
-const SILENCE: Duration = Duration::from_millis(1_500);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 /// Sends the coordinators' news of `cluster` to the router, for as long as the runtime lives.
 pub(crate) async fn watch(
@@ -32,7 +32,8 @@ pub(crate) async fn watch(
         // Once all have failed, the fault is more likely slowness than silence.
         let rounds = watch.failures / coordinators.len() as u32;
         sleep(backoff(rounds)).await;
-        let Err(error) = watch.follow(Patience { address, limit: SILENCE * (1 + rounds.min(2)) }).await;
+        let Err(error) =
+            watch.follow(Deadline { address, limit: SILENCE_TIMEOUT * (1 + rounds.min(2)) }).await;
         watch.failures += 1;
         watch.tell(Event::Coordinator(Some(error.to_string()))).await;
     }
@@ -48,7 +49,7 @@ struct Watch {
 }
 
 impl Watch {
-    async fn follow(&mut self, with: Patience<'_>) -> Result<Infallible> {
+    async fn follow(&mut self, with: Deadline<'_>) -> Result<Infallible> {
         let mut link = with
             .wait(embank_link::connect(with.address, &self.shared.options.security, Role::Worker))
             .await?;
@@ -76,12 +77,12 @@ impl Watch {
 }
 
 /// How long to wait for each step with one coordinator.
-struct Patience<'a> {
+struct Deadline<'a> {
     address: &'a str,
     limit: Duration,
 }
 
-impl Patience<'_> {
+impl Deadline<'_> {
     async fn wait<T>(&self, step: impl Future<Output = Result<T, embank_link::Error>>) -> Result<T> {
         let ended = timeout(self.limit, step).await.map_err(|_| self.trouble("it is silent"))?;
         ended.map_err(|error| link_error(self.address, error))
