@@ -102,7 +102,7 @@ pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)]) -> Result<()> {
         let mut state = shared.state.lock();
         let asked = of_one_client
             .iter()
-            .try_for_each(|(table, batch)| Ok(state.cache(table.handle)?.prefetch(shared.now(), batch)?));
+            .try_for_each(|(table, batch)| state.cache(table.handle)?.prefetch(shared.now(), batch));
         shared.send(&mut state);
         asked
     })
