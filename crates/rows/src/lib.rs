@@ -19,6 +19,8 @@ pub use format::Format;
 pub use ids::{RowId, ShardId, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;
-pub use optimizer::{MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer, check_gradients, check_lr};
+pub use optimizer::{
+    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer, add_squares, check_gradients, check_lr,
+};
 pub use simd::{accumulate, largest_magnitude, prefetch};
 pub use table::{MAX_DIM, TableSpec};

@@ -1,7 +1,7 @@
 //! The optimizers, as the shard steps them and as a worker previews them.
 //!
-//! No row can overflow. Gradients and rates are capped on the way in, squares saturate, and a sum of
-//! `f32` stops growing at 2^25 times its largest term, which the caps keep far below `f32::MAX`.
+//! No row can overflow. Gradients and rates are capped on the way in, squares and their sums saturate, and
+//! any other sum of `f32` stops growing at 2^25 times its largest term, which the caps keep far below `f32::MAX`.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ pub const MAX_PUSHED_GRADIENT: f32 = 1e20;
 pub const MAX_LR: f32 = 1e6;
 
 const MAX_SQUARE: f32 = 1e30;
+const MAX_SUM: f32 = 1e37;
 const MIN_EPS: f32 = 1e-20;
 
 /// How a gradient changes a row. `lr` is the default rate; each push names its own.
@@ -115,19 +116,19 @@ impl Optimizer {
             Self::Sgd { .. } => accumulate(values, gradient, -lr),
             Self::Adagrad { eps, .. } => vectorised!({
                 for ((value, squares), &g) in values.iter_mut().zip(state).zip(gradient) {
-                    *squares += square(g);
+                    *squares = add_squares(*squares, square(g), *value);
                     *value -= lr * (g / (squares.sqrt() + eps));
                 }
             }),
             Self::RowwiseAdagrad { eps, .. } => vectorised!({
-                state[0] += mean_of(gradient, square);
+                state[0] = add_squares(state[0], mean_of(gradient, square), values[0]);
                 let scale = lr / (state[0].sqrt() + eps);
                 values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
             }),
             Self::Adam { beta1, beta2, eps, .. } => vectorised!({
                 let (corrections, moments) = state.split_at_mut(2);
-                corrections[0] += (1.0 - beta1) * (1.0 - corrections[0]);
-                corrections[1] += (1.0 - beta2) * (1.0 - corrections[1]);
+                corrections[0] = next_correction(corrections[0], beta1);
+                corrections[1] = next_correction(corrections[1], beta2);
                 let scale = lr * corrections[1].sqrt() / corrections[0];
                 let (means, squares) = moments.split_at_mut(gradient.len());
                 for (((value, mean), squares), &g) in values.iter_mut().zip(means).zip(squares).zip(gradient)
@@ -208,6 +209,31 @@ impl Optimizer {
     }
 }
 
+/// Adds `squares` to one of Adagrad's sums, in such a way that the sum never stops growing.
+///
+/// Plain `f32` addition drops a term that is below 2^-25 of the sum, as every term of a hot row is in the end.
+/// So a small term is rounded stochastically instead, which is right on average. The noise is a hash of the
+/// arguments, so that all replicas agree. `salt` is any of the row's values, for gradients that repeat exactly.
+#[inline(always)]
+pub fn add_squares(sum: f32, squares: f32, salt: f32) -> f32 {
+    /// Larger terms are added as PyTorch adds them, and lose at most 2^-12 of themselves.
+    const SMALL_TERM: f32 = 1.0 / 4096.0;
+    let hash = (squares.to_bits() ^ salt.to_bits().rotate_left(16)).wrapping_mul(0x9e37_79b1);
+    let hash = (hash ^ (hash >> 15) ^ sum.to_bits()).wrapping_mul(0x85eb_ca6b);
+    let noise = f32::from_bits(1f32.to_bits() | (hash >> 9)) - 1.5;
+    let last_place = f32::from_bits(sum.to_bits() & f32::INFINITY.to_bits()) * f32::EPSILON;
+    let dither = if squares < sum * SMALL_TERM { noise * last_place } else { 0.0 };
+    let term = squares + dither;
+    let total = sum + if term > 0.0 { term } else { 0.0 };
+    if total < MAX_SUM { total } else { MAX_SUM }
+}
+
+/// One of Adam's bias corrections, a step later. Rounding alone would leave it short of 1 for ever.
+#[inline(always)]
+fn next_correction(correction: f32, beta: f32) -> f32 {
+    (correction + (1.0 - beta) * (1.0 - correction)).max(correction.next_up()).min(1.0)
+}
+
 #[inline(always)]
 fn square(x: f32) -> f32 {
     let square = x * x;
@@ -280,6 +306,41 @@ mod tests {
                 prop_assert!(row.iter().all(|x| x.is_finite()), "{optimizer:?}: {row:?}");
             }
         }
+    }
+
+    #[test]
+    fn the_sum_of_a_hot_row_keeps_growing() {
+        // As after about 2^27 steps: each square is far below half of the sum's last place.
+        let (first, steps) = (1.5 * 2f32.powi(27), 1 << 20);
+        let noisy = |n: u64| (crate::mix(n) >> 40) as f32 / (1 << 23) as f32 - 1.0;
+        let one_size = |n: u64| noisy(n).signum();
+        for gradients in [&noisy as &dyn Fn(u64) -> f32, &one_size] {
+            for optimizer in &ALL[1..3] {
+                let (mut row, mut exact) = ([0.0, first], 0.0);
+                for g in (0..steps).map(gradients) {
+                    optimizer.step(&mut row, &[g], 0.1);
+                    exact += f64::from(g * g);
+                }
+                let grown = f64::from(row[1] - first);
+                assert!((grown / exact - 1.0).abs() < 0.05, "{optimizer:?} added {grown} of {exact}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_sum_of_squares_never_falls_or_overflows() {
+        for salt in (0..10_000).map(|n| n as f32) {
+            assert_eq!([0.0, 1.0, 3.0].map(|sum| add_squares(sum, 0.0, salt)), [0.0, 1.0, 3.0]);
+            assert_eq!(add_squares(MAX_SUM, MAX_SQUARE, salt), MAX_SUM);
+        }
+    }
+
+    #[test]
+    fn adams_bias_corrections_reach_one() {
+        let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.9999, eps: 1e-8 };
+        let mut row = [0.0; 5];
+        (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
+        assert_eq!(row[1..3], [1.0, 1.0]);
     }
 
     #[test]
