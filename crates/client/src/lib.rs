@@ -7,11 +7,12 @@
 //!
 //! ```no_run
 //! # use std::sync::Arc;
-//! # use embank_client::{Client, Options, Settings};
-//! # use embank_rows::{Batch, Bounds, Init, Optimizer, RowId, TableSpec};
+//! # use embank_client::{Client, CacheConfig, Options};
+//! # use embank_rows::{Batch, Init, Optimizer, RowId, TableSpec};
+//! # use embank_wire::Staleness;
 //! let client = Client::connect("127.0.0.1:7400", Options::default())?;
 //! let spec = TableSpec { dim: 2, optimizer: Optimizer::Sgd { lr: 0.1 }, init: Init::Zeros };
-//! let table = client.table("ads", spec, Bounds::default(), Settings::default())?;
+//! let table = client.table("ads", spec, Staleness::default(), CacheConfig::default())?;
 //! let batch = Arc::new(Batch::new(&[RowId(7), RowId(9), RowId(7)]));
 //! let mut values = [0.0; 4];
 //! table.lookup(&batch, &mut values, None)?;
