@@ -11,7 +11,7 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
 PY := $(VIRTUAL_ENV)/bin/python
 
-.PHONY: sim model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
+.PHONY: sim twin model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
@@ -33,6 +33,11 @@ test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
+
+# For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=on TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
+SEEDS ?= 0-999
+twin: setup .venv/test.installed ## Train beside plain PyTorch through 1,000 random jobs, and compare weights
+	TWIN_SEEDS=$(SEEDS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/twin -k 'not planted' $(ARGS)
 
 model: ## Check every interleaving of failover, within wider bounds than `make test` does
 	cargo test --profile checked -p embank-placement --test model -- --include-ignored --nocapture

@@ -1,0 +1,43 @@
+"""Runs the twins for a few seeds. `make twin` runs many, and `make twin SEEDS=7` repeats one."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+from twin.plan import OPTIMIZERS
+from twin.session import Session, Switches
+
+SWITCHES = Switches(
+    caching=os.environ.get("TWIN_CACHING", "off") == "on",
+    prefetch=os.environ.get("TWIN_PREFETCH", "off") == "on",
+    optimizers=os.environ.get("TWIN_OPTIMIZERS", ",".join(OPTIMIZERS)).split(","),
+)
+ACTIONS_IN_A_RUN = 60
+PLANTED = Path(__file__).parents[2] / "target" / "planted"
+
+pytestmark = pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+
+
+def seeds() -> range:
+    """`TWIN_SEEDS` is one seed, or the first and the last, as in `0-999`."""
+    first, _, last = os.environ.get("TWIN_SEEDS", "0-11").partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
+@pytest.mark.parametrize("seed", seeds())
+def test_embank_ends_with_the_weights_of_plain_pytorch(seed, tmp_path):
+    with Cluster(tmp_path / "cluster", servers=3, shards=4) as cluster:
+        Session(seed, SWITCHES, cluster, tmp_path).run(ACTIONS_IN_A_RUN)
+
+
+@pytest.mark.parametrize("bug", ["acknowledged-but-dropped", "half-applied-push", "checkpoint-misses-rows"])
+def test_the_twins_catch_a_planted_bug(bug):
+    assert PLANTED.exists(), "run `make planted` first"
+    command = [sys.executable, "-m", "pytest", "-x", "--tb=line", __file__, "-k", "not planted"]
+    environment = {**os.environ, "PYTHONPATH": str(PLANTED), "EMBANK_PLANTED": bug}
+    output = subprocess.run(command, env=environment, capture_output=True, text=True).stdout
+    assert "Mismatch: " in output, output
