@@ -143,13 +143,13 @@ class Table:
     def reopen(self) -> None:
         """Move this handle to the table that now has its name, with the bounds that it now has.
 
-        This is the way on after `HistoryChanged`. The old history's cache and counts are discarded,
-        and with them any updates that it held, as a restore intends.
+        This is the way on after a restore, or an import that replaced the table. The old rows' cache and
+        counts are discarded, and with them any updates that the cache held, as a restore or import intends.
         """
         old, self._opened = self._opened, None
-        self._open()
+        new = self._open()
         if old is not None:
-            self._client._connect().forget_if_superseded(old)
+            self._client._connect().forget_if_superseded(old, new)
 
     def _prepare_update(self, ids: Ids, gradients: ArrayLike, lr: float | None) -> "_native._Update":
         batch = as_batch(ids)

@@ -57,6 +57,22 @@ def test_an_empty_table_exports_and_imports(client: embank.Client, tmp_path: Pat
     assert client.table("copy").dim == DIM
 
 
+def test_a_table_that_is_reopened_after_an_import_forgets_the_updates_to_its_old_rows(
+    cluster: Cluster,
+) -> None:
+    with embank.connect(cluster.address) as client:
+        table = client.table("items", dim=1, optimizer=SGD, staleness=embank.Staleness(adaptive=False))
+        for _ in range(5):
+            table.lookup([0])
+            table.update([0], [[1]])
+        assert table.stats().dirty_rows == 1
+        client.import_table("items", [[3.0]], optimizer=SGD, overwrite=True)
+        table.reopen()
+        client.flush()
+        assert table.lookup([0]).tolist() == [[3]]
+        client.drop_table("items")
+
+
 def test_an_embedding_is_imported_and_trains_on(client: embank.Client) -> None:
     weight = torch.nn.Embedding(1000, 5).weight
     client.import_table("items", weight, optimizer=SGD)

@@ -100,11 +100,12 @@ impl Client {
         exchange(&self.shared, &mut state, live.into_iter().map(|handle| (handle, FlushCall)).collect())
     }
 
-    /// Frees the cache of `table` if its history is over, and gives up its updates without a word.
-    /// That is what a caller wants who carries on from a restore.
-    pub fn forget_if_superseded(&self, table: &Table) {
+    /// Frees the cache of `table` if a restore or an import has replaced it with `successor`, and gives up its
+    /// updates without a word. That is what a caller wants who carries on with the new rows.
+    pub fn forget_if_superseded(&self, table: &Table, successor: &Table) {
         let mut state = self.shared.state.lock();
-        if state.current().all(|handle| handle != table.handle) {
+        let was_replaced = table.description().id != successor.description().id;
+        if was_replaced || state.current().all(|handle| handle != table.handle) {
             let _ = state.abandon(table.handle);
         }
     }

@@ -82,9 +82,9 @@ impl Client {
         detached(py, || client.flush())
     }
 
-    fn forget_if_superseded(&self, py: Python<'_>, table: &Table) -> PyResult<()> {
-        let (client, table) = (self.0.get()?, table.0.get()?);
-        py.detach(|| client.forget_if_superseded(table));
+    fn forget_if_superseded(&self, py: Python<'_>, table: &Table, successor: &Table) -> PyResult<()> {
+        let (client, table, successor) = (self.0.get()?, table.0.get()?, successor.0.get()?);
+        py.detach(|| client.forget_if_superseded(table, successor));
         Ok(())
     }
 
