@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike
 from embank import _checkpoints, _native
 from embank._batch import Ids, Values, Versions, as_batch, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
-from embank._config import DEFAULTS, CacheConfig, Init, Optimizer, Staleness, TableInfo
+from embank._config import DEFAULTS, CacheConfig, Init, Normal, Optimizer, Staleness, TableInfo, Uniform
 from embank._errors import Error
 from embank._table import Output, Table
 
@@ -120,20 +120,24 @@ class Client:
         Args:
             name: Letters, digits, `_`, `-` and `.`.
             dim: The floats in a row. Needed for a new table.
-            optimizer: What the shards do with a gradient. By default `RowwiseAdagrad(lr=0.05)`.
-            init: The values of a row that was never updated. By default `Zeros()`.
+            optimizer: What the shards do with a gradient. By default `RowwiseAdagrad` with
+                `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
+            init: The values of a row that was never updated. By default `Normal(std=0.01)`.
             staleness: How stale cached rows may get. By default `Staleness()`.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
+        info = self._existing(name)
+        if info is None:
+            if dim is None:
+                raise ValueError(f"there is no table called {name!r}; to create it, give its dim")
+            info = _native.default_table(name, dim)
+        if isinstance(init, Normal | Uniform) and init.seed is None:
+            init = replace(init, seed=getattr(info.init, "seed", None))
         settings = {"dim": dim, "optimizer": optimizer, "init": init, "staleness": staleness}
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
-        existing = self._existing(name)
-        if existing is None and dim is None:
-            raise ValueError(f"there is no table called {name!r}; to create it, give its dim")
-        info = replace(existing, **given) if existing else TableInfo(name, **given)
-        opened = self._connect().table(info)
+        opened = self._connect().table(replace(info, **given))
         table = Table(self, opened.info())
         table._opened = opened
         return table
@@ -212,7 +216,7 @@ class Client:
             ids: One for each row of a matrix. By default 0, 1, 2 and so on.
             tensor: Which tensor of a file holds the weights. By default `weights`, or the only matrix.
             optimizer: How the table will be trained. Needed unless the source is an export.
-            init: The values of all other rows. By default as in the export, or `Zeros()`.
+            init: The values of all other rows. By default as in the export, or as for `table`.
             overwrite: Replace a table of this name.
         """
         options = optimizer, init, tensor, overwrite

@@ -46,25 +46,29 @@ class Adam:
 
 @dataclass(frozen=True)
 class Zeros:
-    """Rows start at zero."""
+    """Rows start at zero. A model that multiplies one row by another cannot learn from there."""
 
 
 @dataclass(frozen=True)
 class Uniform:
-    """Rows start uniform in `[low, high)`, as a function of the seed and the id alone."""
+    """Rows start uniform in `[low, high)`. The seed is as for `Normal`."""
 
     low: float
     high: float
-    seed: int = 0
+    seed: int | None = None
 
 
 @dataclass(frozen=True)
 class Normal:
-    """Rows start normally distributed, as a function of the seed and the id alone."""
+    """Rows start normally distributed, as a function of the seed and the id alone.
+
+    Without a seed, a new table derives one from its name, so that tables differ and runs repeat.
+    A table that exists keeps its own.
+    """
 
     mean: float = 0.0
     std: float = 1.0
-    seed: int = 0
+    seed: int | None = None
 
 
 Optimizer = Sgd | Adagrad | RowwiseAdagrad | Adam
@@ -126,9 +130,9 @@ class TableInfo:
 
     name: str
     dim: int
-    optimizer: Optimizer = RowwiseAdagrad(lr=0.05)
-    init: Init = Zeros()
-    staleness: Staleness = Staleness()
+    optimizer: Optimizer
+    init: Init
+    staleness: Staleness
 
     @property
     def read_bound(self) -> int:

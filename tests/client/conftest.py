@@ -35,6 +35,7 @@ def new_table(client: embank.Client, name: str) -> Callable[..., embank.Table]:
     """Opens the test's table: by default two floats wide, under SGD at rate 1 from zeros."""
 
     def new_table(client: embank.Client = client, **settings: Any) -> embank.Table:
-        return client.table(name, **{"dim": 2, "optimizer": embank.Sgd(lr=1.0), **settings})
+        usual = {"dim": 2, "optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
+        return client.table(name, **usual | settings)
 
     return new_table

@@ -26,7 +26,7 @@ const CHUNK_BYTES: usize = 16 << 20;
 pub struct ImportOptions {
     /// How the table will be trained.
     pub optimizer: Option<Optimizer>,
-    /// The first value of rows that are not imported; otherwise zeros.
+    /// The first value of rows that are not imported; otherwise [`Init::default_for`] the table.
     pub init: Option<Init>,
     /// Which tensor of a file holds the weights, if it is not `weights` or the only matrix.
     pub tensor: Option<String>,
@@ -254,7 +254,7 @@ fn new_table<'a>(
     let spec = TableSpec {
         dim,
         optimizer,
-        init: options.init.or(saved.map(|spec| spec.init)).unwrap_or(Init::Zeros),
+        init: options.init.or(saved.map(|spec| spec.init)).unwrap_or_else(|| Init::default_for(name)),
     };
     spec.check()?;
     embank_wire::TableInfo::check_name(name)?;

@@ -56,7 +56,7 @@ impl Transfers {
         url: &str,
         options: ImportArguments<'_>,
     ) -> PyResult<u64> {
-        let (transfers, options) = (self.0.get()?, import_options(options)?);
+        let (transfers, options) = (self.0.get()?, import_options(name, options)?);
         detached(py, || Ok(transfers.import(name, url, &options)?.rows))
     }
 
@@ -68,7 +68,7 @@ impl Transfers {
         weights: PyReadonlyArray2<'_, f32>,
         options: ImportArguments<'_>,
     ) -> PyResult<u64> {
-        let (transfers, options) = (self.0.get()?, import_options(options)?);
+        let (transfers, options) = (self.0.get()?, import_options(name, options)?);
         let ids = ids.as_ref().map(|ids| ids.as_slice()).transpose()?;
         let ids: Option<&[RowId]> = ids.map(|ids| zerocopy::transmute_ref!(ids));
         let (dim, weights) = (weights.shape()[1], weights.as_slice()?);
@@ -79,9 +79,17 @@ impl Transfers {
 /// The optimizer, the initialiser, the tensor's name, and whether to overwrite.
 type ImportArguments<'py> = (Option<Any<'py>>, Option<Any<'py>>, Option<String>, bool);
 
-fn import_options((optimizer, init, tensor, overwrite): ImportArguments<'_>) -> PyResult<ImportOptions> {
+fn import_options(
+    name: &str,
+    (optimizer, init, tensor, overwrite): ImportArguments<'_>,
+) -> PyResult<ImportOptions> {
     let optimizer = optimizer.as_ref().map(config::optimizer).transpose()?;
-    Ok(ImportOptions { optimizer, init: init.as_ref().map(config::init).transpose()?, tensor, overwrite })
+    Ok(ImportOptions {
+        optimizer,
+        init: init.as_ref().map(|init| config::init(init, name)).transpose()?,
+        tensor,
+        overwrite,
+    })
 }
 
 #[pyfunction]

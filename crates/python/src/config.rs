@@ -28,14 +28,23 @@ pub(crate) fn defaults(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     Ok(defaults)
 }
 
+/// The `TableInfo` of a new table for which the user gives nothing else.
+#[pyfunction]
+pub(crate) fn default_table<'py>(name: &str, dim: &Any<'py>) -> PyResult<Any<'py>> {
+    let (py, dim) = (dim.py(), extract("dim", dim)?);
+    let spec = TableSpec { dim, optimizer: Optimizer::default_for(dim), init: Init::default_for(name) };
+    describe(py, name, spec, Staleness::default())
+}
+
 /// Reads a `TableInfo`.
 pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> {
+    let name: String = field(info, "name")?;
     let spec = TableSpec {
         dim: field(info, "dim")?,
         optimizer: optimizer(&info.getattr("optimizer")?)?,
-        init: init(&info.getattr("init")?)?,
+        init: init(&info.getattr("init")?, &name)?,
     };
-    Ok((field(info, "name")?, spec, staleness(&info.getattr("staleness")?)?))
+    Ok((name, spec, staleness(&info.getattr("staleness")?)?))
 }
 
 fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
@@ -96,8 +105,12 @@ pub(crate) fn seconds(name: &str, seconds: f64) -> PyResult<Duration> {
 
 /// Makes a `TableInfo`.
 pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyResult<Any<'py>> {
+    describe(py, &table.name, table.spec, table.staleness)
+}
+
+fn describe<'py>(py: Python<'py>, name: &str, spec: TableSpec, staleness: Staleness) -> PyResult<Any<'py>> {
     let class = |name| py.import("embank")?.getattr(name);
-    let optimizer = match table.spec.optimizer {
+    let optimizer = match spec.optimizer {
         Optimizer::Sgd { lr } => class("Sgd")?.call1((wide(lr),)),
         Optimizer::Adagrad { lr, eps, initial_accumulator } => {
             class("Adagrad")?.call1((wide(lr), wide(eps), wide(initial_accumulator)))
@@ -109,13 +122,13 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyRe
             class("Adam")?.call1((wide(lr), (wide(beta1), wide(beta2)), wide(eps)))
         }
     }?;
-    let init = match table.spec.init {
+    let init = match spec.init {
         Init::Zeros => class("Zeros")?.call0(),
         Init::Uniform { low, high, seed } => class("Uniform")?.call1((wide(low), wide(high), seed)),
         Init::Normal { mean, std, seed } => class("Normal")?.call1((wide(mean), wide(std), seed)),
     }?;
-    let staleness = class("Staleness")?.call((), Some(&staleness_fields(py, table.staleness)?))?;
-    class("TableInfo")?.call1((&table.name, table.spec.dim, optimizer, init, staleness))
+    let staleness = class("Staleness")?.call((), Some(&staleness_fields(py, staleness)?))?;
+    class("TableInfo")?.call1((name, spec.dim, optimizer, init, staleness))
 }
 
 pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
@@ -139,13 +152,15 @@ pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
     }
 }
 
-pub(crate) fn init(it: &Any<'_>) -> PyResult<Init> {
+/// Reads the initialiser of the table called `table`.
+pub(crate) fn init(it: &Any<'_>, table: &str) -> PyResult<Init> {
+    let seed = || field::<Option<u64>>(it, "seed").map(|seed| seed.unwrap_or(Init::default_seed(table)));
     if is(it, "Zeros")? {
         Ok(Init::Zeros)
     } else if is(it, "Uniform")? {
-        Ok(Init::Uniform { low: field(it, "low")?, high: field(it, "high")?, seed: field(it, "seed")? })
+        Ok(Init::Uniform { low: field(it, "low")?, high: field(it, "high")?, seed: seed()? })
     } else if is(it, "Normal")? {
-        Ok(Init::Normal { mean: field(it, "mean")?, std: field(it, "std")?, seed: field(it, "seed")? })
+        Ok(Init::Normal { mean: field(it, "mean")?, std: field(it, "std")?, seed: seed()? })
     } else {
         Err(PyTypeError::new_err(format!(
             "init must be embank.Zeros(), Uniform(...) or Normal(...), not {it:?}"
@@ -166,12 +181,15 @@ fn require_class(it: &Any<'_>, argument: &str, class: &str) -> PyResult<()> {
 
 /// Reads an attribute, and names it if it is of no use.
 fn field<'py, T: FromPyObjectOwned<'py>>(it: &Any<'py>, name: &str) -> PyResult<T> {
-    let value = it.getattr(name)?;
+    extract(name, &it.getattr(name)?)
+}
+
+fn extract<'py, T: FromPyObjectOwned<'py>>(name: &str, value: &Any<'py>) -> PyResult<T> {
     value.extract::<T>().map_err(Into::into).map_err(|error: PyErr| {
-        if error.is_instance_of::<PyOverflowError>(it.py()) {
+        if error.is_instance_of::<PyOverflowError>(value.py()) {
             PyValueError::new_err(format!("{name} is negative or too large: {value}"))
         } else {
-            PyTypeError::new_err(format!("{name} cannot be {value:?}: {}", error.value(it.py())))
+            PyTypeError::new_err(format!("{name} cannot be {value:?}: {}", error.value(value.py())))
         }
     })
 }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::RowId;
+use crate::ids::{RowId, mix};
 use crate::invalid::Invalid;
 use crate::require;
 use crate::simd::{random_bits, unit, vectorised};
@@ -36,6 +36,21 @@ static QUANTILES: LazyLock<Vec<f32>> = LazyLock::new(|| {
 });
 
 impl Init {
+    /// The standard deviation of the default first values. Rows at zero never learn in a model that multiplies
+    /// them, and ten times this much slows such a model down (`journal/defaults.md`).
+    pub const DEFAULT_STD: f32 = 0.01;
+
+    /// How the rows of the table called `name` start, unless the user says otherwise.
+    pub fn default_for(name: &str) -> Self {
+        Self::Normal { mean: 0.0, std: Self::DEFAULT_STD, seed: Self::default_seed(name) }
+    }
+
+    /// The seed of the table called `name`, unless the user gives one. It differs from table to table, and is the
+    /// same for every worker and in every run. The table stores it, so a copy under another name keeps it.
+    pub fn default_seed(name: &str) -> u64 {
+        name.bytes().fold(0, |seed, byte| mix(seed ^ u64::from(byte)))
+    }
+
     /// Writes the first values of row `id`.
     #[inline]
     pub fn fill(&self, id: RowId, values: &mut [f32]) {
@@ -96,6 +111,12 @@ mod tests {
                 assert!((found - expected).abs() < 0.005 + 0.02 * expected, "{init:?}: {found}");
             }
         }
+    }
+
+    #[test]
+    fn default_seeds_tell_similar_names_apart() {
+        let seeds = ["a", "b", "ab", "ba", "aa", "aaa"].map(Init::default_seed);
+        assert_eq!(std::collections::BTreeSet::from(seeds).len(), seeds.len());
     }
 
     #[test]

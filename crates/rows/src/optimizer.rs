@@ -77,6 +77,15 @@ impl Optimizer {
         Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS }
     }
 
+    /// The optimizer of a table with rows of `dim`, unless the user says otherwise.
+    ///
+    /// Row-wise Adagrad's first step moves a row by `lr * sqrt(dim)`. That length, and not the rate, had one best
+    /// value at all widths from 4 to 128 in click models (`journal/defaults.md`).
+    pub fn default_for(dim: usize) -> Self {
+        const FIRST_STEP_LENGTH: f32 = 0.125;
+        Self::rowwise_adagrad(FIRST_STEP_LENGTH / (dim as f32).sqrt())
+    }
+
     /// The table's default learning rate.
     pub fn lr(&self) -> f32 {
         let (Self::Sgd { lr }
