@@ -88,7 +88,7 @@ torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="-
 	$(PY) examples/step_time.py $(ARGS)
 
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
-	TEST_DEVICE=cuda $(PY) -m pytest tests/pytorch/test_modules.py tests/pytorch/test_collection.py tests/pytorch/test_training.py
+	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices))
 
 .PHONY: bench-failover bench-storage bench-checkpoint
 bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log

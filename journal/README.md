@@ -25,12 +25,13 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 
 12. [pytorch](pytorch.md): making a remote table behave like a parameter.
 13. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
-14. [security](security.md): TLS, tokens and strangers.
-15. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+14. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
+15. [security](security.md): TLS, tokens and strangers.
+16. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**
 
-16. [benchmark](benchmark.md): how to count, and what fooled us.
-17. [baseline](baseline.md): the first whole run, which later speed is held against.
-18. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
-19. [audit](audit.md): refuting the promises from outside, and what that found.
+17. [benchmark](benchmark.md): how to count, and what fooled us.
+18. [baseline](baseline.md): the first whole run, which later speed is held against.
+19. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+20. [audit](audit.md): refuting the promises from outside, and what that found.

@@ -1,7 +1,8 @@
 # Making a remote table behave like a parameter
 
 The problem: PyTorch's tools find gradients by walking `model.parameters()` or an optimizer's groups,
-and a table's rows are in neither. Each tool that misses them fails in silence.
+and a table's rows are in neither. Each tool that misses them fails in silence. Several still did
+after this entry was written: [silent-errors-pytorch](silent-errors-pytorch.md) continues it.
 
 ## Where the gradient waits
 

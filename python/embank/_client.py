@@ -97,6 +97,11 @@ class Client:
         return self._address
 
     @property
+    def closed(self) -> bool:
+        """Whether `close` has been called."""
+        return self._closed
+
+    @property
     def cache(self) -> CacheConfig:
         """How this client caches its tables."""
         cache: CacheConfig = self._options["cache"]

@@ -55,6 +55,8 @@ def test_outputs_and_weights_match_pytorch(make_table, device, form, weighted):
             ids, offsets, scales = features[name]
             options = {"mode": modes[name], "per_sample_weights": scales if weighted else None}
             expected[name] = embedding_bag(ids, weights[table], offsets, **options)
+        if form is dict and not weighted:
+            features = {name: feature[:2] for name, feature in features.items()}
         pooled = ours(form(features))
         assert (pooled.keys(), pooled.length_per_key()) == (["item", "user", "seen"], [8, 4, 8])
         for name in tables:
@@ -90,6 +92,7 @@ def test_all_tables_are_looked_up_in_one_call(make_table, shared_client, monkeyp
         ({"a": torch.tensor([1])}, "lacks the feature 'b'"),
         ({"a": torch.tensor([1]), "b": torch.tensor([1, 2])}, "number of samples"),
         ({"a": torch.tensor([1]), "b": (torch.tensor([1]), torch.tensor([2]))}, "offsets of 'b'"),
+        ({"a": torch.tensor([1]), "b": (torch.tensor([1]), torch.tensor([0]), torch.ones(1))}, "is_weighted"),
     ],
 )
 def test_bad_input_names_the_feature(make_table, features, message):

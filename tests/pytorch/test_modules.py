@@ -173,7 +173,8 @@ def test_a_module_copies_and_pickles_without_its_rows(make_table):
     embedding.prefetch(ids)
     pickled = pickle.dumps(embedding)
     assert len(pickled) < 5000
-    assert_close(copy.deepcopy(embedding)(ids), expected)
+    with pytest.warns(RuntimeWarning, match="shares the live rows"):
+        assert_close(copy.deepcopy(embedding)(ids), expected)
     unpickled = pickle.loads(pickled)
     with unpickled.table.client:
         assert_close(unpickled(ids), expected)

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 import torch
 import torch.distributed as dist
-import torch.multiprocessing
+from ranks import on_ranks
 from torch import nn
 from twins import assert_close, plain_bag, random_ids, versions_of, weight_of
 
@@ -22,22 +22,6 @@ def table(tmp_path):
         embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
         yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5))
-
-
-def on_ranks(ranks, function, table, folder):
-    """Runs `function(table, rank)` in new processes, and returns what each returned."""
-    torch.multiprocessing.spawn(_run_rank, (ranks, function, table, folder), nprocs=ranks)
-    (folder / "store").unlink(missing_ok=True)
-    return [torch.load(folder / f"result-{rank}") for rank in range(ranks)]
-
-
-def _run_rank(rank, ranks, function, table, folder):
-    torch.set_num_threads(1)
-    dist.init_process_group("gloo", f"file://{folder / 'store'}", rank=rank, world_size=ranks)
-    with table.client:
-        torch.save(function(table, rank), folder / f"result-{rank}")
-    dist.barrier()
-    dist.destroy_process_group()
 
 
 def model_around(bag):

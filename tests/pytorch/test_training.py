@@ -108,7 +108,7 @@ def test_grad_scaler_unscales_and_skips_overflows(assert_loop_matches, device, c
             scaler.step(it.dense)
             scaler.step(it.sparse)
             scaler.update()
-            it.model.zero_grad()  # This cannot reach the rows, so step() must have dropped them.
+            it.model.zero_grad()
         assert scaler.get_scale() == 2**14
         return norms
 

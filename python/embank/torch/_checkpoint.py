@@ -16,8 +16,9 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from embank import Table, prune_checkpoints
-from embank.torch._gradients import pending_gradient
+from embank import Checkpoint, Table, list_checkpoints, prune_checkpoints
+from embank.torch import _fingerprint, _sharded
+from embank.torch._fingerprint import Fingerprint, RowsMismatch
 from embank.torch._table_module import TableModule
 
 T = TypeVar("T")
@@ -40,7 +41,8 @@ def save(
     Args:
         folder: Where rank 0 writes the dense state.
         state: Models, optimizers, schedulers and anything else with a ``state_dict``, and plain
-            values such as the step. Rank 0's are saved.
+            values such as the step. Rank 0's are saved, and tensors that FSDP2 has sharded are
+            gathered there whole.
         tables_url: Where the *servers* write the rows: ``s3://...``, or a folder that they all
             see. By default ``folder/tables``. Other folders' saves may need what is at a URL that
             you give, so old checkpoints stay there until you call :func:`embank.prune_checkpoints`.
@@ -50,24 +52,31 @@ def save(
 
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
-    tables, ranks = _tables_of(state), _Ranks(group)
+    tables, ranks = [it for module in _modules_of(state) for it in module.tables], _Ranks(group)
     url = tables_url or _own_tables(folder)
+    stateful: dict[str, Any] = {}
 
-    def flush() -> None:
-        for table in tables:
-            table.flush()
+    def collect() -> None:
+        with _fingerprint.skipping_fingerprints(not ranks.is_first):
+            stateful.update({key: it.state_dict() for key, it in state.items() if hasattr(it, "state_dict")})
 
     def write() -> None:
-        stateful = {key: it.state_dict() for key, it in state.items() if hasattr(it, "state_dict")}
-        plain = {key: value for key, value in state.items() if key not in stateful}
-        client = tables[0].client
-        checkpoint = client.checkpoint(url).id
-        saved = {"stateful": stateful, "plain": plain, "url": tables_url, "checkpoint": checkpoint}
+        plain = {key: value for key, value in whole.items() if key not in stateful}
+        checkpoint = tables[0].client.checkpoint(url)
+        saved = {
+            "stateful": {key: whole[key] for key in stateful},
+            "plain": plain,
+            "url": tables_url,
+            "checkpoint": checkpoint.id,
+            "checkpoint_details": _details(checkpoint),
+        }
         _replace_file(Path(folder) / _DENSE_FILE, saved)
         if not tables_url:
             prune_checkpoints(url, keep=1)
 
-    ranks.on_all(flush)
+    ranks.on_all(lambda: tables[0].client.flush(tables))
+    ranks.on_all(collect)
+    whole = _sharded.gather(dict(state) | stateful, keep=ranks.is_first)
     ranks.on_first(write)
 
 
@@ -94,6 +103,10 @@ def resume(
     Returns:
         The plain values that were saved, or ``None`` if the folder holds no save.
 
+    Raises:
+        RowsMismatch: The save lacks one of the model's tables, or with ``"keep going"`` the cluster holds
+            other rows than those that were saved or trained on from there. The cluster is as it was.
+
     Example::
 
         saved = embank.torch.resume("runs/ads", {"model": model, "dense": dense}, tables="roll back")
@@ -101,34 +114,45 @@ def resume(
     """
     if tables not in ("roll back", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
-    handles, ranks = _tables_of(state), _Ranks(group)
+    modules, ranks = _modules_of(state), _Ranks(group)
     path = Path(folder) / _DENSE_FILE
     contents = ranks.on_first(lambda: path.read_bytes() if path.exists() else None)
     if contents is None:
         return None
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
+    check = _require_in_save if tables == "roll back" else _require_same_or_trained_on
+    is_checked = ranks.is_first and _fingerprint.current_check() is not None
+    targets = {key: target for key, target in state.items() if hasattr(target, "load_state_dict")}
+    for key in targets:
+        if key not in saved["stateful"]:
+            raise ValueError(f"{path} holds no {key!r}, only {list(saved['stateful'])}")
+    with _fingerprint.skipping_fingerprints():
+        states = {key: _sharded.shard_for(target, saved["stateful"][key]) for key, target in targets.items()}
+
     def load() -> None:
-        for key, target in state.items():
-            if hasattr(target, "load_state_dict"):
-                if key not in saved["stateful"]:
-                    raise ValueError(f"{path} holds no {key!r}, only {list(saved['stateful'])}")
-                target.load_state_dict(saved["stateful"][key])
+        with _fingerprint.checking_with(check if is_checked else None):
+            for key, target in targets.items():
+                target.load_state_dict(states[key])
 
     def restore() -> None:
-        url = saved["url"] or _own_tables(folder)
-        handles[0].client.restore(url, checkpoint=saved["checkpoint"], overwrite=True)
+        url, wanted = saved["url"] or _own_tables(folder), saved["checkpoint"]
+        for found in list_checkpoints(url):
+            if found.id == wanted and _details(found) != saved["checkpoint_details"]:
+                raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after {path} was saved")
+        modules[0].tables[0].client.restore(url, checkpoint=wanted, overwrite=True)
 
     def reopen() -> None:
-        for table in handles:
-            pending_gradient(table).clear()
-            table.reopen()
+        for module in modules:
+            module._gradients.clear()
+            for table in module.tables:
+                table.reopen()
 
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)
     if tables == "roll back":
         ranks.on_first(restore)
-        ranks.on_all(reopen)
+    ranks.on_all(reopen)
     return dict(saved["plain"])
 
 
@@ -137,16 +161,16 @@ class _Ranks:
 
     def __init__(self, group: dist.ProcessGroup | None) -> None:
         self._group = group
+        self.is_first = not dist.is_initialized() or dist.get_rank(group) == 0
 
     def on_first(self, action: Callable[[], T]) -> T | None:
         """Runs ``action`` on rank 0, and returns its result everywhere."""
         if not dist.is_initialized():
             return action()
-        first = dist.get_rank(self._group) == 0
         result: list[T | None] = [None]
 
         def keep_result() -> None:
-            result[0] = action() if first else None
+            result[0] = action() if self.is_first else None
 
         self.on_all(keep_result)
         dist.broadcast_object_list(result, group=self._group, group_src=0)
@@ -173,15 +197,41 @@ def _own_tables(folder: str | os.PathLike[str]) -> str:
     return str(Path(folder).absolute() / "tables")
 
 
-def _tables_of(state: Mapping[str, Any]) -> list[Table]:
+def _modules_of(state: Mapping[str, Any]) -> list[TableModule]:
     models = [value for value in state.values() if isinstance(value, nn.Module)]
     modules = [it for model in models for it in model.modules() if isinstance(it, TableModule)]
-    tables = list(dict.fromkeys(table for module in modules for table in module.tables))
-    if not tables:
+    if not modules:
         raise ValueError("state holds no model with an embank.torch module")
-    if len({table.client.address for table in tables}) > 1:
+    if len({module.tables[0].client.address for module in modules}) > 1:
         raise ValueError("the tables of one save must be on one cluster")
-    return tables
+    for model in models:
+        _sharded.refuse_unsupported(model)
+    return modules
+
+
+def _details(checkpoint: Checkpoint) -> list[Any]:
+    """Tells a checkpoint from a later one that got its number, after its URL was emptied."""
+    return [checkpoint.created.timestamp(), checkpoint.tables, checkpoint.bytes]
+
+
+def _require_in_save(table: Table, saved: Fingerprint) -> None:
+    if (table.name, table.dim) != (saved.name, saved.dim):
+        raise RowsMismatch(
+            f"the model has the table {table.name!r} of width {table.dim} where the save has {saved.name!r} "
+            f"of width {saved.dim}, so rolling back would not bring its rows back. "
+            "Open the table as it was saved."
+        )
+
+
+def _require_same_or_trained_on(table: Table, saved: Fingerprint) -> None:
+    now = _fingerprint.take_afresh(table, saved)
+    is_trained_on = saved.origin == now.origin and saved.sample_updates <= now.sample_updates
+    if not (is_trained_on or _fingerprint.is_same(saved, now)):
+        raise RowsMismatch(
+            f'the save belongs with {saved}, but the cluster has {now}. Resume with tables="roll back" to '
+            "bring the saved rows back. If these rows do continue the saved ones, resume inside "
+            "`with embank.torch.accept_current_rows():`."
+        )
 
 
 def _replace_file(path: Path, contents: dict[str, Any]) -> None:

@@ -10,8 +10,9 @@ import torch
 from torch import Tensor
 
 from embank import Table
+from embank.torch._lookup import Ids, host_ids, to_device
 from embank.torch._pooling import pool
-from embank.torch._table_module import Ids, TableModule, host_ids
+from embank.torch._table_module import TableModule, identity
 
 
 class KeyedTensor:
@@ -75,7 +76,7 @@ class EmbeddingBagCollection(TableModule):
     ) -> None:
         if not features:
             raise ValueError("a collection needs at least one feature")
-        tables = list(dict.fromkeys(features.values()))
+        tables = list({identity(table): table for table in features.values()}.values())
         super().__init__(tables, padding_idx=None, device=device, dtype=dtype)
         if any(table.client is not tables[0].client for table in tables):
             raise ValueError("a collection's tables must come from one client")
@@ -85,7 +86,9 @@ class EmbeddingBagCollection(TableModule):
             if chosen not in allowed:
                 raise ValueError(f"the mode of {name!r} must be one of {allowed}, not {chosen!r}")
         self.is_weighted = is_weighted
-        self._names_by_table = [[name for name, its in features.items() if its is table] for table in tables]
+        self._names_by_table = [
+            [name for name, its in features.items() if identity(its) == identity(table)] for table in tables
+        ]
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, features: Any) -> KeyedTensor:
@@ -122,6 +125,9 @@ class EmbeddingBagCollection(TableModule):
                 raise ValueError(f"the offsets of {name!r} must rise from 0 to within its ids")
             if self.is_weighted and (weights is None or len(weights) != len(ids)):
                 raise ValueError(f"the feature {name!r} needs a weight for each id")
+            # A jagged tensor's weights may be meant for another collection, as in TorchRec.
+            if weights is not None and not self.is_weighted and isinstance(features, Mapping):
+                raise ValueError(f"the feature {name!r} has weights, which need is_weighted=True")
         samples = {name: len(bags[name].lengths) for name in self.modes}
         if len(set(samples.values())) > 1:
             raise ValueError(f"the features differ in their number of samples: {samples}")
@@ -130,17 +136,16 @@ class EmbeddingBagCollection(TableModule):
     def _pool(self, bags: dict[str, _Bags], rows: Tensor, indices: Tensor) -> dict[str, Tensor]:
         """Pools all of one table's features with one kernel."""
         lengths = np.concatenate([feature.lengths for feature in bags.values()])
-        offsets = self._to_device(torch.from_numpy(np.cumsum(lengths) - lengths))
         weights = None
         if self.is_weighted:
             parts = [feature.weights for feature in bags.values() if feature.weights is not None]
-            weights = self._to_device(torch.cat(parts))
-        sums = pool(rows, indices, offsets, mode="sum", weights=weights)
+            weights = to_device(torch.cat(parts), rows.device)
+        sums = pool(rows, indices, lengths, mode="sum", weights=weights)
         samples = len(lengths) // len(bags)
         means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
         if means.any():
             divisors = torch.from_numpy(np.where(means, np.maximum(lengths, 1), 1))
-            sums = sums / self._to_device(divisors).unsqueeze(1)
+            sums = sums / to_device(divisors, rows.device).unsqueeze(1)
         by_feature = sums.to(self.anchor.dtype).view(len(bags), samples, rows.shape[1])
         return dict(zip(bags, by_feature.unbind(), strict=True))
 

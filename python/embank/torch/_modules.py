@@ -8,8 +8,9 @@ import torch
 from torch import Tensor
 
 from embank import Table
-from embank.torch._pooling import expand, pool
-from embank.torch._table_module import Ids, TableModule, host_ids
+from embank.torch._lookup import Ids, host_ids, to_device
+from embank.torch._pooling import bag_lengths, expand, pool
+from embank.torch._table_module import TableModule
 
 # PyTorch's options that a table cannot honour: each one's harmless value, and what to do instead.
 _UNSUPPORTED: dict[str, tuple[object, str]] = {
@@ -136,16 +137,18 @@ class EmbeddingBag(_OneTable):
         offsets: Tensor | None = None,
         per_sample_weights: Tensor | None = None,
     ) -> Tensor:
-        [(rows, indices)] = self._pull(self._ids_by_table(input))
-        return pool(
-            rows,
-            indices.view(input.shape),
-            None if offsets is None else self._to_device(offsets.long()),
-            mode=self.mode,
-            weights=None if per_sample_weights is None else self._to_device(per_sample_weights),
-            include_last_offset=self.include_last_offset,
-            padding=None if self.padding_idx is None else len(rows) - 1,
-        ).to(self.anchor.dtype)
+        ids = self._ids_by_table(input)
+        lengths = bag_lengths(input, offsets, self.include_last_offset)
+        weights = per_sample_weights
+        if weights is not None:
+            if weights.shape != input.shape:
+                raise ValueError(f"per_sample_weights must have the input's shape, {tuple(input.shape)}")
+            weights = to_device(weights, self.anchor.device).reshape(-1)
+        [(rows, indices)] = self._pull(ids)
+        padding = None if self.padding_idx is None else len(rows) - 1
+        return pool(rows, indices, lengths, mode=self.mode, weights=weights, padding=padding).to(
+            self.anchor.dtype
+        )
 
     def extra_repr(self) -> str:
         return f"{super().extra_repr()}, mode={self.mode!r}"

@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
 
-from embank import Table
-from embank.torch._gradients import pending_gradient
-from embank.torch._table_module import table_modules
+from embank import Batch, Client, Table
+from embank.torch._gradients import RowGradient, merge
+from embank.torch._lookup import to_host
+from embank.torch._table_module import identity, table_modules
 
 
 class Optimizer(torch.optim.Optimizer):
@@ -42,17 +45,16 @@ class Optimizer(torch.optim.Optimizer):
     ) -> None:
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
-        parameters: dict[Table, list[Tensor]] = {}
-        for module in table_modules(model):
-            for table in module.tables:
-                parameters.setdefault(table, [pending_gradient(table).holder])
-            parameters[module.tables[0]].append(module.anchor)
-        groups = [
-            {"params": params, "table": table.name, "lr": table.optimizer.lr if lr is None else lr}
-            for table, params in parameters.items()
-        ]
-        super().__init__(groups, {})
-        self.tables = tuple(parameters)
+        self._table_modules = table_modules(model)
+        by_identity: dict[object, _TableGradients] = {}
+        for module in self._table_modules:
+            module._gradients.has_optimizer = True
+            for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
+                by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
+            by_identity[identity(module.tables[0])].anchors.append(module.anchor)
+        self._by_table = list(by_identity.values())
+        self.tables = tuple(it.table for it in self._by_table)
+        super().__init__([it.parameter_group(lr) for it in self._by_table], {})
         self._average = average
         self._group = group
 
@@ -60,9 +62,9 @@ class Optimizer(torch.optim.Optimizer):
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
         """Hands the pending gradients to their tables, which send them in the background.
 
-        A gradient is pushed once and then forgotten. If this raises, those not yet accepted are
-        kept: call it again, or drop them with :meth:`zero_grad`. After Ctrl-C, drop them: it may
-        strike between a gradient's being accepted and forgotten.
+        A gradient is pushed once and then forgotten. If this raises, no table has accepted its gradient,
+        and all are kept: call it again, or drop them with :meth:`zero_grad`. After Ctrl-C, drop them:
+        it may strike between a gradient's being accepted and forgotten.
         """
         loss = None
         if closure is not None:
@@ -72,31 +74,66 @@ class Optimizer(torch.optim.Optimizer):
         if getattr(self, "found_inf", 0):
             self.zero_grad()
             return loss
+        for module in self._table_modules:
+            module._gradients.before_use()
+            module._gradients.warn_if_left_unscaled()
         grad_scale = getattr(self, "grad_scale", None)
         divisor = self._divisor() * (1.0 if grad_scale is None else float(grad_scale))
-        for table, group in zip(self.tables, self.param_groups, strict=True):
-            pending = pending_gradient(table)
-            if pending.batch is not None and (gradient := pending.holder.grad) is not None:
-                scaled = gradient if divisor == 1 else gradient / divisor
-                table.update(pending.batch, _to_host(scaled).numpy(), lr=float(group["lr"]))
-            pending.clear()
+        for client in dict.fromkeys(table.client for table in self.tables):
+            self._push(client, divisor)
         return loss
 
     def zero_grad(self, set_to_none: bool = True) -> None:
-        """Drops the gradients that have not been pushed. ``model.zero_grad()`` does not."""
-        for table in self.tables:
-            pending_gradient(table).clear()
+        """Drops the gradients that have not been pushed."""
+        for module in self._table_modules:
+            module._gradients.clear()
         super().zero_grad(set_to_none)
 
     def flush(self) -> None:
         """Returns once every update that this worker has pushed is acknowledged."""
         self.tables[0].client.flush(self.tables)
 
+    def _push(self, client: Client, divisor: float) -> None:
+        due = [
+            (it.table, *merged, float(group["lr"]))
+            for it, group in zip(self._by_table, self.param_groups, strict=True)
+            if it.table.client is client and (merged := it.merged())
+        ]
+        gradients = to_host([gradient if divisor == 1 else gradient / divisor for _, _, gradient, _ in due])
+        updates = [
+            (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
+        ]
+        client.update_many(updates, lr=[lr for *_, lr in due])
+        for module in self._table_modules:
+            if module.tables[0].client is client:
+                module._gradients.clear()
+
     def _ranks(self) -> int:
         return dist.get_world_size(self._group) if dist.is_initialized() else 1
 
     def _divisor(self) -> int:
         return self._ranks() if self._average else 1
+
+
+@dataclass
+class _TableGradients:
+    """One table's gradient, which has a part from each module that uses the table."""
+
+    table: Table
+    parts: list[RowGradient] = field(default_factory=list)
+    anchors: list[Tensor] = field(default_factory=list)
+
+    def parameter_group(self, lr: float | None) -> dict[str, Any]:
+        params = [part.holder for part in self.parts] + self.anchors
+        return {
+            "params": params,
+            "table": self.table.name,
+            "lr": self.table.optimizer.lr if lr is None else lr,
+        }
+
+    def merged(self) -> tuple[Batch, Tensor] | None:
+        parts = [gradient for part in self.parts for gradient in part.get()]
+        return merge(parts) if parts else None
 
 
 @torch.no_grad()
@@ -109,23 +146,23 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     Every rank must call this, and all get the same factor. A row that several ranks use counts
     once for each, because adding their gradients first would mean exchanging them.
     """
+    for module in sparse._table_modules:
+        module._gradients.before_use()
     dense = [parameter for parameter in model.parameters() if parameter.grad is not None]
-    holders = [pending_gradient(table).holder for table in sparse.tables]
-    device = table_modules(model)[0].anchor.device
+    # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
+    sharded = [parameter for parameter in dense if isinstance(parameter, DTensor)]
+    plain = [parameter for parameter in dense if not isinstance(parameter, DTensor)]
+    device = sparse._table_modules[0].anchor.device
 
-    def squared_norm(tensors: Sequence[Tensor]) -> Tensor:
-        gradients = [tensor.grad for tensor in tensors if tensor.grad is not None]
-        return nn.utils.get_total_norm(gradients).to(device, torch.float32).square()
+    def squared_norm(gradients: Sequence[Any]) -> Tensor:
+        norm = nn.utils.get_total_norm(gradients)
+        return (norm.full_tensor() if isinstance(norm, DTensor) else norm).to(device, torch.float32).square()
 
-    of_rows = squared_norm(holders) / sparse._divisor() ** 2
+    rows = [merged[1] for it in sparse._by_table if (merged := it.merged())]
+    of_rows = squared_norm(rows) / sparse._divisor() ** 2
     if sparse._ranks() > 1:
         dist.all_reduce(of_rows, group=sparse._group)
-    norm = (squared_norm(dense) + of_rows).sqrt()
-    nn.utils.clip_grads_with_norm_([*dense, *holders], max_norm, norm)
+    norm = (of_rows + sum(squared_norm([it.grad for it in group]) for group in (sharded, plain))).sqrt()
+    for group in sharded, [*plain, *(part.holder for it in sparse._by_table for part in it.parts)]:
+        nn.utils.clip_grads_with_norm_(group, max_norm, norm)
     return norm
-
-
-def _to_host(tensor: Tensor) -> Tensor:
-    if not tensor.is_cuda:
-        return tensor.cpu()
-    return torch.empty_like(tensor, device="cpu", pin_memory=True).copy_(tensor)

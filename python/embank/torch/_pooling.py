@@ -14,45 +14,54 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from embank.torch._lookup import Ids, host_ids, to_device
+
 
 def expand(rows: Tensor, indices: Tensor) -> Tensor:
     """``functional.embedding``, whose backward pass is slower than ``index_select``'s."""
     return rows.index_select(0, indices.view(-1)).view(*indices.shape, rows.shape[1])
 
 
+def bag_lengths(input: Tensor, offsets: Tensor | None, include_last_offset: bool) -> Ids:
+    """How many ids each bag has. The offsets are checked on the host, as PyTorch's CUDA kernels do not."""
+    if input.dim() == 2 and offsets is None:
+        return np.full(len(input), input.shape[1])
+    if input.dim() != 1 or offsets is None or offsets.dim() != 1:
+        raise ValueError("the input must be 2-D without offsets, or 1-D with 1-D offsets")
+    starts = host_ids(offsets)
+    lengths = np.diff(starts, append=len(input))
+    if lengths.sum() != len(input) or lengths.min(initial=0) < 0:
+        raise ValueError(f"the offsets must rise from 0 to at most the input's length, {len(input)}")
+    # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
+    if include_last_offset and lengths[-1:].tolist() != [0]:
+        raise ValueError(f"the last offset must be the input's length, {len(input)}")
+    return lengths[:-1] if include_last_offset else lengths
+
+
 def pool(
     rows: Tensor,
     indices: Tensor,
-    offsets: Tensor | None,
+    lengths: Ids,
     *,
     mode: str,
     weights: Tensor | None,
-    include_last_offset: bool = False,
     padding: int | None = None,
 ) -> Tensor:
-    """``functional.embedding_bag``, which also checks the arguments."""
+    """``functional.embedding_bag`` of flat ``indices`` and ``weights``, in bags of ``lengths``."""
     weights = None if weights is None else weights.float()
     transpose = rows.is_cpu and mode != "max" and not (weights is not None and weights.requires_grad)
     pooled = functional.embedding_bag(
         indices,
         rows.detach() if transpose else rows,
-        offsets,
+        to_device(torch.from_numpy(np.cumsum(lengths) - lengths), rows.device),
         mode=mode,
         per_sample_weights=weights,
-        include_last_offset=include_last_offset,
         padding_idx=padding,
     )
     if not (transpose and rows.requires_grad):
         return pooled
-    if offsets is None:
-        lengths = np.full(len(indices), indices.shape[1])
-    else:
-        lengths = np.diff(offsets.numpy(), append=len(indices))
-        # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
-        if include_last_offset and lengths[-1]:
-            raise ValueError(f"the last offset must be the input's length, {len(indices)}")
     bags = np.repeat(np.arange(len(lengths)), lengths)
-    flat = indices.numpy().reshape(-1)
+    flat = indices.numpy()
     if mode == "mean":
         sizes = lengths if padding is None else np.bincount(bags[flat != padding], minlength=len(lengths))
         weights = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bags])
@@ -80,6 +89,6 @@ class _Transposed(torch.autograd.Function):
             gradient.contiguous(),
             torch.from_numpy(np.cumsum(counts) - counts),
             mode="sum",
-            per_sample_weights=None if weights is None else weights.reshape(-1)[order],
+            per_sample_weights=None if weights is None else weights[order],
         )
         return of_rows, None, None, None, None

@@ -45,14 +45,29 @@ class Prefetching(Generic[T]):
         self._depth = depth
 
     def __iter__(self) -> Iterator[T]:
-        ahead: deque[T] = deque()
+        ahead: deque[tuple[T, Callable[[], bool]]] = deque()
         for batch in self.loader:
-            for module, select in self._inputs.items():
-                module.prefetch(select(batch))
-            ahead.append(batch)
+            ahead.append((batch, self._prefetch(batch)))
             if len(ahead) > self._depth:
-                yield ahead.popleft()
-        yield from ahead
+                oldest, is_intact = ahead.popleft()
+                if not is_intact():
+                    raise RuntimeError(
+                        "the loader has overwritten a batch with a later one before it was used. To look "
+                        "ahead, prefetch needs a loader that yields new tensors, or clones of its buffers."
+                    )
+                yield oldest
+        yield from (batch for batch, _ in ahead)
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
+
+    def _prefetch(self, batch: T) -> Callable[[], bool]:
+        """Returns a check that the batch still holds the same ids."""
+        selected = [(module, select(batch)) for module, select in self._inputs.items() if module.training]
+        if not selected:
+            return lambda: True
+        calls = [module._expect(module._ids_by_table(input)) for module, input in selected]
+        wanted = [(it.table, it.batch) for call in calls for it in call.lookups]
+        wanted[0][0].client.prefetch_many(wanted)
+        (module, input), call = selected[0], calls[0]
+        return lambda: call.is_for(module._ids_by_table(input))

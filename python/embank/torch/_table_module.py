@@ -1,46 +1,35 @@
-"""The base of every module: from ids to distinct rows on the model's device."""
+"""The base of every module: its calls, its gradients, and what it does when it is saved or copied."""
 
 from __future__ import annotations
 
+import copy
+import warnings
 from collections import deque
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
+from itertools import count
 from typing import Any
+from weakref import WeakValueDictionary
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from embank import Batch, Table
-from embank.torch._gradients import track
-
-Ids = NDArray[np.int64]
+from embank.torch import _fingerprint
+from embank.torch._gradients import PendingGradients, is_in_backward, track
+from embank.torch._lookup import Call, Ids, Lookup, fetch, to_device
 
 MAX_PREFETCH_DEPTH = 8
-# How many forward calls of one module a backward pass can repeat with the very same rows.
-_MAX_REMEMBERED_CALLS = 8
+# Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
+_CALLS_KEPT_WITHOUT_GRAPH = 8
 
-
-@dataclass
-class Pull:
-    """What one call wants from one table."""
-
-    table: Table
-    ids: Ids
-    """As given, flattened; by these a prefetched or repeated call is recognised."""
-    batch: Batch
-    """The ids without padding, deduplicated."""
-    indices: Tensor
-    """For each id, its index in ``rows``. Padding points one past the last."""
-    rows: Tensor | None = None
+_CALL_NUMBERS = count()
 
 
 class TableModule(nn.Module):
     """A module that looks rows up in tables.
 
-    Its only parameter is ``anchor``, one number that never reaches the output. Through it the
-    module follows ``to()`` and ``requires_grad_()``, and DDP has something to synchronise.
+    Its only parameter is ``anchor``, one number that never reaches the output. Through it the rows
+    follow ``to()``, ``requires_grad_()`` and ``zero_grad()``, and DDP has something to synchronise.
     """
 
     def __init__(
@@ -62,8 +51,9 @@ class TableModule(nn.Module):
         self.tables = tuple(tables)
         self.padding_idx = padding_idx
         self.anchor = nn.Parameter(torch.zeros(1, device=device, dtype=dtype))
-        self._prefetched: deque[list[Pull]] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
-        self._remembered: deque[list[Pull]] = deque(maxlen=_MAX_REMEMBERED_CALLS)
+        self._gradients = PendingGradients([table.name for table in tables])
+        self._calls = _Calls(len(tables))
+        self._pickled_with: list[_fingerprint.Fingerprint] = []
 
     def prefetch(self, input: Any) -> None:
         """Starts to fetch the rows of a later ``forward(input)``, and returns at once.
@@ -71,9 +61,34 @@ class TableModule(nn.Module):
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            pulls = self._deduplicate(self._ids_by_table(input))
-            self.tables[0].client.prefetch_many([(pull.table, pull.batch) for pull in pulls])
-            self._prefetched.append(pulls)
+            call = self._expect(self._ids_by_table(input))
+            self.tables[0].client.prefetch_many([(it.table, it.batch) for it in call.lookups])
+
+    def reset_parameters(self) -> None:
+        """Resets the anchor, as after ``to_empty()``. The rows' first values are the table's ``init``."""
+        nn.init.zeros_(self.anchor)
+
+    def get_extra_state(self) -> Tensor:
+        return _fingerprint.encode(self._fingerprints())
+
+    def set_extra_state(self, state: Tensor) -> None:
+        if check := _fingerprint.current_check():
+            fingerprints = _fingerprint.decode(state, len(self.tables))
+            for table, saved in zip(self.tables, fingerprints, strict=True):
+                check(table, saved)
+            self._calls.recent = [Batch(saved.sample) for saved in fingerprints]
+        self._pickled_with = []
+
+    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
+        # Without a fingerprint, `strict=False` would let the dense weights load without a word.
+        keys = [key for key in state_dict if key.startswith(prefix)]
+        if keys and f"{prefix}_extra_state" not in keys and _fingerprint.current_check():
+            raise _fingerprint.RowsMismatch(
+                f"the state dict has {keys[0]!r}, but does not say which rows {self._gradients.names} had. "
+                "Bring an nn.Embedding's weights to the cluster with Client.import_table. To load the dense "
+                "weights alone, pass strict=False inside `with embank.torch.accept_current_rows():`."
+            )
+        super()._load_from_state_dict(state_dict, prefix, *args)
 
     def __getattr__(self, name: str) -> Any:
         if name == "weight":
@@ -85,9 +100,21 @@ class TableModule(nn.Module):
 
     def __getstate__(self) -> dict[str, Any]:
         state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
-        for name in ("_prefetched", "_remembered"):
-            state[name] = deque(maxlen=state[name].maxlen)
-        return state
+        return state | {"_pickled_with": self._pickled_with or self._fingerprints()}
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> TableModule:
+        if _fingerprint.current_check():
+            warnings.warn(
+                f"this copy of the model shares the live rows of {self._gradients.names}, so it is neither "
+                "a snapshot nor a moving average of them. Take a snapshot with embank.torch.save. If sharing "
+                "is what you want, copy inside `with embank.torch.accept_current_rows():`.",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+        twin = memo[id(self)] = type(self).__new__(type(self))
+        state = super().__getstate__()  # type: ignore[no-untyped-call]
+        twin.__setstate__(copy.deepcopy(state, memo))  # type: ignore[no-untyped-call]
+        return twin
 
     def _ids_by_table(self, input: Any) -> list[Ids]:
         """The flat ids that ``forward(input)`` looks up in each of ``self.tables``."""
@@ -98,79 +125,89 @@ class TableModule(nn.Module):
 
         With a ``padding_idx``, the last row is the padding's and is zero.
         """
+        if self._pickled_with:
+            self._check_unpickled()
+        self._gradients.before_forward()
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
-        repeated = torch._C._current_graph_task_id() != -1
-        pulls = _find(reversed(self._remembered), ids) if repeated else None
-        if pulls is None:
-            pulls = self._take_prefetched(ids) or self._deduplicate(ids)
-            self._fetch(pulls)
-            if self.training:
-                self._remembered.append(pulls)
-        return [(self._differentiable(pull), pull.indices) for pull in pulls]
+        call = self._calls.find_earlier(ids) if is_in_backward() else None
+        if call is None:
+            call = self._calls.take_expected(ids) or self._deduplicate(ids)
+            has_graph = torch.is_grad_enabled()
+            training, pinned = self.training and has_graph, self.anchor.is_cuda
+            fetch(self.tables[0].client, call.lookups, for_training=training, pinned=pinned)
+            self._calls.remember(call, self.training, has_graph and self.anchor.requires_grad)
+        return [self._on_device(call, index) for index in range(len(self.tables))]
 
-    def _take_prefetched(self, ids: list[Ids]) -> list[Pull] | None:
-        found = _find(self._prefetched, ids)
+    def _expect(self, ids: list[Ids]) -> Call:
+        self._calls.expected.append(self._deduplicate(ids))
+        return self._calls.expected[-1]
+
+    def _deduplicate(self, ids_by_table: list[Ids]) -> Call:
+        pairs = zip(self.tables, ids_by_table, strict=True)
+        return Call([Lookup.of(table, ids, self.padding_idx) for table, ids in pairs])
+
+    def _on_device(self, call: Call, index: int) -> tuple[Tensor, Tensor]:
+        lookup, anchor = call.lookups[index], self.anchor
+        rows = track(
+            lookup.rows.to(anchor.device, non_blocking=anchor.is_cuda), self, index, lookup.batch, call
+        )
+        if self.padding_idx is not None:
+            rows = nn.functional.pad(rows, (0, 0, 0, 1))
+        return rows, to_device(torch.from_numpy(lookup.indices), anchor.device)
+
+    def _fingerprints(self) -> list[_fingerprint.Fingerprint]:
+        pairs = zip(self.tables, self._calls.recent, strict=True)
+        return [_fingerprint.take_if_readable(table, recent) for table, recent in pairs]
+
+    def _check_unpickled(self) -> None:
+        """Only a warning, since a model that is sent to several workers is meant to share its rows."""
+        fingerprints, self._pickled_with = self._pickled_with, []
+        if _fingerprint.current_check() is None:
+            return
+        for table, saved in zip(self.tables, fingerprints, strict=True):
+            now = _fingerprint.take_afresh(table, saved)
+            if not _fingerprint.is_same(saved, now):
+                warnings.warn(
+                    f"a pickled model does not hold the rows of embank's tables. This one was pickled with "
+                    f"{saved}, but finds other rows: {now}. Keep a model with embank.torch.save.",
+                    RuntimeWarning,
+                    stacklevel=2,
+                )
+
+
+class _Calls:
+    """The calls of one module that have been prefetched, and those that a backward pass may repeat."""
+
+    def __init__(self, tables: int) -> None:
+        self.expected: deque[Call] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
+        self.recent: list[Batch | None] = [None] * tables
+        """For each table, ids that are in use, for its fingerprint."""
+        self._earlier: WeakValueDictionary[int, Call] = WeakValueDictionary()
+        self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
+
+    def take_expected(self, ids: list[Ids]) -> Call | None:
+        found = next((call for call in self.expected if call.is_for(ids)), None)
         if found is not None:
             # Anything older belongs to a batch that the training loop skipped.
-            while self._prefetched.popleft() is not found:
+            while self.expected.popleft() is not found:
                 pass
         return found
 
-    def _deduplicate(self, ids_by_table: list[Ids]) -> list[Pull]:
-        pulls = []
-        for table, ids in zip(self.tables, ids_by_table, strict=True):
-            if self.padding_idx is None:
-                batch = Batch(ids)
-                indices = batch.inverse
-            else:
-                real = ids.view(np.uint64) != self.padding_idx % 2**64
-                batch = Batch(ids[real])
-                indices = np.full(len(ids), len(batch), dtype=np.int64)
-                indices[real] = batch.inverse
-            # A copy, since a loader may fill the same buffer again.
-            pulls.append(Pull(table, ids.copy(), batch, self._to_device(torch.from_numpy(indices))))
-        return pulls
+    def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
+        """A call is remembered for as long as its autograd graph lives."""
+        self._earlier[next(_CALL_NUMBERS)] = call
+        if is_training and not has_graph:
+            self._without_graph.append(call)
+        for index, lookup in enumerate(call.lookups):
+            if len(lookup.batch) and (is_training or self.recent[index] is None):
+                self.recent[index] = lookup.batch
 
-    def _fetch(self, pulls: list[Pull]) -> None:
-        buffers = [
-            torch.empty(
-                (len(pull.batch), pull.table.dim),
-                dtype=torch.float32,
-                device="cpu",
-                pin_memory=self.anchor.is_cuda,
-            )
-            for pull in pulls
-        ]
-        client, out = self.tables[0].client, [buffer.numpy() for buffer in buffers]
-        wanted = [(pull.table, pull.batch) for pull in pulls]
-        if self.training and torch.is_grad_enabled():
-            client.lookup_many(wanted, out=out)
-        else:
-            # A read goes past the cache, so it would miss the updates that wait there.
-            client.flush(self.tables)
-            client.read_many(wanted, out=out)
-        for pull, buffer in zip(pulls, buffers, strict=True):
-            pull.rows = self._to_device(buffer)
+    def find_earlier(self, ids: list[Ids]) -> Call | None:
+        return next((call for call in reversed(list(self._earlier.values())) if call.is_for(ids)), None)
 
-    def _differentiable(self, pull: Pull) -> Tensor:
-        assert pull.rows is not None
-        rows = track(pull.rows, self.anchor, pull.table, pull.batch)
-        return rows if self.padding_idx is None else nn.functional.pad(rows, (0, 0, 0, 1))
-
-    def _to_device(self, tensor: Tensor) -> Tensor:
-        if self.anchor.is_cuda and tensor.is_cpu:
-            # A copy from pageable memory would wait for all that the GPU has queued.
-            return tensor.contiguous().pin_memory().to(self.anchor.device, non_blocking=True)
-        return tensor.to(self.anchor.device)
-
-
-def host_ids(input: Tensor) -> Ids:
-    """``input`` as flat 64-bit ids in host memory. Ids on a GPU cost a synchronisation."""
-    if not isinstance(input, Tensor) or input.dtype not in (torch.int32, torch.int64, torch.uint64):
-        given = input.dtype if isinstance(input, Tensor) else type(input).__name__
-        raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")
-    return input.cpu().numpy().reshape(-1).astype(np.int64, copy=False)
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Calls, (len(self.recent),)
 
 
 def table_modules(model: nn.Module) -> list[TableModule]:
@@ -183,8 +220,6 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     return modules
 
 
-def _find(calls: Iterable[list[Pull]], ids: list[Ids]) -> list[Pull] | None:
-    for pulls in calls:
-        if all(np.array_equal(pull.ids, wanted) for pull, wanted in zip(pulls, ids, strict=True)):
-            return pulls
-    return None
+def identity(table: Table) -> tuple[object, str]:
+    """Equal for two handles that share one cache, as those of two calls to ``client.table(name)`` do."""
+    return table.client, table.name

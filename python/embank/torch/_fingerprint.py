@@ -1,0 +1,179 @@
+"""What ``state_dict()`` says about a table, so that loading it can tell whether the rows are the same.
+
+A state dict cannot hold the rows, and must not start a checkpoint, because loaders call ``state_dict()``
+too. It holds a fingerprint instead: which table of which cluster it was, how many rows and updates it
+had, and a hash of some rows that were in use. The last two recognise the rows on another cluster, after
+a restore.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from dataclasses import asdict, dataclass, field
+
+import numpy as np
+import torch
+from torch import Tensor
+
+import embank
+from embank import Batch, Table
+
+# Loaders want every state dict of a model to have the same shapes.
+_BYTES_PER_TABLE = 2048
+_SAMPLED_ROWS = 32
+# Most tables that come from an ``nn.Embedding`` have the first ids. The last shows the initialiser.
+_ALWAYS_SAMPLED = [0, 1, 2, 2**63]
+
+
+class RowsMismatch(embank.Error, RuntimeError):
+    """A model's dense weights were to be loaded, but its table does not hold the rows that go with them."""
+
+    __module__ = "embank.torch"
+
+
+@dataclass(frozen=True)
+class Fingerprint:
+    """A table at one moment. Of one that could not be read, only ``name`` and ``dim`` are known."""
+
+    name: str
+    dim: int
+    origin: list[int] | None = None
+    """The ids of the cluster, the table and the history."""
+    counts: list[int] | None = None
+    """The rows, and the updates applied to them. Only the operator's token can read these."""
+    sample: list[int] = field(default_factory=list)
+    sample_updates: int = 0
+    sample_hash: str = ""
+
+    def __str__(self) -> str:
+        if self.origin is None:
+            return f"table {self.name!r}, which could not be read at the time"
+        cluster, table, history = self.origin
+        counts = f" with {self.counts[0]:,} rows after {self.counts[1]:,} updates" if self.counts else ""
+        return f"table {self.name!r} (cluster {cluster:x}, id {table}, history {history}){counts}"
+
+
+def take(table: Table, sample: Sequence[int]) -> Fingerprint:
+    """Flushes ``table``, and describes it as the servers hold it."""
+    table.flush()
+    values, versions = table.read(list(sample))
+    status = table.client.status()
+    table_id = next(it["id"] for it in status["tables"] if it["name"] == table.name)
+    try:
+        counts = list(table.client.table_stats(table.name))
+    except embank.Denied:
+        counts = None
+    digest = hashlib.sha256(values.tobytes() + versions.tobytes()).hexdigest()[:32]
+    origin = [status["cluster"], table_id, status["history"]]
+    return Fingerprint(table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest)
+
+
+def take_if_readable(table: Table, recent: Batch | None) -> Fingerprint:
+    """For ``state_dict()``, which loaders also call on a model whose table has just been restored."""
+    if not table.client.closed and not _SKIPPING.get():
+        try:
+            return take(table, _ALWAYS_SAMPLED + ([] if recent is None else _most_used(recent)))
+        except (embank.HistoryChanged, embank.TableDropped, embank.StalenessChanged):
+            pass
+    return Fingerprint(table.name, table.dim)
+
+
+def is_same(saved: Fingerprint, now: Fingerprint) -> bool:
+    """Whether the table holds the very rows that it did."""
+    if saved.origin is None or saved.sample_hash != now.sample_hash:
+        return False
+    if saved.counts and now.counts and saved.counts != now.counts:
+        return False
+    # Unwritten rows look alike in any table, so a sample of those alone proves little.
+    return saved.sample_updates > 0 or saved.origin == now.origin or saved.counts == now.counts == [0, 0]
+
+
+def require_same(table: Table, saved: Fingerprint) -> None:
+    now = take_afresh(table, saved)
+    if not is_same(saved, now):
+        raise RowsMismatch(
+            f"a state dict does not hold the rows of embank's tables. This one belongs with {saved}, but the "
+            f"model has other rows: {now}. To keep dense weights and rows together, use embank.torch.save "
+            "and resume, or restore the cluster's checkpoint before loading. To load the dense weights "
+            "alone, do it inside `with embank.torch.accept_current_rows():`."
+        )
+    table.reopen()
+
+
+def take_afresh(table: Table, saved: Fingerprint) -> Fingerprint:
+    """Through a new handle, since ``table`` may belong to a history that a restore has ended."""
+    return take(table.client.table(table.name), saved.sample)
+
+
+Check = Callable[[Table, Fingerprint], None]
+
+_CHECK: ContextVar[Check | None] = ContextVar("check", default=require_same)
+_SKIPPING = ContextVar("skipping", default=False)
+
+
+@contextmanager
+def accept_current_rows() -> Iterator[None]:
+    """Within this block, loading or copying a model takes its tables' rows as they are now.
+
+    Use it to load the dense weights alone, or for a copy that is meant to share the live rows.
+
+    Example::
+
+        with embank.torch.accept_current_rows():
+            model.load_state_dict(older_state)
+    """
+    with checking_with(None):
+        yield
+
+
+@contextmanager
+def checking_with(check: Check | None) -> Iterator[None]:
+    token = _CHECK.set(check)
+    try:
+        yield
+    finally:
+        _CHECK.reset(token)
+
+
+@contextmanager
+def skipping_fingerprints(skip: bool = True) -> Iterator[None]:
+    """Spares the servers a state dict that will not be kept."""
+    token = _SKIPPING.set(skip)
+    try:
+        yield
+    finally:
+        _SKIPPING.reset(token)
+
+
+def current_check() -> Check | None:
+    return _CHECK.get()
+
+
+def encode(fingerprints: Sequence[Fingerprint]) -> Tensor:
+    """As JSON in a tensor of bytes, which any code that handles state dicts can carry."""
+    text = json.dumps([asdict(it) for it in fingerprints], ensure_ascii=False, separators=(",", ":"))
+    padded = bytearray(text.encode().ljust(_BYTES_PER_TABLE * len(fingerprints)))
+    return torch.frombuffer(padded, dtype=torch.uint8).clone()
+
+
+def decode(state: Tensor, tables: int) -> list[Fingerprint]:
+    try:
+        fingerprints = [Fingerprint(**it) for it in json.loads(state.cpu().to(torch.uint8).numpy().tobytes())]
+    except (ValueError, TypeError):
+        fingerprints = []
+    if len(fingerprints) != tables:
+        raise RowsMismatch(
+            f"the state dict does not describe this module's {tables} tables. It is another model's, or an "
+            "average of several, which the rows on the cluster cannot follow."
+        )
+    return fingerprints
+
+
+def _most_used(batch: Batch) -> list[int]:
+    """Further training is all but sure to change one of these."""
+    ids: list[int] = batch.distinct[np.argsort(-batch.counts, kind="stable")[:_SAMPLED_ROWS]].tolist()
+    return ids

@@ -1,0 +1,52 @@
+"""Dense state that is sharded over the ranks, as by FSDP2: saved whole, and sharded again when loaded."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.distributed.tensor import DTensor, distribute_tensor
+from torch.utils._pytree import tree_map_only
+
+
+def refuse_unsupported(model: nn.Module) -> None:
+    """The first FSDP's optimizer holds plain tensors, which nothing marks as shards."""
+    if any(isinstance(module, FullyShardedDataParallel) for module in model.modules()):
+        raise TypeError("FullyShardedDataParallel is not supported: shard the model with fully_shard")
+
+
+def gather(state: Any, keep: bool) -> Any:
+    """``state`` with every sharded tensor made whole on the CPU. Every rank must call it.
+
+    The tensors are gathered one at a time, and only a rank that is to ``keep`` them holds on to them.
+    """
+
+    def whole(shard: DTensor) -> Tensor | None:
+        tensor = shard.full_tensor()
+        return tensor.cpu() if keep else None
+
+    return tree_map_only(DTensor, whole, state)
+
+
+def shard_for(target: Any, saved: Any) -> Any:
+    """``saved``, a whole state dict, with its tensors sharded as ``target``'s. Every rank must call it."""
+    if not isinstance(target, torch.optim.Optimizer):
+        return _shard_like(saved, target.state_dict())
+    # A new optimizer has no state yet, but each of its tensors will be sharded as its parameter is.
+    numbers = [number for group in saved["param_groups"] for number in group["params"]]
+    parameters = [parameter for group in target.param_groups for parameter in group["params"]]
+    like = {
+        n: dict.fromkeys(saved["state"].get(n, ()), it) for n, it in zip(numbers, parameters, strict=False)
+    }
+    return _shard_like(saved, {"state": like})
+
+
+def _shard_like(saved: Any, like: Any) -> Any:
+    if isinstance(like, DTensor) and isinstance(saved, Tensor) and saved.shape == like.shape:
+        return distribute_tensor(saved, like.device_mesh, like.placements)
+    if isinstance(saved, dict) and isinstance(like, dict):
+        for key in saved:  # In place, since a module's state dict has attributes too.
+            saved[key] = _shard_like(saved[key], like.get(key))
+    return saved
