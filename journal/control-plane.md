@@ -112,3 +112,4 @@ above. A coordinator now reads the map before it answers, unless the store is si
 
 If etcd loses the map *and* every coordinator restarts before `embank rewrite-map`, they found a new cluster,
 and refuse the old servers. Back etcd up: an old map is enough, as long as the servers keep running.
+(Solved since: [lost-map](lost-map.md).)

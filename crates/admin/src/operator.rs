@@ -5,7 +5,7 @@ use std::sync::Arc;
 use embank_client::{Client, ControlClient, Options};
 use embank_rows::ShardId;
 use embank_wire::activity::WorkerReport;
-use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
+use embank_wire::control::{AcceptedLoss, Answer, Call, ServerAnswer, ServerCall, TableStats};
 use embank_wire::status::Status;
 use embank_wire::{ServerId, TableInfo};
 
@@ -81,12 +81,19 @@ impl Operator {
     }
 
     /// Restarts a lost shard from its best remaining copy, in a new history.
-    pub fn accept_loss(&self, shard: ShardId) -> Result<()> {
-        self.control.call(Call::AcceptLoss { shard }).map(drop)
+    pub fn accept_loss(&self, shard: ShardId) -> Result<AcceptedLoss> {
+        match self.control.call(Call::AcceptLoss { shard })? {
+            Answer::LossAccepted(loss) => Ok(loss),
+            other => Err(unexpected(other)),
+        }
     }
 
-    /// Writes the servers' map back into a store that has lost it, or has an older one.
-    pub fn rewrite_map(&self) -> Result<()> {
-        self.control.call(Call::RewriteMap).map(drop)
+    /// Writes the servers' map back into a store that has lost it, or has an older one, and returns whether that was
+    /// needed. Every server that may have a newer map must be running, or be named in `without`.
+    pub fn rewrite_map(&self, without: Vec<ServerId>) -> Result<bool> {
+        match self.control.call(Call::RewriteMap { without })? {
+            Answer::MapRewritten(was_needed) => Ok(was_needed),
+            other => Err(unexpected(other)),
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use embank_rows::ShardId;
+use embank_wire::control::AcceptedLoss;
 
 use crate::flags::ClusterArgs;
 use crate::print_line;
@@ -29,8 +30,19 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     let operator = args.cluster.operator()?;
     for shard in args.shards {
-        operator.accept_loss(ShardId(shard))?;
-        print_line(format_args!("shard {shard} starts again, in a new history"));
+        let loss = operator.accept_loss(ShardId(shard))?;
+        print_line(format_args!("shard {shard} starts again, in a new history, {}", describe(loss)));
     }
     Ok(())
+}
+
+fn describe(AcceptedLoss { copy, known_committed }: AcceptedLoss) -> String {
+    let Some((server, last)) = copy else {
+        return "EMPTY: no running server has any of its rows".into();
+    };
+    let verdict = match known_committed.0.saturating_sub(last.0) {
+        0 => "nothing is known to be missing, but the missing servers may have held more".into(),
+        missing => format!("at least {missing} later entries were committed, and are lost"),
+    };
+    format!("from the copy on server {server}, whose log ends at entry {last}: {verdict}")
 }

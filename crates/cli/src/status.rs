@@ -84,6 +84,7 @@ fn shard_row(shard: &ShardStatus) -> [String; 6] {
 fn advice(status: &Status, address: &str) -> Vec<String> {
     let mut lines =
         Vec::from_iter(status.trouble.iter().map(|why| format!("Failover cannot happen: {why}.")));
+    lines.extend(status.warnings.iter().cloned());
     for ServerStatus { id, state, machine, data, usage, .. } in &status.servers {
         if *state == ServerCondition::Dead {
             lines.push(format!("Server {id} on {machine} is dead."));

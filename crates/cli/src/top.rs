@@ -272,8 +272,18 @@ mod tests {
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();
         let shards = (0..120).map(shard).collect();
-        let status =
-            Status { cluster, revision, history, durability, redundant, trouble, servers, shards, tables };
+        let status = Status {
+            warnings: Vec::new(),
+            cluster,
+            revision,
+            history,
+            durability,
+            redundant,
+            trouble,
+            servers,
+            shards,
+            tables,
+        };
         let done = Activity { lookups: 156_000_000, rows_moved: (0..120).collect(), ..Activity::default() };
         let trend = VecDeque::from([1.0; TREND_LENGTH]);
         let text =

@@ -128,14 +128,24 @@ impl Args {
             if let Some(exit) = children.next_exit() {
                 bail!(exit);
             }
-            let (coordinators, options) = (address.to_owned(), options.clone());
-            let status =
-                match tokio::task::spawn_blocking(move || Operator::new(&coordinators, options)?.status())
-                    .await?
+            let (coordinators, options, owns_store) =
+                (address.to_owned(), options.clone(), self.etcd.etcd.is_empty());
+            let check = move || {
+                let operator = Operator::new(&coordinators, options)?;
+                let status = operator.status()?;
+                // The map's one store and all the servers are in our folder, so there is nothing to ask a person.
+                if owns_store && status.trouble.is_some() && operator.rewrite_map(Vec::new()).unwrap_or(false)
                 {
-                    Err(embank_admin::Error::Unavailable(_)) => continue,
-                    answer => answer?,
-                };
+                    tracing::warn!(
+                        "the coordinator's map was lost or old, and has been rebuilt from the servers'"
+                    );
+                }
+                Ok(status)
+            };
+            let status = match tokio::task::spawn_blocking(check).await? {
+                Err(embank_admin::Error::Unavailable(_)) => continue,
+                answer => answer?,
+            };
             if is_serving(&status, children) {
                 return Ok(());
             }

@@ -23,6 +23,8 @@ pub(crate) struct Join {
     /// `None` asks for one, for a new data folder.
     pub identity: Option<Identity>,
     pub incarnation: Incarnation,
+    /// The newest map that it has, which shows whether the coordinator's is old or was lost.
+    pub newest_map: Option<Arc<ClusterMap>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,8 +37,8 @@ pub(crate) struct Joined {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
     Heartbeat(Box<Report>, Usage),
-    /// Answers a map that is older than the server's own.
-    NewerMap(Arc<ClusterMap>),
+    /// Answers a map that is older than the server's own, or conflicts with it.
+    OwnMap(Arc<ClusterMap>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

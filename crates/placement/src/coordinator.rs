@@ -3,20 +3,29 @@
 //! Compare-and-swap makes any number of coordinators safe. The leader exists only so that two with
 //! different views of the network do not undo each other's work. The servers elect it, in effect: a
 //! standby takes over when most of them say that the leader no longer answers, or cannot reach the store.
+//!
+//! The store may have been restored from a backup, which only the servers can tell. So a coordinator that has just
+//! started changes no shard and no table until it has heard from them.
 
 use std::sync::Arc;
 
+use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Cause, ServerId, Time};
+use embank_wire::control::AcceptedLoss;
+use embank_wire::{Error, ServerId, Time};
 
 use crate::change::{self, Change};
-use crate::map::{ClusterMap, CoordinatorId};
+use crate::lineage::Relation;
+use crate::map::{ClusterMap, CoordinatorId, ServerState};
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::{balance, repair};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
 const MINORITY_TIMEOUTS: u32 = 10;
+
+/// A rewritten map skips this many revisions, since workers may have seen a few that no server has.
+const REVISIONS_SKIPPED: u64 = 1000;
 
 /// Turns servers' reports and operators' changes into the next map.
 #[derive(Debug)]
@@ -25,6 +34,8 @@ pub struct Coordinator {
     map: Arc<ClusterMap>,
     store_reached: Time,
     monitor: Monitor,
+    /// Enough servers have reported, none with a newer map, that ours is taken for the newest.
+    is_confirmed: bool,
     /// Since when every server that we hear has found the leader silent.
     unanimous_since: Option<Time>,
 }
@@ -37,6 +48,7 @@ impl Coordinator {
             monitor: Monitor::new(map.settings.failure_timeout, now),
             map,
             store_reached: now,
+            is_confirmed: false,
             unanimous_since: None,
         }
     }
@@ -60,10 +72,20 @@ impl Coordinator {
 
     /// Takes the result of every load or swap that succeeded. An older map than ours is ignored.
     pub fn handle_stored(&mut self, now: Time, map: Arc<ClusterMap>) {
-        if map.revision >= self.map.revision {
-            self.map = map;
+        if map == self.map || self.handle_offered(now, map) {
             self.store_reached = now;
         }
+    }
+
+    /// Takes a map that a server has, and returns whether it is newer than ours. It was once stored.
+    pub fn handle_offered(&mut self, now: Time, map: Arc<ClusterMap>) -> bool {
+        let is_newer = map.relation_to(&self.map) == Relation::Newer;
+        if is_newer && map.cluster != self.map.cluster {
+            *self = Self::new(self.id, map, now);
+        } else if is_newer {
+            self.map = map;
+        }
+        is_newer
     }
 
     /// The answer to a report.
@@ -76,7 +98,7 @@ impl Coordinator {
 
     /// Whether a server has seen a newer map than ours. If it lasts, the store has gone back in time.
     pub fn is_behind(&self) -> bool {
-        self.monitor.reports().any(|report| report.revision > self.map.revision)
+        self.monitor.reports().any(|report| report.newest_map > self.map.version())
     }
 
     /// The map that should replace [`Self::map`], if any.
@@ -89,18 +111,73 @@ impl Coordinator {
         next.leader = Some(self.id);
         self.monitor.update_servers(&mut next);
         balance::place_initial_shards(&mut next, &self.monitor);
-        repair::repair(&mut next, &self.monitor);
-        balance::balance(&mut next, &self.monitor);
+        if self.confirm(&next) {
+            repair::repair(&mut next, &self.monitor);
+            balance::balance(&mut next, &self.monitor);
+        }
         self.propose(next)
     }
 
     /// The map with an operator's or worker's change made, or `None` if it holds already.
     /// Any coordinator may make one.
-    pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Cause> {
+    pub fn change(&mut self, now: Time, change: &Change) -> Result<Option<ClusterMap>, Error> {
         self.tick(now);
         let mut next = ClusterMap::clone(&self.map);
         change::apply(&mut next, &self.monitor, change)?;
+        if next.changes_shards_or_tables_of(&self.map) {
+            // A loss is accepted exactly when the servers that could confirm the map are gone.
+            let is_forced = matches!(change, Change::AcceptLoss { .. });
+            self.check_not_behind()?;
+            if !is_forced {
+                self.check_confirmed()?;
+            }
+        }
         Ok(self.propose(next))
+    }
+
+    /// Fails unless [`Self::map`] is the newest that any server has, those in `without` apart.
+    pub fn check_newest(&mut self, now: Time, without: &[ServerId]) -> Result<(), Error> {
+        self.tick(now);
+        let is_heard = |id| self.monitor.reports().any(|report| report.member.server == id);
+        let missing: Vec<String> = (self.map.servers.iter())
+            .filter(|&(id, entry)| {
+                entry.state != ServerState::Dead && !is_heard(*id) && !without.contains(id)
+            })
+            .map(|(id, _)| id.to_string())
+            .collect();
+        if !missing.is_empty() {
+            return Err(Error::unavailable(format!(
+                "server {0} may have a newer map, and has not reported: start it or, if it is gone for good, \
+                 pass --without {0}",
+                missing.join(",")
+            )));
+        }
+        self.check_not_behind()
+    }
+
+    /// Fails until enough servers have reported to show that the map in the store is not an old one.
+    pub fn check_confirmed(&mut self) -> Result<(), Error> {
+        match self.confirm(&self.map.clone()) {
+            true => Ok(()),
+            false => Err(Error::unavailable(
+                "no shard has its servers yet, so the coordinator cannot tell whether its map is the newest",
+            )),
+        }
+    }
+
+    /// [`Self::map`], as it should be written over an old one that has `stored_revision`. Servers and workers
+    /// follow only rising revisions, and some may have seen that one's.
+    pub fn map_to_rewrite(&self, stored_revision: u64) -> ClusterMap {
+        let seen = self.monitor.reports().map(|report| report.revision).chain([stored_revision]);
+        let revision = seen.fold(self.map.revision, u64::max) + REVISIONS_SKIPPED;
+        ClusterMap { revision, ..ClusterMap::clone(&self.map) }
+    }
+
+    /// Whether `server` is reporting, but has restarted since the map last changed.
+    pub fn has_restarted(&self, server: ServerId) -> bool {
+        self.monitor
+            .reports()
+            .any(|report| report.member.server == server && !self.map.is_running(report.member))
     }
 
     /// What the servers that have reported lately say about their replicas of `shard`.
@@ -109,9 +186,40 @@ impl Coordinator {
         self.monitor.reports().filter_map(of).collect()
     }
 
+    /// What `shard` starts again from in `next`, which accepts its loss and has not been published yet.
+    pub fn describe_loss(&self, next: &ClusterMap, shard: ShardId) -> AcceptedLoss {
+        let placement = next.placement(shard);
+        let primary = placement.newest().filter(|_| !placement.from_scratch).map(|pair| pair.primary);
+        let copy = primary.and_then(|it| Some((it.server, self.monitor.replica(it, shard)?.tip.index)));
+        let known_committed = self.monitor.known_committed(shard).index;
+        AcceptedLoss { copy: copy.filter(|(_, last)| last.0 > 0), known_committed }
+    }
+
     /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.
     pub fn is_lost(&self, shard: ShardId) -> bool {
-        change::is_lost(&self.map, &self.monitor, shard)
+        !self.is_behind() && change::is_lost(&self.map, &self.monitor, shard)
+    }
+
+    fn check_not_behind(&self) -> Result<(), Error> {
+        if self.is_behind() {
+            Err(Error::unavailable("a newer map is on its way from a server"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Every holder has reported or been declared dead, and some shard could serve with those that reported.
+    /// That shard's holders would have been sent any later map, unless they were both away at the time.
+    fn confirm(&mut self, map: &ClusterMap) -> bool {
+        planted!(Bug::TrustsStoredMap, return true);
+        let mut holders =
+            map.shards.iter().flat_map(|placement| placement.active).flat_map(|pair| pair.members());
+        self.is_confirmed = self.is_confirmed
+            || !map.is_blank()
+                && !self.is_behind()
+                && !holders.any(|holder| self.monitor.is_overdue(map, holder))
+                && map.placements().any(|(shard, _)| !self.monitor.eligible(map, shard).is_empty());
+        self.is_confirmed
     }
 
     fn should_lead(&mut self, now: Time) -> bool {
@@ -128,7 +236,7 @@ impl Coordinator {
 
     fn propose(&self, mut next: ClusterMap) -> Option<ClusterMap> {
         (next != *self.map).then(|| {
-            next.revision += 1;
+            next.succeed(&self.map);
             next
         })
     }

@@ -13,13 +13,16 @@ mod balance;
 mod change;
 mod coordinator;
 pub mod eligibility;
+mod lineage;
 mod map;
 mod monitor;
 mod repair;
 mod report;
+mod server_maps;
 
 pub use change::Change;
 pub use coordinator::Coordinator;
+pub use lineage::{Lineage, MapVersion, Relation};
 pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,
     Placement, Position, ServerEntry, ServerState,

@@ -7,11 +7,15 @@ use embank_rows::ShardId;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
+
 /// Everything that the cluster agrees on. It changes only by compare-and-swap on `revision`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// Rises by one with every change.
+    /// Rises with every change.
     pub revision: u64,
+    /// What shows whether another map is an ancestor of this one.
+    pub lineage: Lineage,
     /// Drawn at random when the cluster is created, so that folders of another one are refused.
     pub cluster: ClusterId,
     /// Fixed when the cluster is created.
@@ -183,6 +187,7 @@ impl ClusterMap {
     pub fn new(cluster: ClusterId, settings: ClusterSettings) -> Self {
         Self {
             revision: 1,
+            lineage: Lineage::default(),
             cluster,
             settings,
             leader: None,

@@ -166,6 +166,11 @@ impl Monitor {
         self.report(member)?.replicas.iter().find(|replica| replica.shard == shard)
     }
 
+    /// The latest position of `shard` that is known to be committed.
+    pub fn known_committed(&self, shard: ShardId) -> Position {
+        self.known_committed.get(&shard).copied().unwrap_or_default()
+    }
+
     /// The servers that may be the next primary of `shard`.
     pub fn eligible(&self, map: &ClusterMap, shard: ShardId) -> Vec<Member> {
         let candidate = |report: &Report| Candidate {
@@ -175,7 +180,7 @@ impl Monitor {
             has_seen_map: report.revision >= map.revision,
         };
         let candidates: Vec<Candidate> = self.reports().map(candidate).collect();
-        let known_committed = self.known_committed.get(&shard).copied().unwrap_or_default();
+        let known_committed = self.known_committed(shard);
         eligibility::eligible(map.placement(shard), map.settings.durability, known_committed, &candidates)
     }
 

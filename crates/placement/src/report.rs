@@ -1,10 +1,14 @@
 //! What servers and coordinators tell each other, and the server's side of that exchange.
 
+use std::sync::Arc;
+
 use embank_rows::ShardId;
 use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair, Position};
+use crate::server_maps::ServerMaps;
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,8 +19,10 @@ pub struct Report {
     pub sequence: u64,
     /// Where it is.
     pub contact: Contact,
-    /// The newest map that it has seen.
+    /// The newest map that this run has seen.
     pub revision: u64,
+    /// The newest map that it has, counting the one that it found on its disk.
+    pub newest_map: MapVersion,
     /// That map's leader, if it has stopped answering.
     pub silent_leader: Option<CoordinatorId>,
     /// It was asked to stop.
@@ -87,6 +93,7 @@ pub struct HeartbeatAck {
 #[derive(Debug)]
 pub struct Reporter {
     last: Report,
+    maps: ServerMaps,
     settings: ClusterSettings,
     leader: Option<CoordinatorId>,
     leader_heard: Time,
@@ -97,13 +104,14 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    /// The reporter of a process that has just started.
-    pub fn new(member: Member, contact: Contact, clean_start: bool) -> Self {
+    /// The reporter of a process that has just started, and found the map `saved` on its disk.
+    pub fn new(member: Member, contact: Contact, clean_start: bool, saved: Option<Arc<ClusterMap>>) -> Self {
         let last = Report {
             member,
             sequence: 0,
             contact,
             revision: 0,
+            newest_map: MapVersion::default(),
             silent_leader: None,
             leaving: false,
             disk_full: false,
@@ -112,6 +120,7 @@ impl Reporter {
         };
         Self {
             last,
+            maps: ServerMaps::new(saved),
             settings: ClusterSettings::new(0, 0),
             leader: None,
             leader_heard: Time::default(),
@@ -127,13 +136,13 @@ impl Reporter {
         }
     }
 
-    /// Returns whether the replicas should obey `map`.
+    /// Takes a coordinator's map. Call [`Self::poll_map_to_save`] and [`Self::poll_map_to_obey`] afterwards.
     ///
-    /// They should if it is the newest so far and knows of this run. The second condition proves
+    /// Replicas obey it if it is the newest so far and knows of this run. The second condition proves
     /// that it is no older than the process, which a revision read from disk could not.
-    pub fn handle_map(&mut self, now: Time, map: &ClusterMap) -> bool {
-        if map.revision <= self.last.revision {
-            return false;
+    pub fn handle_map(&mut self, now: Time, map: Arc<ClusterMap>) {
+        if !self.maps.accept(&map) || map.revision <= self.last.revision {
+            return;
         }
         self.last.revision = map.revision;
         self.settings = map.settings;
@@ -144,7 +153,29 @@ impl Reporter {
         let me = self.last.member;
         let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
         self.has_succeeded = pairs.flat_map(Pair::members).all(|run| run.server != me.server || run == me);
-        map.servers.get(&me.server).is_some_and(|entry| entry.incarnation == me.incarnation)
+        if map.servers.get(&me.server).is_some_and(|entry| entry.incarnation == me.incarnation) {
+            self.maps.obey(map);
+        }
+    }
+
+    /// The newest map that this server has. Offer it to any coordinator that sends an older one.
+    pub fn newest_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.maps.newest()
+    }
+
+    /// A map to write to the disk, in place of the last. Call [`Self::handle_map_saved`] once it is synced.
+    pub fn poll_map_to_save(&mut self) -> Option<Arc<ClusterMap>> {
+        self.maps.poll_save()
+    }
+
+    /// Notes that `map` is on the disk. Call [`Self::poll_map_to_obey`] afterwards.
+    pub fn handle_map_saved(&mut self, map: &ClusterMap) {
+        self.maps.handle_saved(map);
+    }
+
+    /// The map to hand to the replicas, if there is a new one. It has only the tables that are saved.
+    pub fn poll_map_to_obey(&mut self) -> Option<Arc<ClusterMap>> {
+        self.maps.poll_obey()
     }
 
     /// Whether the next run may claim a clean start, if this one syncs its logs before it stops.
@@ -173,6 +204,7 @@ impl Reporter {
         let is_silent = now >= self.leader_heard + self.settings.failure_timeout;
         self.last.silent_leader = self.leader.filter(|_| is_silent);
         self.last.replicas = replicas;
+        self.last.newest_map = self.newest_map().map(|map| map.version()).unwrap_or_default();
         self.last.sequence += 1;
         self.sent = Some(now);
         Some(self.last.clone())

@@ -80,6 +80,7 @@ impl Cluster {
             sequence: self.now.0,
             contact: Contact { machine: self.servers[&server].to_string(), ..Contact::default() },
             revision: self.map().revision,
+            newest_map: self.map().version(),
             silent_leader: None,
             leaving: false,
             disk_full: false,
@@ -216,6 +217,7 @@ fn nothing_is_decided_on_a_map_that_is_older_than_the_servers() {
     let mut cluster = Cluster::new(2, 3, 1);
     let mut report = cluster.report(0);
     (report.revision, report.sequence, report.leaving) = (report.revision + 1, u64::MAX, true);
+    report.newest_map.revision = report.revision;
     cluster.coordinator.handle_report(cluster.now, report);
     assert!(cluster.coordinator.is_behind() && cluster.coordinator.decide(cluster.now).is_none());
 }
@@ -225,10 +227,14 @@ fn a_server_obeys_only_rising_maps_that_know_of_its_run() {
     let cluster = Cluster::new(2, 3, 1);
     let (mut map, now) = (cluster.map().clone(), Time(0));
     let restarted = Member { incarnation: Incarnation(2), ..member(0) };
-    let mut reporter = Reporter::new(restarted, Contact::default(), false);
-    assert!(!reporter.handle_map(now, &map));
+    let mut reporter = Reporter::new(restarted, Contact::default(), false, None);
+    let mut obeys = |map: &ClusterMap| {
+        reporter.handle_map(now, Arc::new(map.clone()));
+        reporter.poll_map_to_obey().is_some()
+    };
+    assert!(!obeys(&map));
     let entry = map.servers.get_mut(&ServerId(0)).unwrap();
     (entry.incarnation, entry.state) = (restarted.incarnation, ServerState::Up);
     map.revision += 1;
-    assert!(reporter.handle_map(now, &map) && !reporter.handle_map(now, &map));
+    assert!(obeys(&map) && !obeys(&map));
 }

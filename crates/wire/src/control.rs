@@ -7,7 +7,7 @@ use embank_staleness::Staleness;
 use serde::{Deserialize, Serialize};
 
 use crate::activity::WorkerReport;
-use crate::cluster::{Catalog, ClusterId, Routes, ServerId, TableInfo};
+use crate::cluster::{Catalog, ClusterId, LogIndex, Routes, ServerId, TableInfo};
 use crate::error::{Cause, Error};
 use crate::status::Status;
 pub use crate::transfer::TableStats;
@@ -31,14 +31,16 @@ pub enum Call {
     DropTable { table: TableId },
     /// Starts moving all shards off a server or, if not `drained`, lets it hold shards again.
     Drain { server: ServerId, drained: bool },
-    /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
+    /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history:
+    /// [`Answer::LossAccepted`].
     AcceptLoss { shard: ShardId },
     /// For [`Answer::Catalog`].
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
     ReplaceCatalog(Catalog),
-    /// Writes the map that the running servers obey into a store that has lost it, or has an older one.
-    RewriteMap,
+    /// Writes the servers' newest map into a store that has lost it, or has an older one: [`Answer::MapRewritten`].
+    /// It waits to hear from every server but those in `without`.
+    RewriteMap { without: Vec<ServerId> },
 }
 
 impl Call {
@@ -64,6 +66,10 @@ pub enum Answer {
     Workers(Box<WorkerReport>),
     /// All tables, as the map has them now.
     Catalog(Catalog),
+    /// What the shard starts again from.
+    LossAccepted(AcceptedLoss),
+    /// Whether the store needed it. If not, it was left as it was.
+    MapRewritten(bool),
     /// The change is stored in the map.
     Done,
     /// The call cannot succeed as it stands, and changed nothing.
@@ -72,6 +78,15 @@ pub enum Answer {
     Denied(String),
     /// Try again, with another coordinator if there is one. The change may have been stored.
     Unavailable(String),
+}
+
+/// What a lost shard starts again from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedLoss {
+    /// The server whose copy is used, and the last entry in its log. With none, the shard starts empty.
+    pub copy: Option<(ServerId, LogIndex)>,
+    /// The last entry that the coordinator knows to have been committed. There may have been later ones.
+    pub known_committed: LogIndex,
 }
 
 /// To a shard's primary, from an operator.
@@ -95,6 +110,16 @@ pub enum ServerAnswer {
     Refused(Cause),
     /// Try again, wherever the routes then point.
     Unavailable(String),
+}
+
+impl From<Error> for Answer {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable(outage) => Self::Unavailable(outage.detail),
+            Error::Refused(cause) => Self::Refused(cause),
+            other => Self::Refused(Cause::Other(other.to_string())),
+        }
+    }
 }
 
 impl From<Error> for ServerAnswer {

@@ -20,6 +20,8 @@ pub struct Status {
     pub redundant: bool,
     /// What keeps this coordinator from changing the map. While it lasts, the rest may be out of date.
     pub trouble: Option<String>,
+    /// What else an operator should know, in whole sentences.
+    pub warnings: Vec<String>,
     /// In order of id.
     pub servers: Vec<ServerStatus>,
     /// In order of id.

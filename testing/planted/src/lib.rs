@@ -58,6 +58,8 @@ bugs! {
     FailoverForgetsCopies = "failover-forgets-copies",
     /// A cache sends all its old gradients at one moment, instead of spreading them out.
     FlushesInLockstep = "flushes-in-lockstep",
+    /// A server starts without the map that it saved.
+    ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
     /// Updates in flight do not count towards the write bound.
@@ -72,6 +74,8 @@ bugs! {
     NoLeaseWait = "no-lease-wait",
     /// A primary commits what only it has saved.
     NoWaitForBackup = "no-wait-for-backup",
+    /// A server lets its replicas log a table that is not in its saved map.
+    ObeysUnsavedCatalog = "obeys-unsaved-catalog",
     /// A cache applies its own pending gradients twice to a row that it has read again.
     OwnGradientTwice = "own-gradient-twice",
     /// A cache ignores some of the feed's invalidations.
@@ -80,6 +84,8 @@ bugs! {
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
+    /// A coordinator changes the map that it loaded before it has heard from the servers.
+    TrustsStoredMap = "trusts-stored-map",
     /// A cache serves an older version of a row than it has served before.
     VersionFalls = "version-falls",
     /// A server makes all workers wait for one that has fallen silent.

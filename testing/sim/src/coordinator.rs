@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{Change, ClusterMap, Coordinator, CoordinatorId, Placement, RowsHeld};
+use embank_placement::{Change, ClusterMap, Coordinator, CoordinatorId, Placement, Relation, RowsHeld};
 use embank_rows::ShardId;
 use embank_wire::Time;
 
@@ -21,6 +21,10 @@ pub(crate) struct Process {
     /// `None` until the map has been loaded.
     pub core: Option<Coordinator>,
     pub changes: Vec<Change>,
+    /// An operator has asked for the map to be written back.
+    pub should_rewrite: bool,
+    /// What the store last answered with.
+    stored: Option<Arc<ClusterMap>>,
     busy_until: Time,
     next_load: Time,
 }
@@ -33,6 +37,8 @@ impl Process {
             clock: Clock::new(env),
             core: None,
             changes: Vec::new(),
+            should_rewrite: false,
+            stored: None,
             busy_until: Time(0),
             next_load: Time(0),
         }
@@ -42,20 +48,34 @@ impl Process {
         let (host, now) = (Host::Coordinator(self.number), self.clock.read(env));
         match (input, &mut self.core) {
             (Input::Message(from, Message::Report(report)), Some(core)) => {
-                if report.revision < core.map().revision {
+                if report.revision < core.map().revision || report.newest_map > core.map().version() {
                     env.send(host, from, Message::Map(core.map().clone()));
+                }
+                // A real server is not admitted to a cluster that is not its own.
+                if core.map().cluster != env.cluster() {
+                    return;
                 }
                 core.handle_report(now, report);
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }
-            (Input::Message(_, Message::Map(map)), core) => {
+            (Input::Message(Host::Server(_), Message::Map(map)), Some(core)) => {
+                let is_news = core.handle_offered(now, map);
+                if is_news {
+                    publish(host, core.map(), env);
+                }
+            }
+            (Input::Message(Host::Etcd, Message::Map(map)), core) => {
+                self.stored = Some(map.clone());
                 let id = CoordinatorId(self.number as u64);
                 let core = core.get_or_insert_with(|| Coordinator::new(id, map.clone(), now));
-                let servers = if map.revision > core.map().revision { env.plan.servers() } else { 0 };
+                let is_news = map.relation_to(core.map()) == Relation::Newer;
                 core.handle_stored(now, map);
-                for to in (0..servers).map(Host::Server).chain((0..env.plan.workers).map(Host::Worker)) {
-                    env.send(host, to, Message::Map(core.map().clone()));
+                if is_news {
+                    publish(host, core.map(), env);
+                } else {
+                    (0..env.plan.workers)
+                        .for_each(|to| env.send(host, Host::Worker(to), Message::Map(core.map().clone())));
                 }
                 self.busy_until = now;
                 env.wake(host, Duration::ZERO);
@@ -78,6 +98,16 @@ impl Process {
 
     fn next_call(&mut self, now: Time, env: &mut Env) -> Option<Message> {
         let Some(core) = &mut self.core else { return Some(Message::Load) };
+        if let Some(stored) = self.stored.as_ref().filter(|_| std::mem::take(&mut self.should_rewrite))
+            && stored.relation_to(core.map()) == Relation::Older
+            && core.check_newest(now, &[]).is_ok()
+        {
+            env.count("maps rewritten", 1);
+            return Some(Message::Swap {
+                expected: stored.clone(),
+                next: core.map_to_rewrite(stored.revision).into(),
+            });
+        }
         let requested = self.changes.pop().and_then(|change| core.change(now, &change).ok().flatten());
         let Some(next) = requested.or_else(|| core.decide(now)) else {
             return (now >= self.next_load).then_some(Message::Load);
@@ -95,15 +125,21 @@ impl Process {
             );
         }
         next.check_invariants();
-        Some(Message::Swap(Arc::new(next)))
+        Some(Message::Swap { expected: core.map().clone(), next: Arc::new(next) })
+    }
+}
+
+fn publish(from: Host, map: &Arc<ClusterMap>, env: &mut Env) {
+    for to in (0..env.plan.servers()).map(Host::Server).chain((0..env.plan.workers).map(Host::Worker)) {
+        env.send(from, to, Message::Map(map.clone()));
     }
 }
 
 /// Answers a call to the store, which holds `map`.
 pub(crate) fn serve_store(map: &mut Arc<ClusterMap>, input: Input, env: &mut Env) {
     let Input::Message(from, message) = input else { return };
-    if let Message::Swap(next) = message
-        && next.revision == map.revision + 1
+    if let Message::Swap { expected, next } = message
+        && expected == *map
     {
         describe(map, &next, env);
         *map = next;

@@ -5,10 +5,10 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, HeartbeatAck, Report};
+use embank_placement::{ClusterMap, HeartbeatAck, Member, Report};
 use embank_replica::PeerMessage;
 use embank_rows::ShardId;
-use embank_wire::{Reply, Request, ServerId, Time};
+use embank_wire::{ClusterId, Reply, Request, ServerId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -28,7 +28,7 @@ pub(crate) enum Message {
     HeartbeatAck(HeartbeatAck),
     Map(Arc<ClusterMap>),
     Load,
-    Swap(Arc<ClusterMap>),
+    Swap { expected: Arc<ClusterMap>, next: Arc<ClusterMap> },
 }
 
 #[derive(Debug)]
@@ -43,6 +43,8 @@ pub(crate) enum Input {
     Wake,
     /// A shard's disk has got round to its queue.
     Disk(ShardId),
+    /// That run of a server has this map on its disk.
+    MapSaved(Member, Arc<ClusterMap>),
     /// A worker notices that its connection to this server broke.
     Disconnected(usize),
 }
@@ -105,6 +107,11 @@ impl Env {
             broken: BTreeSet::new(),
             plan,
         }
+    }
+
+    /// The cluster that the servers and workers belong to.
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(self.plan.seed)
     }
 
     pub fn schedule(&mut self, delay: Duration, event: Event) {

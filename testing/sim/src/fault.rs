@@ -1,8 +1,9 @@
 //! All that can be done to a simulated cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::Change;
+use embank_placement::{Change, ClusterMap};
 use embank_replica::Headroom;
 
 /// A place where a process runs.
@@ -45,6 +46,10 @@ pub enum Fault {
     Cut(Vec<(Host, Host)>),
     /// Undoes [`Fault::Cut`].
     Mend(Vec<(Host, Host)>),
+    /// Puts an old or a blank map into the store, as when that is restored from a backup or emptied.
+    SetMap(Arc<ClusterMap>),
+    /// Asks every coordinator, once, to write the servers' map back.
+    RewriteMap,
     /// Asks every coordinator for a change.
     Change(Change),
 }

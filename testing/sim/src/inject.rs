@@ -24,7 +24,10 @@ impl World {
             }
             Fault::Leave(server) => self.servers[server].leave(env),
             Fault::Harm(server, how) => self.damage_disk(server, how),
-            Fault::CopyDisk(server) => self.servers[server].old_copy = self.servers[server].copy_disk(),
+            Fault::CopyDisk(server) => {
+                let server = &mut self.servers[server];
+                (server.old_copy, server.old_saved_map) = (server.copy_disk(), server.saved_map.clone());
+            }
             Fault::FailDisk(server, writes) => {
                 let replicas =
                     self.servers[server].process.iter_mut().flat_map(|process| process.replicas.values_mut());
@@ -54,6 +57,10 @@ impl World {
                 }
                 env.wake(host, Duration::ZERO);
             }
+            Fault::SetMap(map) => self.map = map,
+            Fault::RewriteMap => {
+                self.coordinators.iter_mut().flatten().for_each(|process| process.should_rewrite = true)
+            }
             Fault::Cut(links) => env.cuts.extend(links),
             Fault::Mend(links) => env.cuts.retain(|link| !links.contains(link)),
             Fault::Change(change) => {
@@ -79,13 +86,15 @@ impl World {
         self.has_harmed_disk = true;
         let (server, rng) = (&mut self.servers[number], &mut self.env.rng);
         match how {
-            DiskFault::Wipe => server.folders.clear(),
+            DiskFault::Wipe => (server.folders, server.saved_map) = Default::default(),
             DiskFault::Replace => {
-                server.folders.clear();
-                server.old_copy.clear();
+                (server.folders, server.saved_map, server.old_copy, server.old_saved_map) =
+                    Default::default();
                 server.id.0 += ID_STRIDE;
             }
-            DiskFault::RollBack => server.folders = server.old_copy.clone(),
+            DiskFault::RollBack => {
+                (server.folders, server.saved_map) = (server.old_copy.clone(), server.old_saved_map.clone())
+            }
             DiskFault::CorruptRows => {
                 for fs in server.folders.values_mut() {
                     if let Ok(bytes) = fs.size("segment") {

@@ -12,6 +12,7 @@ mod env;
 mod fault;
 mod inject;
 mod nemesis;
+mod old_map;
 mod oracle;
 mod plan;
 mod promises;
@@ -29,9 +30,18 @@ pub use world::World;
 
 /// Runs one seed. Returns what happened in it, or else what went wrong.
 pub fn run(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_attack(seed, trace, nemesis::attack)
+}
+
+/// The same, ending with a power cut after which the map's store is empty or holds an old map.
+pub fn run_with_old_map(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_attack(seed, trace, old_map::attack)
+}
+
+fn run_attack(seed: u64, trace: bool, attack: fn(&mut World)) -> Result<Counters, String> {
     let attempt = || {
         let mut world = World::new(Plan { trace, ..Plan::draw(seed) });
-        nemesis::attack(&mut world);
+        attack(&mut world);
         world.finish()
     };
     catch_unwind(attempt).map_err(|panic| match panic.downcast::<String>() {

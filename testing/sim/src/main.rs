@@ -22,6 +22,9 @@ struct Args {
     /// How many to run at once [default: one for each core].
     #[arg(long)]
     jobs: Option<usize>,
+    /// End each run with a power cut, after which the map's store is empty or holds an old map.
+    #[arg(long)]
+    old_map: bool,
 }
 
 fn main() -> ExitCode {
@@ -37,7 +40,11 @@ fn main() -> ExitCode {
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
-            let result = embank_sim::run(seed, trace);
+            let result = if args.old_map {
+                embank_sim::run_with_old_map(seed, trace)
+            } else {
+                embank_sim::run(seed, trace)
+            };
             let (total, failed) = &mut *results.lock().expect("no panic escapes a run");
             match result {
                 Ok(counters) => {

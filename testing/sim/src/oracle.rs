@@ -8,10 +8,15 @@ use std::collections::BTreeMap;
 
 use embank_placement::Position;
 use embank_rows::{RowId, ShardId, TableId, Version};
-use embank_wire::{Epoch, History, LogIndex, Push, Reply, ReplyBody, Sequence, Target, Time, WriterId};
+use embank_wire::{
+    Catalog, Epoch, History, LogIndex, Push, Reply, ReplyBody, Sequence, Target, Time, WriterId,
+};
 
 #[derive(Default)]
 pub(crate) struct Oracle {
+    /// The name of every table that a shard has had, and the newest catalog that one has had.
+    table_names: BTreeMap<TableId, String>,
+    catalog_revision: u64,
     rows: BTreeMap<(TableId, RowId), RowUpdates>,
     writers: BTreeMap<(ShardId, WriterId), WriterPushes>,
     /// The epoch of each entry that any replica has called committed.
@@ -40,6 +45,24 @@ struct WriterPushes {
 }
 
 impl Oracle {
+    /// A table's id never comes to mean another table.
+    pub fn check_catalog(&mut self, catalog: &Catalog) {
+        self.catalog_revision = self.catalog_revision.max(catalog.revision);
+        for table in &catalog.tables {
+            let known = self.table_names.entry(table.id).or_insert_with(|| table.name.clone());
+            assert_eq!(*known, table.name, "reused: table id {}", table.id);
+        }
+    }
+
+    /// The map has every change to the tables that a shard has applied.
+    pub fn check_final_catalog(&mut self, catalog: &Catalog) {
+        assert!(
+            catalog.revision >= self.catalog_revision,
+            "stranded: a shard has a newer catalog than the map"
+        );
+        self.check_catalog(catalog);
+    }
+
     pub fn accept(&mut self, worker: usize, table: TableId, ids: &[RowId]) {
         for &id in ids {
             *self.rows.entry((table, id)).or_default().accepted.entry(worker).or_default() += 1;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Contact, Incarnation, Member, ReplicaReport, Reporter};
+use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter};
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
@@ -19,6 +19,8 @@ pub(crate) const ID_STRIDE: u32 = 100;
 /// A disk this large has room for the log, and none for a segment.
 const RESERVE_BYTES: u64 = 1 << 30;
 const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
+/// Saving a map takes up to this long, which is often longer than the logs take to sync.
+const MAP_SAVE_MS: u64 = 40;
 /// How long a server that is asked to stop waits for its shards to be taken.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,6 +33,9 @@ pub(crate) struct Server {
     pub folders: Folders,
     /// An earlier state of the disk.
     pub old_copy: Folders,
+    /// The map on the disk, and the one that goes with `old_copy`.
+    pub saved_map: Option<Arc<ClusterMap>>,
+    pub old_saved_map: Option<Arc<ClusterMap>>,
     pub headroom: Headroom,
     pub disk_delay: Duration,
     stopped_cleanly: bool,
@@ -66,6 +71,8 @@ impl Server {
             process: None,
             folders: Folders::new(),
             old_copy: Folders::new(),
+            saved_map: None,
+            old_saved_map: None,
             headroom: Headroom::AMPLE,
             disk_delay: Duration::ZERO,
             stopped_cleanly: false,
@@ -79,7 +86,8 @@ impl Server {
         let member = Member { server: self.id, incarnation: Incarnation(env.rng.random()) };
         let machine = (self.id.0 % ID_STRIDE) as usize / env.plan.servers_per_machine;
         let contact = Contact { machine: machine.to_string(), ..Contact::default() };
-        let reporter = Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly));
+        let reporter =
+            Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly), self.saved_map.clone());
         let clock = Clock::new(env);
         let mut process =
             Process { member, replicas: BTreeMap::new(), clock, reporter, map: None, leave_by: None };
@@ -149,10 +157,17 @@ impl Server {
         };
         let now = process.clock.read(env);
         match input {
-            Input::Message(from, message @ Message::Map(_)) => {
-                process.receive(now, from, message, env);
-                // A replica that retires must be gone before the next map names its shard again.
-                process.advance(now, self.headroom, self.disk_delay, env);
+            Input::Message(from, Message::Map(map)) => {
+                process.handle_map(now, from, map, self.disk_delay, env);
+                process.obey_map(now, self.headroom, self.disk_delay, env);
+            }
+            Input::MapSaved(run, map) => {
+                let is_newer = self.saved_map.as_ref().is_none_or(|saved| map.version() > saved.version());
+                if run == process.member && is_newer {
+                    process.reporter.handle_map_saved(&map);
+                    self.saved_map = Some(map);
+                    process.obey_map(now, self.headroom, self.disk_delay, env);
+                }
             }
             Input::Message(from, message) => process.receive(now, from, message, env),
             Input::Disk(shard) => {
@@ -215,19 +230,48 @@ impl Process {
             (_, Message::HeartbeatAck(heartbeat_ack)) => {
                 self.reporter.handle_heartbeat_ack(now, heartbeat_ack)
             }
-            (_, Message::Map(map)) if self.reporter.handle_map(now, &map) => {
-                for (shard, _) in map.placements() {
-                    if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
-                        self.open(shard, SimFs::default(), env);
-                    }
-                    if let Some(replica) = self.mark_ready(shard) {
-                        replica.handle_map(now, &map);
-                    }
-                }
-                self.map = Some(map);
-            }
             _ => {}
         }
+    }
+
+    fn handle_map(
+        &mut self,
+        now: Time,
+        from: Host,
+        map: Arc<ClusterMap>,
+        disk_delay: Duration,
+        env: &mut Env,
+    ) {
+        let host = host_of(self.member.server);
+        if let Some(ours) =
+            self.reporter.newest_map().filter(|ours| ours.relation_to(&map) == Relation::Newer)
+        {
+            env.send(host, from, Message::Map(ours.clone()));
+        }
+        if map.cluster == env.cluster() {
+            self.reporter.handle_map(now, map);
+        }
+        if let Some(map) = self.reporter.poll_map_to_save() {
+            let delay = disk_delay
+                + Duration::from_millis(mix(map.revision ^ self.member.incarnation.0) % MAP_SAVE_MS);
+            env.schedule(delay, Event::Input(host, Input::MapSaved(self.member, map)));
+        }
+    }
+
+    fn obey_map(&mut self, now: Time, headroom: Headroom, disk_delay: Duration, env: &mut Env) {
+        if let Some(map) = self.reporter.poll_map_to_obey() {
+            for (shard, _) in map.placements() {
+                if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
+                    self.open(shard, SimFs::default(), env);
+                }
+                if let Some(replica) = self.mark_ready(shard) {
+                    replica.handle_map(now, &map);
+                }
+            }
+            self.map = Some(map);
+        }
+        // A replica that retires must be gone before the next map names its shard again.
+        self.advance(now, headroom, disk_delay, env);
     }
 
     fn mark_ready(&mut self, shard: ShardId) -> Option<&mut Replica> {
@@ -310,6 +354,7 @@ impl Hosted {
         let applied = state.applied();
         if std::mem::replace(&mut self.checked, applied) != applied {
             env.oracle.check_committed(shard, self.replica.report().committed);
+            env.oracle.check_catalog(state.catalog());
             if mix(applied.0).is_multiple_of(8) {
                 env.oracle.check_digest(shard, state.catalog().history, applied, state.digest());
             }

@@ -36,6 +36,7 @@ impl World {
             "stuck: the backups do not catch up"
         );
         self.check_rows();
+        self.env.oracle.check_final_catalog(&self.map.catalog);
         for process in self.servers.iter().flat_map(|server| &server.process) {
             process.replicas.values().for_each(|hosted| hosted.add_counters(&mut self.env));
         }
@@ -43,7 +44,7 @@ impl World {
         self.env.counters
     }
 
-    fn recover(&mut self) {
+    pub(crate) fn recover(&mut self) {
         self.env.cancel_faults();
         self.env.cuts.clear();
         self.env.mishaps = 0.0;

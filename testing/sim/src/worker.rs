@@ -106,7 +106,9 @@ impl Worker {
                 self.check_reply(&reply, env);
                 self.cache.handle_reply(now, reply.target.shard, reply.body);
             }
-            Input::Message(_, Message::Map(map)) if map.revision > self.map.revision => {
+            Input::Message(_, Message::Map(map))
+                if map.cluster == self.map.cluster && map.revision > self.map.revision =>
+            {
                 let old = std::mem::replace(&mut self.map, map);
                 if old.catalog.history != self.map.catalog.history {
                     self.cache.fail(Refusal::HistoryChanged);

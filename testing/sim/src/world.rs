@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{Change, ClusterMap, Coordinator, CoordinatorId, Member, ReplicaReport, RowsHeld};
+use embank_placement::{ClusterMap, Member, ReplicaReport, RowsHeld};
 use embank_replica::Replica;
-use embank_rows::{Init, Optimizer, ShardId, TableSpec};
-use embank_wire::{ClusterId, ServerId, Time};
+use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
+use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
 
 use crate::env::{Counters, Env, Event, Input};
 use crate::fault::Host;
@@ -193,12 +193,15 @@ fn first_map(plan: &Plan) -> ClusterMap {
     let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
     let weights =
         TableSpec { dim: 3, optimizer, init: Init::Uniform { low: -1.0, high: 1.0, seed: plan.seed } };
-    [("counts", counts), ("weights", weights)].into_iter().fold(
-        ClusterMap::new(ClusterId(plan.seed), plan.settings),
-        |map, (name, spec)| {
-            let change = Change::OpenTable { name: name.to_owned(), spec, staleness: plan.staleness };
-            let changed = Coordinator::new(CoordinatorId(0), Arc::new(map), Time(0)).change(Time(0), &change);
-            changed.expect("the plan is valid").expect("the table is new")
-        },
-    )
+    let tables = [(1, "counts", counts), (2, "weights", weights)].map(|(id, name, spec)| TableInfo {
+        id: TableId(id),
+        name: name.to_owned(),
+        spec,
+        staleness: plan.staleness,
+        revision: id.into(),
+        loading: false,
+    });
+    let catalog =
+        Catalog { revision: 2, last_table: TableId(2), tables: tables.into(), ..Catalog::default() };
+    ClusterMap { catalog, ..ClusterMap::new(ClusterId(plan.seed), plan.settings) }
 }

@@ -8,10 +8,9 @@ use embank_link::Link;
 use embank_placement::{Change, ClusterMap};
 use embank_wire::control::{Answer, Call};
 use embank_wire::status::Status;
-use embank_wire::{Role, Routes};
+use embank_wire::{Error, Role, Routes};
 
 use super::Coordinator;
-use super::map_sync::Failure;
 use crate::host;
 
 /// The status is wanted most when the store is in trouble.
@@ -28,10 +27,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             Call::Watch => return stream_routes(coordinator, link).await,
             Call::Status => Answer::Status(Box::new(fresh_status(coordinator).await)),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
-            call => change(coordinator, call, &link).await.unwrap_or_else(|failure| match failure {
-                Failure::Refused(why) => Answer::Refused(why),
-                Failure::Unavailable(why) => Answer::Unavailable(why),
-            }),
+            call => change(coordinator, call, &link).await.unwrap_or_else(Answer::from),
         };
         link.sender.send(&answer).await?;
     }
@@ -67,7 +63,7 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     }
 }
 
-async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<Answer, Failure> {
+async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<Answer, Error> {
     if let Call::OpenTable { name, .. } = &call {
         let map = match opened_as_it_stands(coordinator, &call) {
             Some(map) => map,
@@ -81,10 +77,10 @@ async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<An
     }
     tracing::info!(peer = %link.peer, ?call, "an operator asks");
     match call {
-        Call::RewriteMap => coordinator.jobs.rewrite().await?,
-        call => drop(coordinator.jobs.change(planner(call)).await?),
+        Call::RewriteMap { without } => coordinator.jobs.rewrite(without).await.map(Answer::MapRewritten),
+        Call::AcceptLoss { shard } => coordinator.jobs.accept_loss(shard).await.map(Answer::LossAccepted),
+        call => coordinator.jobs.change(planner(call)).await.map(|_| Answer::Done),
     }
-    Ok(Answer::Done)
 }
 
 /// While etcd is out of reach, workers can still start on the tables that they left.
@@ -105,8 +101,12 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
             Some(Change::DropTable { name: table.name.clone() })
         }
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
-        Call::AcceptLoss { shard } => Some(Change::AcceptLoss { shard }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
-        Call::Catalog | Call::Watch | Call::Status | Call::Workers | Call::RewriteMap => None,
+        Call::Catalog
+        | Call::Watch
+        | Call::Status
+        | Call::Workers
+        | Call::AcceptLoss { .. }
+        | Call::RewriteMap { .. } => None,
     }
 }

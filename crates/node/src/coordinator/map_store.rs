@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use embank_placement::{ClusterMap, ClusterSettings};
+use embank_placement::{ClusterMap, ClusterSettings, Relation};
 use embank_wire::{ClusterId, ServerId, frame};
 use serde::{Deserialize, Serialize};
 
@@ -64,42 +64,63 @@ impl MapStore {
             Found::Nothing => bail!("the map has vanished from its store; see `embank help rewrite-map`"),
             Found::Value(revision, bytes) => (revision, decode(&bytes)?),
         };
-        let (ours, found) = (self.map(), &stored.map);
-        ensure!(found.cluster == ours.cluster, "the store now holds the map of another cluster");
-        ensure!(
-            found.revision > ours.revision || found == ours,
-            "the store has gone back in time, from revision {} of the map to {}; see `embank help rewrite-map`",
-            ours.revision,
-            found.revision
-        );
+        if stored.map != *self.map() {
+            self.check_follows(&stored.map)?;
+        }
         (self.revision, self.stored) = (revision, stored);
         Ok(())
     }
 
+    fn check_follows(&self, found: &ClusterMap) -> Result<()> {
+        let ours = self.map();
+        match found.relation_to(ours) {
+            Relation::Newer => Ok(()),
+            Relation::Conflicting => {
+                bail!("the store now holds the map of another cluster, or another line of this one's")
+            }
+            _ if found.cluster != ours.cluster => bail!(
+                "the servers hold the data of cluster {}, whose map is not in the store; see `embank help rewrite-map`",
+                ours.cluster
+            ),
+            Relation::Older | Relation::Same => bail!(
+                "the store has gone back in time, from revision {} of the map to {}; see `embank help rewrite-map`",
+                ours.revision,
+                found.revision
+            ),
+        }
+    }
+
     /// Takes a map from a server if it is newer than ours. Servers have only maps that were once stored.
     pub fn adopt(&mut self, map: Arc<ClusterMap>) -> bool {
-        let is_newer = map.cluster == self.map().cluster && map.revision > self.map().revision;
+        let is_newer = map.relation_to(self.map()) == Relation::Newer;
         if is_newer {
-            let last_server = map.servers.keys().copied().fold(self.stored.last_server, ServerId::max);
+            let ids = map.servers.keys().copied().chain(map.retired.iter().map(|member| member.server));
+            let last_server = ids.fold(self.stored.last_server, ServerId::max);
             (self.revision, self.stored) = (UNKNOWN, Stored { map, last_server });
         }
         is_newer
     }
 
-    /// Writes our map over an older one, or into a register that has lost it.
-    pub fn rewrite(&mut self) -> Result<()> {
-        let revision = match self.register.read(0)? {
-            Found::Value(revision, bytes) => {
-                let (found, ours) = (decode(&bytes)?.map, self.map());
-                (found.cluster == ours.cluster && found.revision < ours.revision).then_some(revision)
-            }
-            _ => Some(0),
+    /// Writes over an older map, or into a register that has lost it, what `renumber` makes of ours, given the
+    /// revision that was found. Returns whether it wrote.
+    pub fn rewrite(&mut self, renumber: impl FnOnce(u64) -> ClusterMap) -> Result<bool> {
+        let (revision, found) = match self.register.read(0)? {
+            Found::Value(revision, bytes) => (revision, Some(decode(&bytes)?)),
+            _ => (0, None),
         };
-        if let Some(revision) = revision {
-            self.register.swap(revision, &encode(&self.stored)?)?;
+        let is_needed = found.as_ref().is_none_or(|found| {
+            found.map != *self.map()
+                && matches!(found.map.relation_to(self.map()), Relation::Older | Relation::Same)
+        });
+        if is_needed {
+            let (found_revision, last_server) =
+                found.map(|found| (found.map.revision, found.last_server)).unwrap_or_default();
+            let last_server = last_server.max(self.stored.last_server);
+            self.register
+                .swap(revision, &encode(&Stored { map: renumber(found_revision).into(), last_server })?)?;
         }
         self.revision = UNKNOWN;
-        self.refresh()
+        self.refresh().map(|()| is_needed)
     }
 
     /// Stores the next map. Returns false, having read the winner's, if another change came first.
@@ -249,7 +270,8 @@ mod tests {
         let mut store = open(&register);
         assert!(store.adopt(Arc::new(successor(&store))));
         assert!(store.replace(successor(&store)).unwrap_err().to_string().contains("back in time"));
-        store.rewrite().unwrap();
+        let ours = ClusterMap::clone(store.map());
+        assert!(store.rewrite(|_| ours).unwrap());
         assert!(store.replace(successor(&store)).unwrap());
         assert_eq!(open(&register).map().revision, 3);
     }

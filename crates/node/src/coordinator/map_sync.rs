@@ -8,8 +8,10 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use embank_placement::{Change, ClusterMap, ServerState};
-use embank_wire::{Cause, ServerId};
+use embank_placement::{Change, ClusterMap};
+use embank_rows::ShardId;
+use embank_wire::control::AcceptedLoss;
+use embank_wire::{Cause, Error, ServerId};
 use tokio::sync::oneshot;
 
 use super::Coordinator;
@@ -21,12 +23,6 @@ use crate::host;
 const DECISION_INTERVAL: Duration = Duration::from_millis(10);
 /// Beyond this, callers are told to come back later.
 const MAX_JOBS: usize = 4096;
-
-/// Why a job was not done.
-pub(super) enum Failure {
-    Refused(Cause),
-    Unavailable(String),
-}
 
 type Job = Box<dyn FnOnce(&mut MapSync) + Send>;
 
@@ -43,18 +39,23 @@ impl Jobs {
     pub async fn change(
         &self,
         plan: impl Fn(&ClusterMap) -> Option<Change> + Send + 'static,
-    ) -> Result<Arc<ClusterMap>, Failure> {
+    ) -> Result<Arc<ClusterMap>, Error> {
         self.submit(move |map_sync| map_sync.if_usable()?.change(&plan)).await
     }
 
     /// Takes an id for a new server.
-    pub async fn assign_server_id(&self) -> Result<ServerId, Failure> {
+    pub async fn assign_server_id(&self) -> Result<ServerId, Error> {
         self.submit(|map_sync| map_sync.if_usable()?.with_store(MapStore::assign_server_id)).await
     }
 
-    /// Writes the newest map known into a store that has lost it.
-    pub async fn rewrite(&self) -> Result<(), Failure> {
-        self.submit(|map_sync| map_sync.rewrite().map(Some)).await
+    /// Restarts a lost shard from its best remaining copy.
+    pub async fn accept_loss(&self, shard: ShardId) -> Result<AcceptedLoss, Error> {
+        self.submit(move |map_sync| map_sync.if_usable()?.accept_loss(shard)).await
+    }
+
+    /// Writes the newest map known into a store that has lost it, and returns whether that was needed.
+    pub async fn rewrite(&self, without: Vec<ServerId>) -> Result<bool, Error> {
+        self.submit(move |map_sync| map_sync.rewrite(&without).map(Some)).await
     }
 
     /// Passes on a map that a server had. With it, workers get true routes even while the store is away
@@ -66,9 +67,9 @@ impl Jobs {
     /// Repeats `attempt` for as long as it loses races with other coordinators.
     async fn submit<T: Send + 'static>(
         &self,
-        attempt: impl Fn(&mut MapSync) -> Result<Option<T>, Failure> + Send + 'static,
-    ) -> Result<T, Failure> {
-        let busy = || Failure::Unavailable("the coordinator has too many calls waiting".into());
+        attempt: impl Fn(&mut MapSync) -> Result<Option<T>, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let busy = || Error::unavailable("the coordinator has too many calls waiting");
         let (done, outcome) = oneshot::channel();
         let until_done = move |map_sync: &mut MapSync| loop {
             if let Some(value) = attempt(map_sync)? {
@@ -95,14 +96,13 @@ pub(super) fn start(coordinator: Arc<Coordinator>, store: MapStore, queue: Recei
 
 impl MapSync {
     fn run(mut self, queue: Receiver<Job>) {
-        let read_interval = self.store.map().settings.heartbeat();
         let mut last_read = Instant::now();
         loop {
             let first = queue.recv_timeout(DECISION_INTERVAL).into_iter();
             let jobs: Vec<Job> = first.chain(queue.try_iter()).take(MAX_JOBS).collect();
             // A caller may have just made a change through another coordinator, so its job needs a read
             // that began after it came. One serves all the workers of a job that start together.
-            if !jobs.is_empty() || last_read.elapsed() >= read_interval {
+            if !jobs.is_empty() || last_read.elapsed() >= self.store.map().settings.heartbeat() {
                 let _ = self.with_store(MapStore::refresh);
                 last_read = Instant::now();
             }
@@ -113,12 +113,12 @@ impl MapSync {
         }
     }
 
-    fn if_usable(&mut self) -> Result<&mut Self, Failure> {
+    fn if_usable(&mut self) -> Result<&mut Self, Error> {
         let trouble = self.coordinator.trouble.lock().clone();
-        trouble.map_or(Ok(self), |why| Err(Failure::Unavailable(why)))
+        trouble.map_or(Ok(self), |why| Err(Error::unavailable(why)))
     }
 
-    fn decide(&mut self) -> Result<bool, Failure> {
+    fn decide(&mut self) -> Result<bool, Error> {
         let next = self.coordinator.placement.lock().decide(host::now());
         next.map_or(Ok(false), |next| self.with_store(|store| store.replace(next)))
     }
@@ -126,10 +126,9 @@ impl MapSync {
     fn change(
         &mut self,
         plan: &impl Fn(&ClusterMap) -> Option<Change>,
-    ) -> Result<Option<Arc<ClusterMap>>, Failure> {
+    ) -> Result<Option<Arc<ClusterMap>>, Error> {
         let next = plan(self.store.map())
-            .map_or(Ok(None), |change| self.coordinator.placement.lock().change(host::now(), &change))
-            .map_err(Failure::Refused)?;
+            .map_or(Ok(None), |change| self.coordinator.placement.lock().change(host::now(), &change))?;
         let is_stored = next.map_or(Ok(true), |next| self.with_store(|store| store.replace(next)))?;
         Ok(is_stored.then(|| self.store.map().clone()))
     }
@@ -140,30 +139,34 @@ impl MapSync {
         }
     }
 
-    /// Our map is the newest that anyone acts on if all the runs that it counts on are there to say so.
-    fn rewrite(&mut self) -> Result<(), Failure> {
-        let is_present = |id, run| {
-            self.coordinator
-                .registrations
-                .lock()
-                .get(id)
-                .is_some_and(|registration| registration.is_taken_by(run))
+    fn accept_loss(&mut self, shard: ShardId) -> Result<Option<AcceptedLoss>, Error> {
+        let (next, loss) = {
+            let mut placement = self.coordinator.placement.lock();
+            let next = placement.change(host::now(), &Change::AcceptLoss { shard })?;
+            let next = next.expect("an accepted loss starts a new history");
+            let loss = placement.describe_loss(&next, shard);
+            (next, loss)
         };
-        let mut expected =
-            self.store.map().servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
-        if let Some((id, _)) = expected.find(|(id, entry)| !is_present(*id, entry.incarnation)) {
-            return Err(Failure::Unavailable(format!(
-                "server {id} may have seen a newer map, and is away or restarted"
-            )));
+        Ok(self.with_store(|store| store.replace(next))?.then_some(loss))
+    }
+
+    fn rewrite(&mut self, without: &[ServerId]) -> Result<bool, Error> {
+        let coordinator = self.coordinator.clone();
+        coordinator.placement.lock().check_newest(host::now(), without)?;
+        if self.with_store(MapStore::refresh).is_ok() {
+            // The store has our map, which is good news only if there are servers to confirm it.
+            coordinator.placement.lock().check_confirmed()?;
+            return coordinator
+                .refusals
+                .recent()
+                .pop()
+                .map_or(Ok(false), |why| Err(Cause::Other(why).into()));
         }
-        if self.coordinator.placement.lock().is_behind() {
-            return Err(Failure::Unavailable("a newer map is on its way from a server".into()));
-        }
-        self.with_store(MapStore::rewrite)
+        self.with_store(|store| store.rewrite(|found| coordinator.placement.lock().map_to_rewrite(found)))
     }
 
     /// Uses the store, and then publishes either its map or its trouble.
-    fn with_store<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Failure> {
+    fn with_store<T>(&mut self, call: impl FnOnce(&mut MapStore) -> Result<T>) -> Result<T, Error> {
         let result = call(&mut self.store).map_err(|error| format!("{error:#}"));
         let trouble = result.as_ref().err().cloned();
         match (std::mem::replace(&mut *self.coordinator.trouble.lock(), trouble.clone()), trouble) {
@@ -174,20 +177,20 @@ impl MapSync {
         if result.is_ok() {
             self.publish();
         }
-        result.map_err(Failure::Unavailable)
+        result.map_err(Error::unavailable)
     }
 
     fn publish(&self) {
         let (map, before) = (self.store.map(), self.coordinator.map());
         self.coordinator.placement.lock().handle_stored(host::now(), map.clone());
-        if map.revision == before.revision {
+        if (map.cluster, map.version()) == (before.cluster, before.version()) {
             return;
         }
         self.coordinator.map.send_replace(map.clone());
         let routes = map.routes();
         self.coordinator.routes.send_if_modified(|old| {
-            let is_news = (old.history, &old.addresses, &old.primaries)
-                != (routes.history, &routes.addresses, &routes.primaries);
+            let is_news = (old.cluster, old.history, &old.addresses, &old.primaries)
+                != (routes.cluster, routes.history, &routes.addresses, &routes.primaries);
             *old = Arc::new(routes);
             is_news
         });

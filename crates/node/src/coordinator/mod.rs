@@ -74,6 +74,7 @@ struct Coordinator {
     /// Why the register cannot be used, if it cannot.
     trouble: Mutex<Option<String>>,
     registrations: Mutex<HashMap<ServerId, servers::Registration>>,
+    refusals: servers::Refusals,
     workers: workers::Workers,
 }
 
@@ -112,6 +113,7 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         jobs,
         trouble: Mutex::default(),
         registrations: Mutex::default(),
+        refusals: servers::Refusals::default(),
         workers: workers::Workers::default(),
     });
     map_sync::start(coordinator.clone(), store, queue)?;
@@ -126,11 +128,10 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
     );
     ready(&listeners.address);
 
-    let mut ticks = tokio::time::interval(map.settings.heartbeat() / 2);
-    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
+        coordinator.placement.lock().tick(host::now());
         tokio::select! {
-            _ = ticks.tick() => coordinator.placement.lock().tick(host::now()),
+            () = tokio::time::sleep(coordinator.map().settings.heartbeat() / 2) => {}
             link = listeners.links.accept() => {
                 let coordinator = coordinator.clone();
                 tokio::spawn(async move {

@@ -1,21 +1,24 @@
 //! A server's connection to the coordinator: it joins, then reports and is sent every map.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use embank_link::Link;
-use embank_placement::{Incarnation, Member};
-use embank_wire::Cause;
+use embank_placement::{ClusterMap, Incarnation, Member, Relation};
 use embank_wire::status::Usage;
+use embank_wire::{Cause, Error};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Coordinator;
-use super::map_sync::Failure;
 use crate::host;
 use crate::messages::{CoordinatorMessage, Identity, Join, Joined, ServerMessage};
 
 /// A connection is closed after this many failure timeouts of silence, which frees its server's id.
 const SILENCE_TIMEOUTS: u32 = 3;
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(60);
 
 /// A server id is used by one process at a time. Two would mean that a data folder was copied.
 pub(super) struct Registration {
@@ -25,9 +28,23 @@ pub(super) struct Registration {
     pub usage: Usage,
 }
 
-impl Registration {
-    pub fn is_taken_by(&self, incarnation: Incarnation) -> bool {
-        self.incarnation == incarnation && self.connections.strong_count() > 0
+/// Why servers were lately turned away. Their data is out of use, which an operator must hear of.
+#[derive(Default)]
+pub(super) struct Refusals(Mutex<BTreeMap<String, Instant>>);
+
+impl Refusals {
+    pub fn recent(&self) -> Vec<String> {
+        let mut refusals = self.0.lock();
+        refusals.retain(|_, at| at.elapsed() < REFUSAL_SHOWN_FOR);
+        refusals.keys().cloned().collect()
+    }
+
+    fn add(&self, server: Identity, why: &Cause) {
+        self.recent();
+        self.0.lock().insert(
+            format!("Server {} of cluster {} was refused: {why}.", server.server, server.cluster),
+            Instant::now(),
+        );
     }
 }
 
@@ -36,11 +53,12 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
     let join: Join = timeout(silence_timeout, link.receiver.receive()).await??;
     let (identity, _connection) = match admit(coordinator, &join).await {
         Ok(admitted) => admitted,
-        Err(Failure::Unavailable(why)) => bail!(why),
-        Err(Failure::Refused(why)) => {
+        Err(Error::Refused(why)) => {
             tracing::warn!(peer = %link.peer, %why, "refused a server");
+            join.identity.inspect(|&server| coordinator.refusals.add(server, &why));
             return Ok(link.sender.send(&CoordinatorMessage::Refused(why.to_string())).await?);
         }
+        Err(error) => return Err(error.into()),
     };
     link.sender
         .send(&CoordinatorMessage::Joined(Joined { identity, shards: coordinator.map().settings.shards }))
@@ -57,8 +75,8 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
                 let (report, usage) = match received?? {
                     ServerMessage::Heartbeat(report, usage) => (*report, usage),
-                    ServerMessage::NewerMap(map) => {
-                        coordinator.jobs.offer(map);
+                    ServerMessage::OwnMap(map) => {
+                        compare_maps(coordinator, &coordinator.map(), &map)?;
                         continue;
                     }
                 };
@@ -66,6 +84,7 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
                 heard = Instant::now();
                 coordinator.registrations.lock().entry(member.server).and_modify(|registration| registration.usage = usage);
                 let mut placement = coordinator.placement.lock();
+                ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
                 placement.handle_report(host::now(), report);
                 CoordinatorMessage::HeartbeatAck(placement.heartbeat_ack(host::now()))
             }
@@ -74,17 +93,19 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
     }
 }
 
-async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<()>), Failure> {
+async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<()>), Error> {
     let map = coordinator.map();
+    join.newest_map.iter().try_for_each(|theirs| compare_maps(coordinator, &map, theirs))?;
     let identity = match join.identity {
         None => Identity { cluster: map.cluster, server: coordinator.jobs.assign_server_id().await? },
         Some(identity) if identity.cluster == map.cluster => identity,
         Some(Identity { cluster, .. }) => {
-            return Err(Failure::Refused(Cause::Other(format!(
+            return Err(Cause::Other(format!(
                 "the data folder belongs to another cluster ({cluster}) than the coordinator ({}): \
                  check --coordinator, or start this server on an empty folder",
                 map.cluster
-            ))));
+            ))
+            .into());
         }
     };
     // An earlier run on a machine that lost power keeps its registration until its silence is noticed.
@@ -95,10 +116,30 @@ async fn admit(coordinator: &Coordinator, join: &Join) -> Result<(Identity, Arc<
         }
         sleep(map.settings.heartbeat() / 4).await;
     }
-    Err(Failure::Refused(Cause::Other(format!(
-        "server {} is already running on a copy of this data folder: start this one on an empty folder",
+    Err(Cause::Other(format!(
+        "server {} is already running, on a copy of this data folder or under an id that an old map gave out \
+         again: stop whichever of the two holds no data of its own, and start it on an empty folder",
         identity.server
-    ))))
+    ))
+    .into())
+}
+
+/// Takes a server's map if it is newer than `ours`, and fails if the server may not report under `ours`.
+fn compare_maps(coordinator: &Coordinator, ours: &ClusterMap, theirs: &Arc<ClusterMap>) -> Result<(), Error> {
+    let relation = theirs.relation_to(ours);
+    if relation == Relation::Newer {
+        coordinator.jobs.offer(theirs.clone());
+    }
+    match (relation, theirs.cluster == ours.cluster) {
+        (Relation::Newer, false) => Err(Error::unavailable("the coordinator is taking over the server's map")),
+        (Relation::Conflicting, true) => Err(Cause::Other(
+            "the cluster went on from an old map while this server was away with a newer one, so its tables may not \
+             be the cluster's: keep its folder, and see \"Two maps conflict\" in the runbook"
+                .into(),
+        )
+        .into()),
+        _ => Ok(()),
+    }
 }
 
 fn register_server(

@@ -24,8 +24,9 @@ impl Coordinator {
             revision: map.revision,
             history: map.catalog.history,
             durability: map_store::durability(&map.settings),
-            redundant: map.is_redundant(),
+            redundant: shards.iter().all(|shard| shard.state <= ShardCondition::Moving) && map.is_redundant(),
             trouble: self.readiness().err(),
+            warnings: self.refusals.recent(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             shards,
             tables: map.catalog.tables.clone(),
@@ -66,7 +67,9 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
     let map = coordinator.map();
     let placement = map.placement(id);
     let serves = placement.forming.is_none()
-        && placement.active.is_some_and(|pair| pair.members().all(|member| map.is_running(member)));
+        && placement.active.is_some_and(|pair| {
+            pair.members().all(|member| map.is_running(member) && !coordinator.has_restarted(member.server))
+        });
     let state = match (serves, placement.fully_replicated) {
         (true, true) if placement.learner.is_none() => ShardCondition::Healthy,
         (true, true) => ShardCondition::Moving,

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
+//! map            the newest cluster map that the server has seen
 //! shard-7/       one replica's log and segment
 //! orphan-7/      one that was found with no identity, and is kept only for an operator to look at
 //! ```
@@ -10,8 +11,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use embank_placement::ClusterMap;
 use embank_rows::ShardId;
-use embank_wire::ServerId;
+use embank_wire::{ServerId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::locked_dir::Damaged;
@@ -19,6 +21,8 @@ use crate::messages::Identity;
 use crate::{LockedDir, host};
 
 const FILE: &str = "identity";
+const MAP_FILE: &str = "map";
+const MAP_MAGIC: &[u8] = b"embank last map 1\n";
 const FORMAT: u32 = 1;
 const REPLICA: &str = "shard-";
 const RETIRED: &str = "retired-";
@@ -42,7 +46,10 @@ pub(super) struct DataDir {
 impl DataDir {
     /// Locks the folder and reads it, but changes nothing.
     pub fn open(path: &Path, machine: Option<String>) -> Result<DataDir> {
-        let is_ours = |name: &str| [REPLICA, RETIRED, ORPHAN].iter().any(|kind| number(name, kind).is_some());
+        let is_ours = |name: &str| {
+            name.split('.').next() == Some(MAP_FILE)
+                || [REPLICA, RETIRED, ORPHAN].iter().any(|kind| number(name, kind).is_some())
+        };
         let folder = LockedDir::open_knowing(path, FILE, is_ours)?;
         let found = match folder.read_either(FILE) {
             Err(error) if error.is::<Damaged>() => None,
@@ -88,6 +95,23 @@ impl DataDir {
     /// To be called once every log is synced for the last time.
     pub fn end_run(&self) -> Result<()> {
         self.save(&Record { stopped_cleanly: true, ..self.record.clone() })
+    }
+
+    /// The map that an earlier run saved. A server can do without, since the others have it too.
+    pub fn saved_map(&self) -> Option<ClusterMap> {
+        let read = || -> Result<Option<ClusterMap>> {
+            let Some(bytes) = self.folder.read_either(MAP_FILE)? else { return Ok(None) };
+            Ok(Some(frame::deserialize(bytes.strip_prefix(MAP_MAGIC).context("it has another format")?)?))
+        };
+        let map =
+            read().inspect_err(|error| tracing::error!("cannot read the saved map: {error:#}")).ok()??;
+        (map.cluster == self.identity()?.cluster).then_some(map)
+    }
+
+    pub fn save_map(&self, map: &ClusterMap) -> Result<()> {
+        let mut bytes = MAP_MAGIC.to_vec();
+        frame::serialize(map, &mut bytes);
+        self.folder.replace_twice(MAP_FILE, &bytes)
     }
 
     /// The shards that have a folder.

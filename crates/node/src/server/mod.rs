@@ -18,6 +18,7 @@ mod disk;
 mod disk_queue;
 mod hosted;
 mod mailbox;
+mod map_file;
 mod metrics;
 mod operators;
 mod peers;
@@ -123,7 +124,8 @@ pub async fn run(
 
     // The folder stays as it is until a coordinator has agreed that it is this cluster's.
     let incarnation = Incarnation(rand::random());
-    let join = Join { identity: data_dir.identity(), incarnation };
+    let saved_map = data_dir.saved_map().map(Arc::new);
+    let join = Join { identity: data_dir.identity(), incarnation, newest_map: saved_map.clone() };
     let Joined { identity, shards } = tokio::select! {
         joined = reports::first_contact(&settings.coordinators, &settings.security, &join) => joined?,
         () = run_state_reaches(&run_state, RunState::HandOver) => return Ok(()),
@@ -161,12 +163,11 @@ pub async fn run(
     capacity::watch_disk(server.clone())?;
     runtime.spawn(accept(server.clone(), listeners.links));
 
-    let mut reporter = Reporter::new(server.member, contact, clean_start);
+    let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, &run_state).await;
-        anyhow::Ok(())
+        reports::run(&server, &settings.coordinators, &mut reporter, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use embank_link::{Error, Link, Security};
-use embank_placement::{ClusterSettings, Reporter};
+use embank_placement::{ClusterMap, ClusterSettings, Relation, Reporter};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
+use super::map_file::MapFile;
 use super::peers::dial;
 use crate::messages::{CoordinatorMessage, Join, Joined, ServerMessage};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
@@ -47,13 +48,20 @@ pub(super) async fn run(
     coordinators: &[String],
     reporter: &mut Reporter,
     run_state: &RunStateReceiver,
-) {
+) -> Result<()> {
+    let mut map_file = MapFile::start(server.clone(), reporter.newest_map().cloned())?;
     // Only the latest heartbeat matters, so a slow coordinator misses some and delays no other.
     let heartbeats = watch::Sender::new(None);
     let (tell, mut told) = mpsc::channel(16);
     let mut links = JoinSet::new();
     for address in coordinators {
-        links.spawn(keep_link(server.clone(), address.clone(), heartbeats.subscribe(), tell.clone()));
+        links.spawn(keep_link(
+            server.clone(),
+            address.clone(),
+            heartbeats.subscribe(),
+            map_file.newest(),
+            tell.clone(),
+        ));
     }
 
     let mut is_leaving = false;
@@ -67,12 +75,15 @@ pub(super) async fn run(
             ))));
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
-            return;
+            return Ok(());
         }
         tokio::select! {
             () = sleep(reporter.next_wake() - host::now()) => {}
             () = server.report_due.notified() => {}
             Some(message) = told.recv() => handle_message(server, reporter, message),
+            Ok(()) = map_file.saved.changed() => {
+                map_file.saved.borrow_and_update().iter().for_each(|map| reporter.handle_map_saved(map));
+            }
             () = run_state_reaches(run_state, RunState::HandOver), if !is_leaving => {
                 tracing::info!("handing over");
                 is_leaving = true;
@@ -80,25 +91,30 @@ pub(super) async fn run(
                 reporter.leave();
             }
         }
+        if let Some(map) = reporter.poll_map_to_save() {
+            map_file.save(map);
+        }
+        if let Some(map) = reporter.poll_map_to_obey() {
+            server.metrics.note_map(&map, server.member);
+            server.map.send_replace(Some(map));
+            server.open_all_in_map();
+        }
     }
 }
 
-fn handle_message(server: &Arc<Server>, reporter: &mut Reporter, message: CoordinatorMessage) {
+fn handle_message(server: &Server, reporter: &mut Reporter, message: CoordinatorMessage) {
     match message {
         CoordinatorMessage::HeartbeatAck(heartbeat_ack) => {
             reporter.handle_heartbeat_ack(host::now(), heartbeat_ack)
         }
-        CoordinatorMessage::Map(map)
-            if map.cluster == server.identity.cluster && reporter.handle_map(host::now(), &map) =>
-        {
-            server.metrics.note_map(&map, server.member);
-            server.map.send_replace(Some(map));
-            server.open_all_in_map();
+        CoordinatorMessage::Map(map) if map.cluster == server.identity.cluster => {
+            reporter.handle_map(host::now(), map)
         }
         _ => {}
     }
 }
 
+type NewestMap = watch::Receiver<Option<Arc<ClusterMap>>>;
 type Heartbeats = watch::Receiver<Option<Arc<ServerMessage>>>;
 
 /// Even a refusal does not stop a server that has started: its shards work on without coordinators.
@@ -106,11 +122,12 @@ async fn keep_link(
     server: Arc<Server>,
     address: String,
     mut heartbeats: Heartbeats,
+    newest_map: NewestMap,
     tell: mpsc::Sender<CoordinatorMessage>,
 ) {
     let mut warnings = Warnings::after(Duration::ZERO);
     loop {
-        let Err(error) = exchange_messages(&server, &address, &mut heartbeats, &tell).await;
+        let Err(error) = exchange_messages(&server, &address, &mut heartbeats, &newest_map, &tell).await;
         warnings.make(&address, &error);
         sleep(RETRY_DELAY).await;
     }
@@ -120,9 +137,15 @@ async fn exchange_messages(
     server: &Server,
     address: &str,
     heartbeats: &mut Heartbeats,
+    newest_map: &NewestMap,
     tell: &mpsc::Sender<CoordinatorMessage>,
 ) -> Result<std::convert::Infallible> {
-    let join = Join { identity: Some(server.identity), incarnation: server.member.incarnation };
+    let newest = || newest_map.borrow().clone();
+    let join = Join {
+        identity: Some(server.identity),
+        incarnation: server.member.incarnation,
+        newest_map: newest(),
+    };
     let (mut link, _) = join_at(address, &server.security, &join).await?;
     let mut silence_timeout = ClusterSettings::new(0, 0).failure_timeout * SILENCE_TIMEOUTS;
     let mut heard = Instant::now();
@@ -139,8 +162,9 @@ async fn exchange_messages(
                 let message = message.map_err(|_| anyhow!("it has fallen silent"))??;
                 if let CoordinatorMessage::Map(map) = &message {
                     silence_timeout = map.settings.failure_timeout * SILENCE_TIMEOUTS;
-                    if let Some(ours) = server.map().filter(|ours| ours.revision > map.revision) {
-                        timeout(silence_timeout, link.sender.send(&ServerMessage::NewerMap(ours))).await??;
+                    let is_news = |ours: &Arc<_>| matches!(map.relation_to(ours), Relation::Older | Relation::Conflicting);
+                    if let Some(ours) = newest().filter(is_news) {
+                        timeout(silence_timeout, link.sender.send(&ServerMessage::OwnMap(ours))).await??;
                     }
                 }
                 heard = Instant::now();

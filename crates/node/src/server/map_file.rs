@@ -1,0 +1,66 @@
+//! The thread that saves each new cluster map in the data folder, so that the control thread waits for no disk.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+use embank_placement::ClusterMap;
+use tokio::sync::watch;
+
+use super::Server;
+
+/// A disk that is full to the last byte is tried again this often.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The newest map that a server has, and the newest that is on its disk.
+pub(super) struct MapFile {
+    newest: watch::Sender<Option<Arc<ClusterMap>>>,
+    wake: SyncSender<()>,
+    pub saved: watch::Receiver<Option<Arc<ClusterMap>>>,
+}
+
+impl MapFile {
+    /// Starts the thread. `found` is what the disk holds now.
+    pub fn start(server: Arc<Server>, found: Option<Arc<ClusterMap>>) -> std::io::Result<Self> {
+        let (newest, to_save) = watch::channel(found);
+        let ((wake, woken), (done, saved)) = (sync_channel(1), watch::channel(None));
+        let work = move || save_maps(&server, &woken, &to_save, &done);
+        std::thread::Builder::new().name("map-file".into()).spawn(work)?;
+        Ok(Self { newest, wake, saved })
+    }
+
+    /// Has `map` saved soon, unless a newer one comes first.
+    pub fn save(&self, map: Arc<ClusterMap>) {
+        self.newest.send_replace(Some(map));
+        let _ = self.wake.try_send(());
+    }
+
+    /// Where other tasks can see the newest map, saved or not.
+    pub fn newest(&self) -> watch::Receiver<Option<Arc<ClusterMap>>> {
+        self.newest.subscribe()
+    }
+}
+
+fn save_maps(
+    server: &Server,
+    woken: &Receiver<()>,
+    newest: &watch::Receiver<Option<Arc<ClusterMap>>>,
+    saved: &watch::Sender<Option<Arc<ClusterMap>>>,
+) {
+    let mut has_failed = false;
+    while has_failed || woken.recv().is_ok() {
+        let Some(map) = newest.borrow().clone() else { continue };
+        match server.data_dir.save_map(&map) {
+            Ok(()) => {
+                has_failed = false;
+                saved.send_replace(Some(map));
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut has_failed, true) {
+                    tracing::error!("cannot save the cluster map, so changes to tables wait: {error:#}");
+                }
+                std::thread::sleep(RETRY_DELAY);
+            }
+        }
+    }
+}

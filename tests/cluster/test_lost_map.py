@@ -1,0 +1,207 @@
+"""A map that is lost, or restored from a backup, never yields wrong rows and strands no data."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
+
+
+def open_table(client: embank.Client, name: str) -> embank.Table:
+    return client.table(name, dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+
+
+def write(address: str, **row_7: float) -> None:
+    """Add to row 7 of each of these tables."""
+    with embank.connect(address) as client:
+        for name, value in row_7.items():
+            open_table(client, name).update([7], np.full((1, 1), -value, np.float32))
+
+
+def read(address: str, *names: str) -> list[float]:
+    with embank.connect(address) as client:
+        return [open_table(client, name).read([7])[0].item() for name in names]
+
+
+def back_up_map(cluster: Cluster) -> bytes:
+    return (cluster.coordinators[0].data / "cluster-map").read_bytes()
+
+
+def cut_power_and_restore_map(cluster: Cluster, backup: bytes | None) -> None:
+    """Only the coordinator comes back. With no backup its folder is empty."""
+    cluster.kill_all()
+    (coordinator,) = cluster.coordinators
+    if backup is None:
+        shutil.rmtree(coordinator.data)
+    else:
+        (coordinator.data / "cluster-map").write_bytes(backup)
+    coordinator.start()
+
+
+def wait_for_advice(cluster: Cluster) -> None:
+    wait_until(lambda: "rewrite-map" in (cluster.status()["trouble"] or ""), "the status says what to do")
+
+
+def refusal(cluster: Cluster, command: str, *args: object) -> str:
+    done = run_embank(command, cluster.address, *args, "--timeout", 2)
+    assert done.returncode == 1, done.stdout
+    return done.stderr
+
+
+def assert_no_table_can_be_created(cluster: Cluster, name: str) -> None:
+    with embank.connect(cluster.address, timeout=1.0) as client, pytest.raises(embank.Unavailable):
+        open_table(client, name)
+
+
+@pytest.mark.parametrize("mishap", ["old tables", "old epochs too", "no map"])
+def test_after_a_power_cut_every_table_has_its_own_rows(tmp_path: Path, mishap: str) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        write(cluster.address, first=5)
+        backup = None if mishap == "no map" else back_up_map(cluster)
+        write(cluster.address, users=111, ads=222)
+        if mishap == "old epochs too":
+            cluster.servers[0].kill()
+            cluster.servers[0].start()
+            cluster.wait_until_redundant()
+
+        cut_power_and_restore_map(cluster, backup)
+        # Trainers may well be up before the servers are.
+        assert_no_table_can_be_created(cluster, "early")
+        assert "rewrite-map" not in refusal(cluster, "rewrite-map")
+        for server in cluster.servers:
+            server.start()
+        wait_for_advice(cluster)
+        assert_no_table_can_be_created(cluster, "early")
+        assert "rewrite-map" in refusal(cluster, "accept-loss", 0)
+        wait_until(
+            lambda: not cluster.status()["redundant"], "shards that do not serve are not called healthy"
+        )
+
+        assert "wrote" in cluster.run("rewrite-map")
+        assert cluster.wait_until_redundant()["history"] == 0
+        assert read(cluster.address, "new", "ads", "users", "first") == [0, 222, 111, 5]
+        assert "nothing was written" in cluster.run("rewrite-map")
+
+
+@pytest.mark.parametrize("store", ["folder", "etcd"])
+def test_a_coordinator_that_restarts_with_no_map_creates_no_cluster_over_the_data(
+    tmp_path: Path, store: str
+) -> None:
+    with Etcd(tmp_path / "etcd") as etcd:
+        kept_in = {"etcd": etcd, "coordinators": 2} if store == "etcd" else {}
+        with Cluster(tmp_path, servers=4, **kept_in) as cluster, Load(cluster.address) as load:
+            cluster_id = cluster.status()["cluster"]
+            for coordinator in cluster.coordinators:
+                coordinator.kill()
+                shutil.rmtree(coordinator.data, ignore_errors=True)
+            etcd.ctl("del", "/embank/map")
+            for coordinator in cluster.coordinators:
+                coordinator.start()
+            wait_for_advice(cluster)
+            load.advance()
+
+            cluster.run("rewrite-map")
+            assert cluster.wait_until_redundant()["cluster"] == cluster_id
+            cluster.holders()[0].kill()
+            load.advance()
+            newcomer = cluster.new_server().start()
+            assert cluster.id_of(newcomer) == 5
+            cluster.wait_until_redundant()
+
+
+def test_the_map_is_not_rewritten_while_a_server_that_may_have_a_newer_one_is_missing(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        write(cluster.address, ads=222)
+        holders = cluster.holders()
+        (gone,) = (cluster.id_of(server) for server in cluster.servers if server not in holders)
+        cut_power_and_restore_map(cluster, None)
+        for server in holders:
+            server.start()
+        wait_for_advice(cluster)
+        wait_until(
+            lambda: f"--without {gone}\n" in refusal(cluster, "rewrite-map"), "the missing server is named"
+        )
+        cluster.run("rewrite-map", "--without", gone)
+        assert read(cluster.address, "ads") == [222]
+
+
+def test_an_old_map_undoes_no_restore_and_brings_back_no_dropped_table(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=2) as cluster:
+        write(cluster.address, ads=1)
+        cluster.run("checkpoint", tmp_path / "saved")
+        write(cluster.address, ads=10, dropped=100)
+        backup, old_disk = back_up_map(cluster), tmp_path / "old-disk"
+        cluster.servers[0].pause()
+        shutil.copytree(cluster.servers[0].data, old_disk)
+        cluster.servers[0].resume()
+        cluster.run("restore", tmp_path / "saved", "--overwrite")
+        cluster.run("tables drop", "dropped")
+        write(cluster.address, ads=1000)
+        cluster.wait_until_redundant()
+
+        # One disk is as old as the map, agrees with it, and comes back first.
+        cut_power_and_restore_map(cluster, backup)
+        shutil.rmtree(cluster.servers[0].data)
+        old_disk.rename(cluster.servers[0].data)
+        cluster.id_of(cluster.servers[0].start())
+        assert_no_table_can_be_created(cluster, "early")
+        cluster.servers[1].start()
+        wait_for_advice(cluster)
+        cluster.run("rewrite-map")
+        assert cluster.wait_until_redundant()["history"] == 1
+        assert read(cluster.address, "ads", "dropped") == [1001, 0]
+
+
+def test_a_server_whose_map_conflicts_is_refused_with_its_folder_untouched(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster:
+        write(cluster.address, first=5)
+        holders = cluster.holders()
+        (other,) = (server for server in cluster.servers if server not in holders)
+        for server in holders:
+            server.kill()
+        wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "both holders are missed")
+        backup = back_up_map(cluster)
+        with embank.connect(cluster.address) as client:
+            open_table(client, "unheard-of")
+        wait_until(lambda: b"unheard-of" in (other.data / "map").read_bytes(), "the map is saved")
+
+        # Nothing that the holders have shows that the map is old.
+        cut_power_and_restore_map(cluster, backup)
+        for server in holders:
+            server.start()
+        write(cluster.address, ads=222)
+        before = {file: file.read_bytes() for file in other.data.rglob("*") if file.is_file()}
+        assert other.start().wait() == 1
+        assert {file: file.read_bytes() for file in other.data.rglob("*") if file.is_file()} == before
+        assert "Two maps conflict" in cluster.run("status")
+        assert "Two maps conflict" in refusal(cluster, "rewrite-map")
+        assert read(cluster.address, "first", "ads") == [5, 222]
+
+
+def test_accept_loss_says_what_the_shard_starts_from(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        write(cluster.address, ads=222)
+        for survivors, expected, says in (1, 222, "from the copy on server"), (0, 0, "EMPTY"):
+            for server in cluster.servers:
+                server.kill()
+            for server in cluster.servers[survivors:]:
+                shutil.rmtree(server.data)
+            for server in cluster.servers:
+                cluster.id_of(server.start())
+            wait_until(lambda: cluster.status()["shards"][0]["state"] == "lost", "the shard is lost")
+            assert says in cluster.run("accept-loss", 0)
+            cluster.wait_until_redundant()
+            assert read(cluster.address, "ads") == [expected]
+
+
+def test_a_cluster_in_one_folder_rebuilds_its_map_by_itself(tmp_path: Path) -> None:
+    up = Node(tmp_path / "up", ["up", "--data", tmp_path / "up", "--servers", 2])
+    write(up.start().address, ads=222)
+    up.stop(signal.SIGINT)
+    shutil.rmtree(up.data / "coordinator")
+    with up:
+        assert read(up.address, "ads") == [222]
