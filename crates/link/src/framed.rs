@@ -5,7 +5,7 @@
 
 use std::io::{ErrorKind, IoSlice};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use embank_wire::frame::{HEADER_BYTES, Header, MAX_BODY_BYTES, Outgoing};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -89,20 +89,39 @@ impl Receiver {
         self.bytes_received
     }
 
-    pub(crate) async fn receive_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Error> {
-        self.fill(HEADER_BYTES).await?;
-        let header = Header::parse(self.arrived.first_chunk().expect("just filled"), limit)?;
+    /// As [`Self::receive`], but a frame whose body has more than `limit` bytes is an error.
+    pub async fn receive_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Error> {
+        Ok(embank_wire::frame::deserialize_shared(&self.receive_body(limit).await?)?)
+    }
+
+    /// The size of the next frame's body, before any room is set aside for it. It can be cancelled.
+    pub async fn next_body_bytes(&mut self, limit: usize) -> Result<usize, Error> {
+        Ok(self.next_header(limit).await?.body_bytes)
+    }
+
+    /// The next frame's body, checked but not decoded. If it is cancelled, nothing is lost.
+    pub async fn receive_body(&mut self, limit: usize) -> Result<Bytes, Error> {
+        let header = self.next_header(limit).await?;
         let frame_bytes = HEADER_BYTES + header.body_bytes;
         self.fill(frame_bytes).await?;
         self.arrived.advance(HEADER_BYTES);
         let body = self.arrived.split_to(header.body_bytes).freeze();
         header.check(&body)?;
-        let value = embank_wire::frame::deserialize_shared(&body)?;
         self.usual_bytes = frame_bytes.min(USUAL_BYTES_AT_MOST);
         if frame_bytes > KEPT_BYTES {
-            self.arrived = BytesMut::from(&self.arrived[..]);
+            self.release_buffer();
         }
-        Ok(value)
+        Ok(body)
+    }
+
+    /// Lets the buffer be freed along with the last frame's body, instead of keeping it for the next.
+    pub fn release_buffer(&mut self) {
+        self.arrived = BytesMut::from(&self.arrived[..]);
+    }
+
+    async fn next_header(&mut self, limit: usize) -> Result<Header, Error> {
+        self.fill(HEADER_BYTES).await?;
+        Ok(Header::parse(self.arrived.first_chunk().expect("just filled"), limit)?)
     }
 
     async fn fill(&mut self, bytes: usize) -> Result<(), Error> {

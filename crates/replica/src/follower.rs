@@ -74,13 +74,20 @@ impl Follower {
             reached: core.state.shard().map_or(core.log.tip(), Shard::applied),
             rows: core.state.held(),
             headroom: core.headroom,
+            spare_bytes: core.spare_bytes(),
             copy: self.copy,
             chunks: core.state.copy_backlog().map(|backlog| self.chunks.saturating_sub(backlog)),
         };
         // News of entries received is of no use until they are saved, and would double the messages.
         let is_news = |last: &Ack| {
             let reached = if ack.rows == RowsHeld::Loading { last.reached } else { ack.reached };
-            ack != Ack { received: ack.received, stamp: ack.stamp, reached, ..last.clone() }
+            ack != Ack {
+                received: ack.received,
+                stamp: ack.stamp,
+                spare_bytes: ack.spare_bytes,
+                reached,
+                ..last.clone()
+            }
         };
         if self.session > 0 && self.last_ack.as_ref().is_none_or(is_news) {
             core.out.send(self.primary, self.epoch, Message::Ack(ack.clone()));

@@ -51,6 +51,18 @@ impl Default for ReplicaConfig {
     }
 }
 
+/// A replica's share of its server's memory, which changes as the server fills and as replicas come and go.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryShare {
+    /// No write is logged that could take the replica's rows past this.
+    pub rows_bytes: u64,
+    /// About what its waiting requests and its recent log may take, if that is less than [`ReplicaConfig`] allows.
+    pub queue_bytes: usize,
+}
+
+/// Asks the driver for room for a reply of so many bytes on a connection. A read waits until it gets some.
+pub type ReserveReply<'a> = &'a mut dyn FnMut(ConnectionId, usize) -> bool;
+
 /// Tells workers' connections apart, so that replies find their way back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);

@@ -12,6 +12,7 @@
 mod caller;
 mod copy;
 mod follower;
+mod growth;
 mod interface;
 mod lag;
 mod log;
@@ -35,7 +36,7 @@ use embank_wire::{Epoch, Refusal, Request, ServerId, Time};
 use crate::caller::Caller;
 use crate::follower::Follower;
 use crate::interface::Outbox;
-pub use crate::interface::{ConnectionId, Output, ReplicaConfig, ReplicaStats};
+pub use crate::interface::{ConnectionId, MemoryShare, Output, ReplicaConfig, ReplicaStats, ReserveReply};
 use crate::log::Log;
 use crate::message::Message;
 pub use crate::message::{Headroom, PeerMessage};
@@ -45,6 +46,11 @@ use crate::state::AppliedState;
 
 /// How many failure timeouts a sync may take before the disk counts as stalled.
 const DISK_TIMEOUTS: u32 = 8;
+
+/// Rows may pass their share by this much, so that ordinary pushes go on until the budget is really spent.
+const GROWTH_MARGIN_BYTES: u64 = 1 << 20;
+/// No queue is made smaller than this for lack of memory, or the shard could not keep its disk busy.
+const MIN_QUEUE_BYTES: usize = 8 << 20;
 
 /// One server's copy of one shard.
 ///
@@ -70,6 +76,7 @@ struct Core {
     config: ReplicaConfig,
     settings: ClusterSettings,
     headroom: Headroom,
+    share: MemoryShare,
     log: Log,
     state: AppliedState,
     out: Outbox,
@@ -101,6 +108,7 @@ impl Replica {
             config,
             settings,
             headroom,
+            share: MemoryShare { rows_bytes: u64::MAX, queue_bytes: usize::MAX },
             log,
             state,
             out,
@@ -230,9 +238,14 @@ impl Replica {
         self.core.headroom = headroom;
     }
 
+    /// Says how much of the server's memory this replica may take.
+    pub fn set_memory_share(&mut self, share: MemoryShare) {
+        self.core.share = share;
+    }
+
     /// Does all that the inputs so far allow. Call it after each burst of them, and at
     /// [`Self::next_wake`]. The lease is checked against `now`, so read the clock after the inputs.
-    pub fn advance(&mut self, now: Time) {
+    pub fn advance(&mut self, now: Time, reserve_reply: ReserveReply<'_>) {
         let core = &mut self.core;
         (core.now, core.wake) = (now, now + core.settings.heartbeat());
         let mut unneeded = core.log.tip();
@@ -250,7 +263,7 @@ impl Replica {
             Role::Primary(primary, service) => {
                 primary.commit(core);
                 core.apply();
-                service.advance(primary, core);
+                service.advance(primary, reserve_reply, core);
                 primary.replicate(service.reads_waiting(), core);
                 let saved = core.log.saved;
                 core.flush();
@@ -265,7 +278,7 @@ impl Replica {
         }
         core.log.trim(unneeded.min(core.state.segment()), &mut core.out);
         let applied = core.state.shard().map_or(unneeded, Shard::applied);
-        core.log.evict(unneeded.min(applied), core.config.recent_bytes);
+        core.log.evict(unneeded.min(applied), core.queue_limit(core.config.recent_bytes));
     }
 
     /// The next thing for the driver to do.
@@ -368,6 +381,16 @@ impl Core {
 
     fn flush(&mut self) {
         self.log.flush(self.now, self.settings.durability, &mut self.out);
+    }
+
+    /// How much more the rows may take.
+    fn spare_bytes(&self) -> u64 {
+        self.share.rows_bytes.saturating_sub(self.state.memory_bytes()).saturating_add(GROWTH_MARGIN_BYTES)
+    }
+
+    /// The bound on one of the queues, which would be `configured` with memory to spare.
+    fn queue_limit(&self, configured: usize) -> usize {
+        configured.min((self.share.queue_bytes / 4).max(MIN_QUEUE_BYTES))
     }
 
     fn has_rows(&self) -> bool {

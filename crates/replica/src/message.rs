@@ -107,6 +107,8 @@ pub(crate) struct Ack {
     pub reached: LogIndex,
     pub rows: RowsHeld,
     pub headroom: Headroom,
+    /// How much more its rows may take, beyond those as of `reached`.
+    pub spare_bytes: u64,
     /// The latest copy that it has heard of.
     pub copy: u64,
     /// How many of that one's chunks it has written, unless it gave up.

@@ -20,6 +20,7 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
             saved,
             rows: RowsHeld::Ready,
             headroom: Headroom::AMPLE,
+            spare_bytes: u64::MAX,
             copy: 0,
             chunks: None,
         };

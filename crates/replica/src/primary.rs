@@ -156,6 +156,17 @@ impl Primary {
         Ok(())
     }
 
+    /// The holder whose rows may grow the least, and by how much.
+    pub fn least_spare_memory(&self, core: &Core) -> (u64, ServerId) {
+        let backup = self.backup.iter().map(|backup| (backup.spare_bytes, backup.member.server));
+        backup.fold((core.spare_bytes(), core.me.server), Ord::min)
+    }
+
+    /// How far a backup that is ready has applied the log. One that is catching up is not waited for.
+    pub fn applied_by_backup(&self) -> Option<LogIndex> {
+        self.backup.as_ref().filter(|backup| backup.keeps_up()).map(|backup| backup.reached)
+    }
+
     /// The followers that are getting anywhere have been sent the log up to here.
     pub fn sent_to_all(&self, core: &Core) -> LogIndex {
         let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stuck(core));

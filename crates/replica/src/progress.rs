@@ -30,6 +30,8 @@ pub(crate) struct Progress {
     pub stamp: Option<LeaseStamp>,
     pub rows: RowsHeld,
     pub headroom: Headroom,
+    pub spare_bytes: u64,
+    pub reached: LogIndex,
     /// Since when it has owed us any answer, and since when a higher `saved`.
     silent_since: Option<Time>,
     unsaved_since: Option<Time>,
@@ -63,6 +65,8 @@ impl Progress {
             stamp: None,
             rows: RowsHeld::Missing,
             headroom: Headroom::AMPLE,
+            spare_bytes: u64::MAX,
+            reached: LogIndex(0),
             silent_since: None,
             unsaved_since: None,
             lag: Lag::new(core),
@@ -106,6 +110,7 @@ impl Progress {
         }
         self.stamp = self.stamp.max(ack.stamp);
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
+        (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
         self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use embank_shard::LogEntry;
+use embank_wire::zero_copy::MIN_SHARED_BYTES;
 use embank_wire::{Refusal, WriterId};
 
 use crate::caller::Caller;
@@ -29,6 +30,8 @@ pub(crate) struct Write {
 pub(crate) struct WriteQueue {
     /// By writer, and then by sequence or by arrival.
     writes: BTreeMap<(WriterId, u64), Write>,
+    /// The writes that came since [`Self::release_frames`].
+    newest: Vec<(WriterId, u64)>,
     arrivals: u64,
     last_turn: WriterId,
     pub bytes: usize,
@@ -53,9 +56,20 @@ impl WriteQueue {
         if self.bytes > limit && !self.writes.contains_key(&(writer, order)) {
             return Err(Refusal::Busy);
         }
+        self.newest.push((writer, order));
         self.bytes += write.bytes;
         self.bytes -= self.writes.insert((writer, order), write).map_or(0, |original| original.bytes);
         Ok(())
+    }
+
+    /// Copies the new writes that still wait out of the frames that they came in. A write is a view of its
+    /// frame, and would keep all of that in memory, however little of it is the write's.
+    pub fn release_frames(&mut self) {
+        for key in self.newest.drain(..) {
+            if let Some(write) = self.writes.get_mut(&key).filter(|write| write.bytes >= MIN_SHARED_BYTES) {
+                write.entry = LogEntry::decode(&write.entry.encode()).expect("it was just encoded");
+            }
+        }
     }
 
     /// Whether any of a writer's writes waits here.

@@ -2,6 +2,7 @@
 //! needs the lease, or else the backup's word from after the read arrived.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Shard, WriterState};
@@ -9,7 +10,11 @@ use embank_wire::{Read, Refusal, ReplyBody, Sequence, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
+use crate::interface::ReserveReply;
 use crate::primary::Primary;
+
+/// How soon a read that found no room for its reply asks again.
+const REPLY_ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Reads {
@@ -30,7 +35,7 @@ struct HeldRead {
 
 impl Reads {
     pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, core: &mut Core) {
-        if self.held_bytes > core.config.held_bytes {
+        if self.held_bytes > core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
         core.reads += 1;
@@ -40,17 +45,21 @@ impl Reads {
     }
 
     /// Answers every read that need not wait. None waits behind another.
-    pub fn answer(&mut self, primary: &Primary, core: &mut Core) {
+    pub fn answer(&mut self, primary: &Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
         let has_lease = primary.has_lease(core);
         planted!(Bug::NoLease, let has_lease = true);
         let Some(shard) = core.state.shard() else { return };
         self.held.retain(|HeldRead { number, caller, read, bytes, .. }| {
-            let Caller::Worker { target, history, .. } = *caller else { return false };
+            let Caller::Worker { connection, target, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 return true;
             }
             if awaits_pushes(shard, read) {
+                return true;
+            }
+            if !reserve_reply(connection, shard.max_reply_bytes(target.table, read)) {
+                core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                 return true;
             }
             match shard.check_history(history).and_then(|()| shard.read(target.table, read)) {

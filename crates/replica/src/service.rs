@@ -9,7 +9,7 @@ use embank_wire::{Catalog, ClusterId, Refusal, Request, RequestBody};
 
 use crate::Core;
 use crate::caller::Caller;
-use crate::interface::{ConnectionId, Outbox};
+use crate::interface::{ConnectionId, Outbox, ReserveReply};
 use crate::primary::Primary;
 use crate::queue::Write;
 use crate::reads::Reads;
@@ -77,12 +77,12 @@ impl WorkerService {
     }
 
     /// Answers what has been applied, and takes up what was held.
-    pub fn advance(&mut self, primary: &mut Primary, core: &mut Core) {
-        self.writes.answer_applied(core);
+    pub fn advance(&mut self, primary: &mut Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
+        self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if shard.catalog().revision >= self.catalog.revision {
                 // Reads first: they keep a worker waiting, and no write admitted now could change them.
-                self.reads.answer(primary, core);
+                self.reads.answer(primary, reserve_reply, core);
                 // A read that is still held may be waiting for one of these writes.
                 if self.reads.held_bytes > 0 || !self.writes.is_batching(core) {
                     self.writes.admit(primary, core);
@@ -94,6 +94,7 @@ impl WorkerService {
             }
         }
         self.writes.give_up_if_stuck(core);
+        self.writes.held.release_frames();
         self.reads.give_up_overdue(core);
     }
 

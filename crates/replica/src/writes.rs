@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
-use embank_wire::{LogIndex, Refusal, Sequence, Time, WriterId};
+use embank_wire::{Full, LogIndex, Refusal, Sequence, Time, WriterId};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
+use crate::growth::PendingGrowth;
 use crate::interface::Output;
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
@@ -27,6 +28,7 @@ pub(crate) struct Writes {
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
+    growth: PendingGrowth,
     writers: BTreeMap<WriterId, WriterProgress>,
     next_expiry_check: Time,
 }
@@ -55,7 +57,7 @@ enum Admission {
 impl Writes {
     pub fn hold(&mut self, write: Write, core: &mut Core) {
         let caller = write.caller;
-        if let Err(refusal) = self.held.push(write, core.config.held_bytes) {
+        if let Err(refusal) = self.held.push(write, core.queue_limit(core.config.held_bytes)) {
             caller.refuse(refusal, &mut core.out);
         }
     }
@@ -84,15 +86,24 @@ impl Writes {
 
     /// Logs the held writes, as far as the uncommitted log may grow.
     pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
-        while self.waiting_bytes < core.config.uncommitted_bytes
+        let max_bytes = core.queue_limit(core.config.uncommitted_bytes);
+        let spare = (self.held.count() > 0).then(|| primary.least_spare_memory(core));
+        while let Some((spare_bytes, fullest)) = spare
+            && self.waiting_bytes < max_bytes
             && !primary.is_throttled(core)
-            && self.held.peek().is_some_and(|write| !awaits_checkpoint(write, core))
+            && let Some(next) = self.held.peek().filter(|write| !awaits_checkpoint(write, core))
+            && let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry))
+            && !self.growth.delays(growth, spare_bytes)
             && let Some(write) = self.held.pop()
         {
             self.stuck_since = None;
             match self.decide(&write, primary, core) {
+                Ok(Admission::Log) if growth > spare_bytes => {
+                    write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
+                }
                 Ok(Admission::Log) => {
                     self.log(&write.entry, primary, core);
+                    self.growth.add(core.log.tip(), growth);
                     self.wait(&write, core.log.tip());
                 }
                 Ok(Admission::Wait) => self.wait(&write, core.log.tip()),
@@ -130,7 +141,9 @@ impl Writes {
                 Some((_, writer)) if writer.is_closing => return Ok(Admission::Wait),
                 Some(_) => {}
             },
-            LogEntry::Load { .. } => shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?,
+            LogEntry::Load { .. } | LogEntry::Open { .. } => {
+                shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
+            }
             other => shard.check(other)?,
         }
         Ok(Admission::Log)
@@ -196,8 +209,9 @@ impl Writes {
         }
     }
 
-    pub fn answer_applied(&mut self, core: &mut Core) {
+    pub fn answer_applied(&mut self, primary: &Primary, core: &mut Core) {
         let Some(applied) = core.state.shard().map(Shard::applied) else { return };
+        self.growth.forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
         while let Some(waiter) = self.waiting.pop_front_if(|waiter| waiter.index <= applied) {
             self.waiting_bytes -= waiter.bytes;
             answer(waiter.caller, waiter.index, core);

@@ -95,7 +95,7 @@ impl Pair {
     }
 
     fn turn(&mut self, at: usize) -> bool {
-        self.replicas[at].0.advance(self.now);
+        self.replicas[at].0.advance(self.now, &mut |_, _| true);
         self.replicas[at].0.check_invariants();
         let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
         let was_busy = !outputs.is_empty();

@@ -31,8 +31,16 @@ impl Snapshots {
         let alive: Vec<_> = self.0.iter().filter_map(Weak::upgrade).collect();
         let mut guard = CopyOnWrite { table, states: alive.iter().map(|state| state.lock()).collect() };
         change(&mut guard);
-        for state in guard.states.iter_mut().filter(|state| state.saved_bytes > 2 * state.max_bytes) {
-            **state = SnapshotState { overran: true, ..SnapshotState::default() };
+        // However many snapshots there are, together they hold at most three times the bound of one.
+        guard.states.sort_by_key(|state| state.saved_bytes);
+        let mut total_bytes = 0;
+        for state in &mut guard.states {
+            total_bytes += state.saved_bytes;
+            if state.saved_bytes > 2 * state.max_bytes
+                || (state.saved_bytes > 0 && total_bytes > 3 * state.max_bytes)
+            {
+                **state = SnapshotState { overran: true, ..SnapshotState::default() };
+            }
         }
     }
 }

@@ -57,10 +57,16 @@ impl FeedRing {
         if cursor < self.complete_after {
             return Feed::Lapsed;
         }
-        let start = self.offset_of(self.entries.partition_point(|&(index, _)| index <= cursor));
+        let start = self.offset_after(cursor);
         let (front, back) = self.ids.as_slices();
         let parts = [&front[start.min(front.len())..], &back[start.saturating_sub(front.len())..]];
         Feed::Marked(parts.map(IntoBytes::as_bytes).concat().into())
+    }
+
+    /// The size of what [`Self::since`] returns.
+    pub fn bytes_since(&self, cursor: LogIndex) -> usize {
+        let ids = if cursor < self.complete_after { 0 } else { self.ids.len() - self.offset_after(cursor) };
+        ids * size_of::<RowId>()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -80,6 +86,10 @@ impl FeedRing {
 
     fn total(&self) -> u64 {
         self.forgotten + self.ids.len() as u64
+    }
+
+    fn offset_after(&self, cursor: LogIndex) -> usize {
+        self.offset_of(self.entries.partition_point(|&(index, _)| index <= cursor))
     }
 
     /// Where in `ids` the `entry`th entry's announcements start.

@@ -14,6 +14,7 @@ mod entry;
 mod feed;
 mod scan;
 mod shard;
+mod sizes;
 mod snapshot;
 mod table;
 mod writers;

@@ -101,9 +101,9 @@ impl Shard {
         self.tables.values().map(|table| table.bytes() - table.feed.bytes()).sum()
     }
 
-    /// The memory that the tables take.
+    /// The memory that the tables and the writers take.
     pub fn memory_bytes(&self) -> u64 {
-        self.tables.values().map(ShardTable::bytes).sum()
+        self.tables.values().map(ShardTable::bytes).sum::<u64>() + self.writers.bytes()
     }
 
     /// Whether pushes have to wait for a snapshot to catch up.

@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 /// Many times a thousand workers on dozens of tables, and still a few megabytes.
 const MAX_OPEN_WRITERS: usize = 1 << 18;
 
+/// About what a writer takes, here and in its primary.
+const WRITER_BYTES: u64 = 128;
+
 /// What a shard knows of a writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
@@ -77,6 +80,10 @@ impl Writers {
     /// Why a writer that is neither open nor has a tombstone is refused.
     pub fn refuse_unknown(&self, id: WriterId) -> Refusal {
         if id.0 < self.history_began.0 { Refusal::HistoryChanged } else { Refusal::UnknownWriter }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.open.len() + self.tombstones.len()) as u64 * WRITER_BYTES
     }
 
     pub fn check_capacity(&self) -> Result<(), Refusal> {

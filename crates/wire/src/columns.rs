@@ -6,6 +6,8 @@ use crate::frame::Malformed;
 
 /// The most bytes of rows in one push or one answer to a read. Workers split what is larger.
 pub const MAX_ROWS_BYTES: usize = 16 << 20;
+/// The largest frame that a server takes from a worker: that many bytes of rows, and their envelopes.
+pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_ROWS_BYTES + (1 << 20);
 
 #[inline]
 pub(crate) fn put(column: &mut Vec<u8>, mut number: u64) {

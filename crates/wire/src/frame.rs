@@ -20,9 +20,10 @@ pub const HEADER_BYTES: usize = 12;
 /// The largest body allowed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 
+const UNEXPECTED: Malformed = Malformed::Content("not the message that was expected");
 const MAGIC: [u8; 2] = *b"eb";
 /// A buffer that one huge frame has stretched beyond this is given back.
-const KEPT_BYTES: usize = 256 << 10;
+const KEPT_BYTES: usize = 64 << 10;
 
 /// Why bytes from a peer or a disk were rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -192,13 +193,27 @@ pub fn serialize<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
 pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
-        _ => Err(Malformed::Content("not the message that was expected")),
+        _ => Err(UNEXPECTED),
     }
 }
 
 /// Like [`deserialize`], but the value's [shared] fields may be views of `buffer`.
 pub fn deserialize_shared<T: DeserializeOwned>(buffer: &Bytes) -> Result<T, Malformed> {
     zero_copy::lending(buffer, || deserialize(buffer))
+}
+
+/// Like [`deserialize_shared`] for a `Vec<T>`, but decodes each item only when it is asked for.
+pub fn deserialize_each<T: DeserializeOwned>(
+    buffer: &Bytes,
+) -> Result<impl Iterator<Item = Result<T, Malformed>>, Malformed> {
+    let (count, mut rest): (usize, _) = postcard::take_from_bytes(buffer).map_err(|_| UNEXPECTED)?;
+    Ok((1..=count).map(move |number| match zero_copy::lending(buffer, || postcard::take_from_bytes(rest)) {
+        Ok((item, after)) if after.is_empty() == (number == count) => {
+            rest = after;
+            Ok(item)
+        }
+        _ => Err(UNEXPECTED),
+    }))
 }
 
 /// CRC-32C.

@@ -21,7 +21,7 @@ mod worker;
 pub mod zero_copy;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
-pub use columns::MAX_ROWS_BYTES;
+pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES};
 pub use embank_staleness::{Staleness, Tuning};
 pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
 pub use frame::Malformed;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serializer};
 
 /// A view keeps its whole buffer alive, which is too high a price for saving a short copy.
-const MIN_SHARED_BYTES: usize = 4 << 10;
+pub const MIN_SHARED_BYTES: usize = 4 << 10;
 
 thread_local! {
     static OWNER: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };

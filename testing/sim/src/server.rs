@@ -104,7 +104,7 @@ impl Server {
             for (shard, mut hosted) in process.replicas {
                 hosted.add_counters(env);
                 if how == Stop::Clean {
-                    hosted.replica.advance(process.clock.read(env));
+                    hosted.replica.advance(process.clock.read(env), &mut |_, _| true);
                     let outputs = std::iter::from_fn(|| hosted.replica.poll_output());
                     hosted
                         .queue
@@ -287,7 +287,10 @@ impl Process {
                 return true;
             }
             hosted.replica.set_headroom(headroom);
-            hosted.replica.advance(now);
+            // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
+            let is_backed_up =
+                |worker: u64| env.mishaps > 0.0 && mix((env.now.0 >> 22) ^ worker).is_multiple_of(32);
+            hosted.replica.advance(now, &mut |ConnectionId(worker), _| !is_backed_up(worker));
             hosted.check(shard, env);
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);

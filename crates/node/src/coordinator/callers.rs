@@ -7,6 +7,7 @@ use anyhow::Result;
 use embank_link::Link;
 use embank_placement::{Change, ClusterMap};
 use embank_wire::control::{Answer, Call};
+use embank_wire::frame::MAX_BODY_BYTES;
 use embank_wire::status::Status;
 use embank_wire::{Error, Role, Routes};
 
@@ -15,11 +16,16 @@ use crate::host;
 
 /// The status is wanted most when the store is in trouble.
 const STORE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The largest that a worker has to send is a report with a count for each of 4,096 shards.
+const MAX_WORKER_FRAME_BYTES: usize = 64 << 10;
+/// A caller that does not take its answer in this time is disconnected, which frees the answer.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     loop {
-        let call: Call = link.receiver.receive().await?;
+        let limit = if link.role == Role::Worker { MAX_WORKER_FRAME_BYTES } else { MAX_BODY_BYTES };
+        let call: Call = link.receiver.receive_at_most(limit).await?;
         let answer = match call {
             _ if link.role == Role::Worker && !call.is_open_to_workers() => {
                 Answer::Denied("this call needs the operator's token".into())
@@ -29,7 +35,9 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
             call => change(coordinator, call, &link).await.unwrap_or_else(Answer::from),
         };
-        link.sender.send(&answer).await?;
+        link.sender.queue(&answer)?;
+        drop(answer);
+        tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     }
 }
 
@@ -48,7 +56,7 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
     loop {
         let changed = tokio::select! {
             changed = tokio::time::timeout(KEEPALIVE_INTERVAL, routes.changed()) => changed,
-            report = link.receiver.receive() => {
+            report = link.receiver.receive_at_most(MAX_WORKER_FRAME_BYTES) => {
                 reporting.add(report?, coordinator.map().settings.shards);
                 continue;
             }
@@ -59,7 +67,9 @@ async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> 
             // Silence sends the worker on to a coordinator that may know better.
             Err(_) => continue,
         };
-        link.sender.send(&answer).await?;
+        link.sender.queue(&answer)?;
+        drop(answer);
+        tokio::time::timeout(SEND_TIMEOUT, link.sender.flush()).await??;
     }
 }
 

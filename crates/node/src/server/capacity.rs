@@ -4,8 +4,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,6 +21,7 @@ const DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Capacity {
     memory_budget_bytes: u64,
     disk_reserve_bytes: u64,
+    replicas: AtomicUsize,
     memory_bytes: AtomicU64,
     disk_free_bytes: AtomicU64,
 }
@@ -28,7 +29,13 @@ pub(super) struct Capacity {
 impl Capacity {
     pub fn new(folder: &Path, memory_budget_bytes: u64, disk_reserve_bytes: u64) -> Result<Capacity> {
         let disk_free_bytes = host::free_disk_bytes(folder)?.into();
-        Ok(Capacity { memory_budget_bytes, disk_reserve_bytes, memory_bytes: 0.into(), disk_free_bytes })
+        Ok(Capacity {
+            memory_budget_bytes,
+            disk_reserve_bytes,
+            replicas: 0.into(),
+            memory_bytes: 0.into(),
+            disk_free_bytes,
+        })
     }
 
     pub fn headroom(&self) -> Headroom {
@@ -45,6 +52,23 @@ impl Capacity {
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
             full: self.headroom() != Headroom::AMPLE,
         }
+    }
+
+    pub fn free_memory_bytes(&self) -> u64 {
+        self.memory_budget_bytes.saturating_sub(self.memory_bytes.load(Relaxed))
+    }
+
+    /// How many replicas share the memory.
+    pub fn replicas(&self) -> usize {
+        self.replicas.load(Relaxed)
+    }
+
+    pub fn add_replica(&self) {
+        self.replicas.fetch_add(1, Relaxed);
+    }
+
+    pub fn remove_replica(&self) {
+        self.replicas.fetch_sub(1, Relaxed);
     }
 
     /// Notes that one replica has grown or shrunk.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use embank_placement::{ClusterMap, ReplicaReport};
-use embank_replica::{Output, Replica, ReplicaStats};
+use embank_replica::{MemoryShare, Output, Replica, ReplicaStats};
 use embank_rows::ShardId;
 use embank_shard::LogEntry;
 use embank_store::Recovered;
@@ -70,6 +70,7 @@ impl HostedReplica {
             last_ticket: 0,
         };
         let running = Mutex::new(Some(running));
+        server.capacity.add_replica();
         let hosted = Arc::new(HostedReplica { shard, server, running, summary, sooner: Notify::new() });
         hosted.server.data_threads.spawn(hosted.clone().run_timer());
         hosted
@@ -115,11 +116,16 @@ impl HostedReplica {
             }
         }
         running.replica.set_headroom(self.server.capacity.headroom());
+        running.replica.set_memory_share(self.memory_share());
         let result = input(running, host::now());
+        let mut reservations = Vec::new();
         // The lease is judged by this reading, so it has to be taken after the input arrived.
-        running.replica.advance(host::now());
+        running.replica.advance(host::now(), &mut |connection, bytes| {
+            self.server.workers.reserve(connection, bytes).map(|room| reservations.push(room)).is_some()
+        });
 
         let has_retired = self.handle_outputs(running);
+        drop(reservations);
         let mut summary = Summary::of(&running.replica);
         if running.replica.next_wake() < running.timer_set_for || has_retired {
             running.timer_set_for = running.replica.next_wake();
@@ -127,10 +133,20 @@ impl HostedReplica {
         }
         if let Some(Running { replica, disk, .. }) = slot.take_if(|_| has_retired) {
             summary.memory_bytes = 0;
+            self.server.capacity.remove_replica();
             disk.retire(replica);
         }
         self.publish(summary);
         Some(result)
+    }
+
+    /// The server's replicas share equally what is left of its budget, and the room for their queues.
+    fn memory_share(&self) -> MemoryShare {
+        let (capacity, replicas) = (&self.server.capacity, self.server.capacity.replicas().max(1));
+        MemoryShare {
+            rows_bytes: self.summary.lock().memory_bytes + capacity.free_memory_bytes() / replicas as u64,
+            queue_bytes: self.server.buffers.pool_bytes / replicas,
+        }
     }
 
     /// Returns whether the replica has retired. Its outputs are queued under its lock, to keep their order.

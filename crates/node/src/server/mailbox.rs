@@ -6,9 +6,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 /// A frame takes messages until it has this many bytes. With the largest message it is still within the limit.
-const FRAME_BYTES: usize = 4 << 20;
-/// Counted for every message, so that tiny ones are bounded too.
-const OVERHEAD_BYTES: usize = 128;
+pub(super) const FRAME_BYTES: usize = 4 << 20;
+/// A queue that a burst has stretched shrinks back to this many messages.
+const KEPT_MESSAGES: usize = 128;
 
 /// Posting never waits, so each kind of poster has its own way of bounding [`Mailbox::bytes`].
 pub(super) struct Mailbox<T> {
@@ -29,8 +29,8 @@ impl<T> Mailbox<T> {
     /// Adds a message, and wakes whoever waits in [`Self::filled`].
     pub fn post(&self, message: T, bytes: usize) {
         let mut contents = self.contents.lock();
-        contents.messages.push_back((message, bytes + OVERHEAD_BYTES));
-        contents.bytes += bytes + OVERHEAD_BYTES;
+        contents.messages.push_back((message, Self::bytes_for(bytes)));
+        contents.bytes += Self::bytes_for(bytes);
         drop(contents);
         self.notify.notify_one();
     }
@@ -39,8 +39,9 @@ impl<T> Mailbox<T> {
         self.contents.lock().bytes
     }
 
-    pub fn fills_a_frame(&self) -> bool {
-        self.bytes() >= FRAME_BYTES
+    /// What a message that is posted with `bytes` counts for.
+    pub fn bytes_for(bytes: usize) -> usize {
+        bytes + size_of::<(T, usize)>()
     }
 
     /// Returns once there is a message.
@@ -55,8 +56,8 @@ impl<T> Mailbox<T> {
         }
     }
 
-    /// The oldest messages, as many as make a frame, if there are any.
-    pub fn take_frame(&self) -> Option<Vec<T>> {
+    /// The oldest messages, as many as make a frame, if there are any, and the bytes that they counted for.
+    pub fn take_frame(&self) -> Option<(Vec<T>, usize)> {
         let mut contents = self.contents.lock();
         let (mut frame, mut taken) = (Vec::new(), 0);
         while let Some((message, bytes)) = contents.messages.pop_front_if(|_| taken < FRAME_BYTES) {
@@ -64,6 +65,9 @@ impl<T> Mailbox<T> {
             taken += bytes;
         }
         contents.bytes -= taken;
-        (taken > 0).then_some(frame)
+        if contents.messages.is_empty() {
+            contents.messages.shrink_to(KEPT_MESSAGES);
+        }
+        (taken > 0).then_some((frame, taken))
     }
 }

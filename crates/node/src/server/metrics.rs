@@ -44,6 +44,7 @@ pub(super) struct ServerMetrics {
     pub peers: LinkCounters,
     pub frame_seconds: Histogram,
     pub sync_seconds: Histogram,
+    connections_refused: AtomicU64,
     has_caught_up: AtomicBool,
     is_leaving: AtomicBool,
 }
@@ -64,6 +65,7 @@ impl Default for ServerMetrics {
             peers,
             frame_seconds: durations(),
             sync_seconds: durations(),
+            connections_refused: 0.into(),
             has_caught_up,
             is_leaving,
         }
@@ -75,6 +77,12 @@ impl ServerMetrics {
     /// shard anywhere is short of a copy. After that, another's failure does not make it unready.
     pub fn note_map(&self, map: &ClusterMap, me: Member) {
         self.has_caught_up.fetch_or(map.is_running(me) && map.is_redundant(), Relaxed);
+    }
+
+    pub fn count_refused_connection(&self) {
+        if self.connections_refused.fetch_add(1, Relaxed).is_power_of_two() {
+            tracing::error!("refusing workers, since the memory budget allows no more connections");
+        }
     }
 
     pub fn note_leaving(&self) {
@@ -103,6 +111,9 @@ impl Observable for Server {
         page.gauge("embank_disk_free_bytes", "What is left on the disk.", usage.disk_free_bytes)?;
         page.gauge("embank_full", "1 while writes are refused for lack of room.", usage.full)?;
         page.gauge("embank_worker_connections", "Workers connected.", self.workers.count())?;
+        let refused = metrics.connections_refused.load(Relaxed);
+        page.counter("embank_refused_connections", "Workers turned away for lack of memory.", refused)?;
+        page.gauge("embank_buffer_bytes", "Requests and replies in transit.", self.buffers.bytes())?;
         page.single("embank_frame_seconds", "Handling one frame of a worker's.", &metrics.frame_seconds)?;
         page.single(
             "embank_sync_seconds",

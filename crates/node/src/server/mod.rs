@@ -12,6 +12,7 @@
 //! that took it off the socket. The control thread takes none of those locks and never waits for a
 //! disk: a server that is merely busy is not taken for dead.
 
+mod buffers;
 mod capacity;
 mod data_dir;
 mod disk;
@@ -22,6 +23,7 @@ mod map_file;
 mod metrics;
 mod operators;
 mod peers;
+mod replies;
 mod reports;
 mod workers;
 
@@ -41,10 +43,12 @@ use parking_lot::RwLock;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Notify, watch};
 
+use self::buffers::Buffers;
 use self::capacity::Capacity;
 use self::data_dir::DataDir;
 use self::hosted::HostedReplica;
 use self::metrics::ServerMetrics;
+use self::replies::ReplyQueues;
 use crate::listeners::{Addresses, Listeners};
 use crate::messages::{Identity, Join, Joined};
 use crate::{RunState, RunStateReceiver, http, run_state_reaches};
@@ -94,7 +98,8 @@ struct Server {
     opened: Notify,
     /// Notified when a replica has something new to tell the coordinators.
     report_due: Notify,
-    workers: workers::Mailboxes,
+    buffers: Arc<Buffers>,
+    workers: ReplyQueues,
     transfers: Arc<TransferService>,
     capacity: Capacity,
     metrics: ServerMetrics,
@@ -142,6 +147,7 @@ pub async fn run(
     let (memory_budget, threads) = (settings.memory_budget_bytes, settings.threads);
     tracing::info!(server = identity.server.0, address, machine, metrics, memory_budget, threads, "serving");
 
+    let buffers = Arc::new(Buffers::new(settings.memory_budget_bytes));
     let server = Arc::new(Server {
         identity,
         member: Member { server: identity.server, incarnation },
@@ -155,7 +161,8 @@ pub async fn run(
         replicas: RwLock::default(),
         opened: Notify::new(),
         report_due: Notify::new(),
-        workers: workers::Mailboxes::default(),
+        workers: ReplyQueues::new(buffers.clone()),
+        buffers,
         transfers: TransferService::start(settings.checkpoint_roots)?,
         metrics: ServerMetrics::default(),
     });

@@ -106,7 +106,7 @@ async fn send_until_broken(
     let mut link = dial(address, &server.security).await?;
     link.sender.queue(hello)?;
     loop {
-        while let Some(frame) = messages.take_frame() {
+        while let Some((frame, _)) = messages.take_frame() {
             link.sender.queue(&frame)?;
             drop(frame);
             server.metrics.peers.count_sent(link.sender.queued_bytes());

@@ -155,3 +155,17 @@ fn a_snapshot_fails_rather_than_mix_states() {
     logged.change_catalog(|catalog| catalog.tables.clear());
     assert_eq!(logged.shard.next_rows(&snapshot), Err(SnapshotError::Dropped));
 }
+
+#[test]
+fn many_snapshots_together_hold_no_more_than_a_few_may() {
+    let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
+    let writer = logged.open(TABLE);
+    let touch = |sequence, rows| {
+        push(TABLE, writer, sequence, &Vec::from_iter((0..rows).map(|id| (id, u64::MAX, 1.0))))
+    };
+    logged.apply(touch(1, 100_000));
+    let snapshots: Vec<_> =
+        (0..20).map(|_| logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap()).collect();
+    logged.apply(touch(2, 10_000));
+    assert!((2.0..=3.0).contains(&snapshots.iter().map(Snapshot::backlog).sum::<f32>()));
+}

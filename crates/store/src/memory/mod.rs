@@ -219,11 +219,12 @@ mod tests {
     }
 
     #[test]
-    fn a_row_of_64_floats_and_one_accumulator_never_costs_over_320_bytes() {
+    fn a_row_of_64_floats_and_one_accumulator_never_costs_over_320_bytes_besides_the_chunks_that_wait() {
         let mut store = RowStore::new(65, 0);
         for batch in 0..300 {
             insert_all(&mut store, &(batch * 1000..(batch + 1) * 1000).map(RowId).collect::<Vec<_>>());
-            assert!(store.bytes() <= 320 * u64::from(store.count()));
+            let rows_bytes = 320 * u64::from(store.count());
+            assert!(store.bytes() <= rows_bytes + (rows_bytes / 2).min(5 * pages::CHUNK_BYTES as u64));
         }
     }
 }

@@ -39,27 +39,34 @@ enum Pages {
 #[derive(Default)]
 pub(super) struct ChunkAllocator {
     ahead: VecDeque<JoinHandle<MmapMut>>,
-    has_begun: bool,
+    is_last_touched: bool,
 }
 
 impl ChunkAllocator {
-    /// The first two chunks are not touched beforehand, so a small table pays only for the pages that it uses.
-    pub fn next(&mut self) -> MmapMut {
+    /// The next chunk of a slab that has so many `chunks`.
+    ///
+    /// Those that are made ready ahead add at most a quarter to the slab. So a small table pays only for the
+    /// pages that it uses, and a hundred small tables take no more than one large one.
+    pub fn next(&mut self, chunks: usize) -> MmapMut {
         // The lead grows while chunks are needed before they are ready, and shrinks back to one otherwise.
         let is_late = self.ahead.front().is_some_and(|next| !next.is_finished());
         let lead = if is_late { self.ahead.len() + 2 } else { self.ahead.len().saturating_sub(1) };
         let next = self.ahead.pop_front();
-        if std::mem::replace(&mut self.has_begun, true) {
-            for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD) {
-                // Mapped here, one after the other, so that the kernel can merge the mappings.
-                let pages = choose();
-                let chunk = map(pages);
-                self.ahead.extend(
-                    std::thread::Builder::new().name("touch-pages".into()).spawn(move || touch(chunk, pages)),
-                );
-            }
+        for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD).min(chunks / 4) {
+            // Mapped here, one after the other, so that the kernel can merge the mappings.
+            let pages = choose();
+            let chunk = map(pages);
+            self.ahead.extend(
+                std::thread::Builder::new().name("touch-pages".into()).spawn(move || touch(chunk, pages)),
+            );
         }
+        self.is_last_touched = next.is_some();
         next.and_then(|next| next.join().ok()).unwrap_or_else(|| map(Pages::Small))
+    }
+
+    /// The memory that holds no slots yet but is taken already, if the last chunk has `unused_bytes`.
+    pub fn spare_bytes(&self, unused_bytes: usize) -> usize {
+        self.ahead.len() * CHUNK_BYTES + if self.is_last_touched { unused_bytes } else { 0 }
     }
 }
 

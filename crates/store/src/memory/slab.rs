@@ -29,7 +29,7 @@ impl Slab {
         let slot = self.len;
         self.len = slot.checked_add(1).expect("a slab holds fewer than 2^32 slots");
         if slot.is_multiple_of(self.slots_a_chunk) {
-            self.chunks.push(self.allocator.next());
+            self.chunks.push(self.allocator.next(self.chunks.len()));
         }
         slot
     }
@@ -46,9 +46,11 @@ impl Slab {
         &mut self.chunks[chunk][offset..offset + self.slot_bytes]
     }
 
-    /// The memory in use, leaving out the few chunks that wait for slots.
+    /// The memory taken, with the chunks that wait for slots.
     pub fn bytes(&self) -> u64 {
-        u64::from(self.len) * self.slot_bytes as u64
+        let unused_slots = self.chunks.len() * self.slots_a_chunk as usize - self.len as usize;
+        (self.len as usize * self.slot_bytes + self.allocator.spare_bytes(unused_slots * self.slot_bytes))
+            as u64
     }
 
     #[inline(always)]

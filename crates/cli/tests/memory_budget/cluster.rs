@@ -1,0 +1,167 @@
+//! Real processes with a small memory budget, and a caller that speaks the workers' protocol by hand.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use embank_link::{Link, Security};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec, Version};
+use embank_wire::control::{Answer, Call};
+use embank_wire::{
+    Push, PushedRow, PushedRowsBuilder, Read, Reply, ReplyBody, Request, RequestBody, RequestId, Role,
+    Routes, Sequence, Staleness, TableInfo, Target, WantedRowsBuilder, WriterId,
+};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+pub const MIB: u64 = 1 << 20;
+
+/// A coordinator, and two servers that hold the only shard.
+pub struct Cluster {
+    pub address: String,
+    /// The coordinator comes first.
+    processes: Vec<Child>,
+    server_addresses: Vec<String>,
+    folder: TempDir,
+}
+
+impl Cluster {
+    /// Each server's `--memory` is given in MiB.
+    pub fn start(budgets: [u64; 2]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut cluster =
+            Self { address: String::new(), processes: Vec::new(), server_addresses: Vec::new(), folder };
+        // A slow machine must not turn these tests into tests of failover.
+        cluster.address = cluster.spawn("coordinator --servers 2 --shards 1 --failure-timeout 10");
+        for budget in budgets {
+            let args = format!("server --coordinator {} --threads 2 --memory {budget}MiB", cluster.address);
+            let address = cluster.spawn(&args);
+            cluster.server_addresses.push(address);
+        }
+        cluster
+    }
+
+    /// The most memory that the coordinator has had, and the most that either server has.
+    pub fn peak_mib(&self) -> (u64, u64) {
+        let peak = |process: &Child| {
+            let status = format!("/proc/{}/status", process.id());
+            embank_node::host::kilobytes_in(&status, "VmHWM:").expect("the process is alive") / MIB
+        };
+        (peak(&self.processes[0]), peak(&self.processes[1]).max(peak(&self.processes[2])))
+    }
+
+    /// Opens a table, and waits for its shard to have a primary.
+    pub async fn table(&self, name: &str, dim: usize, optimizer: Optimizer) -> Table {
+        let mut link = connect(&self.address).await;
+        let spec = TableSpec { dim, optimizer, init: Init::Zeros };
+        loop {
+            let call = Call::OpenTable { name: name.into(), spec, staleness: Staleness::default() };
+            link.sender.send(&call).await.unwrap();
+            match link.receiver.receive().await.unwrap() {
+                Answer::Table(info, routes) if routes.address(ShardId(0)).is_some() => {
+                    return Table { info: *info, routes };
+                }
+                _ => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
+
+    pub fn pause_backup(&self, table: &Table) {
+        let backup = self.server_addresses.iter().position(|address| address != table.primary()).unwrap();
+        kill_process(Pid::from_child(&self.processes[1 + backup]), Signal::STOP).unwrap();
+    }
+
+    fn spawn(&mut self, args: &str) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_embank"));
+        command.args(args.split(' ')).args(["--until-stdin-closes", "--data"]);
+        command.arg(self.folder.path().join(self.processes.len().to_string()));
+        self.processes.push(
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap(),
+        );
+        let stdout = self.processes.last_mut().unwrap().stdout.take().unwrap();
+        BufReader::new(stdout).lines().next().unwrap().unwrap().replace("ready ", "")
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for process in &mut self.processes {
+            let _ = (process.kill(), process.wait());
+        }
+    }
+}
+
+pub async fn connect(address: &str) -> Link {
+    embank_link::connect(address, &Security::default(), Role::Worker).await.unwrap()
+}
+
+/// Sends `requests` in one frame, and returns as many replies.
+pub async fn exchange(link: &mut Link, requests: &[Request]) -> Vec<ReplyBody> {
+    link.sender.send(requests).await.unwrap();
+    let mut replies = Vec::new();
+    while replies.len() < requests.len() {
+        replies.extend(link.receiver.receive::<Vec<Reply>>().await.unwrap().into_iter().map(|it| it.body));
+    }
+    replies
+}
+
+pub struct Table {
+    info: TableInfo,
+    routes: Routes,
+}
+
+impl Table {
+    pub fn primary(&self) -> &str {
+        self.routes.address(ShardId(0)).unwrap()
+    }
+
+    pub fn request(&self, body: RequestBody) -> Request {
+        let target = Target { shard: ShardId(0), table: self.info.id, handle: 0 };
+        Request { target, cluster: self.routes.cluster, history: self.routes.history, body }
+    }
+
+    pub async fn open_writer(&self, link: &mut Link) -> WriterId {
+        loop {
+            match exchange(link, &[self.request(RequestBody::Open(RequestId(0)))]).await[0] {
+                ReplyBody::Opened { writer, .. } => return writer,
+                _ => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
+
+    pub fn push(
+        &self,
+        writer: WriterId,
+        sequence: u64,
+        format: Format,
+        ids: std::ops::Range<u64>,
+    ) -> Request {
+        let dim = self.info.spec.dim;
+        let (mut rows, gradient) = (PushedRowsBuilder::new(format, dim, 0), vec![1.0; dim]);
+        for id in ids.map(RowId) {
+            rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &gradient, 0);
+        }
+        self.request(RequestBody::Push(Push {
+            writer,
+            sequence: Sequence(sequence),
+            lr: 0.1,
+            rows: rows.finish(),
+        }))
+    }
+
+    /// A read of row 0, `times` over, that waits for a writer's push number `after`.
+    pub fn read(&self, times: usize, writer: WriterId, after: u64) -> Request {
+        let mut rows = WantedRowsBuilder::new(times);
+        (0..times).for_each(|_| rows.add(RowId(0), None));
+        self.request(RequestBody::Read(Read {
+            id: RequestId(0),
+            revision: self.info.revision,
+            writer: Some(writer),
+            after: Sequence(after),
+            cursor: None,
+            confirm: false,
+            rows: rows.finish(Format::F32),
+        }))
+    }
+}

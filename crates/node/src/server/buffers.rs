@@ -1,0 +1,106 @@
+//! The memory that requests and replies take on their way through a server, bounded for all callers together.
+//!
+//! A large frame is read only once the pool for requests has room for it, and a large read is answered only
+//! while the pool for replies has room. Small ones never wait, so each connection may hold a little by itself,
+//! and the number of connections is bounded too. A caller that stalls while a pool is full is disconnected,
+//! which costs it only a retry.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ::bytes::Bytes;
+use embank_link::{Error, Receiver, Sender};
+use embank_wire::frame::MAX_BODY_BYTES;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+/// Each pool has this fraction of the memory budget, and at least enough for the largest frame.
+const POOL_SHARE: u64 = 16;
+/// What a connection may hold in each direction without asking a pool.
+pub(super) const SMALL_BYTES: usize = 64 << 10;
+/// About the most that a connection takes outside the pools.
+const CONNECTION_BYTES: u64 = 256 << 10;
+/// However small its budget, a server takes a job of a thousand workers, each of which is reconnecting.
+const MIN_CONNECTIONS: usize = 2048;
+/// How long a caller may move no bytes at all while a pool is full.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Buffers {
+    pub pool_bytes: usize,
+    pub max_connections: usize,
+    /// One permit for each byte.
+    requests: Semaphore,
+    reply_bytes: AtomicUsize,
+}
+
+/// A frame's body, which takes up room in the pool until this is dropped.
+pub(super) struct Frame<'a> {
+    pub body: Bytes,
+    _room: Option<SemaphorePermit<'a>>,
+}
+
+impl Buffers {
+    pub fn new(memory_budget_bytes: u64) -> Self {
+        let share = memory_budget_bytes / POOL_SHARE;
+        let pool_bytes = (share as usize).max(MAX_BODY_BYTES);
+        let max_connections = ((share / CONNECTION_BYTES) as usize).max(MIN_CONNECTIONS);
+        Self { pool_bytes, max_connections, requests: Semaphore::new(pool_bytes), reply_bytes: 0.into() }
+    }
+
+    /// Reads the next frame, of at most `limit` bytes. Large frames take turns, in order of arrival.
+    pub async fn receive(&self, receiver: &mut Receiver, limit: usize) -> Result<Frame<'_>, Error> {
+        let bytes = receiver.next_body_bytes(limit).await?;
+        if bytes <= SMALL_BYTES {
+            return Ok(Frame { body: receiver.receive_body(limit).await?, _room: None });
+        }
+        let room = self.requests.acquire_many(bytes as u32).await.expect("the pool is never closed");
+        loop {
+            let before = receiver.bytes_received();
+            match timeout(STALL_TIMEOUT, receiver.receive_body(limit)).await {
+                Ok(body) => {
+                    receiver.release_buffer();
+                    return Ok(Frame { body: body?, _room: Some(room) });
+                }
+                Err(_) => self.check_stall(receiver.bytes_received() == before)?,
+            }
+        }
+    }
+
+    /// Writes what is queued, unless the caller stops reading while a pool is full.
+    pub async fn flush(&self, sender: &mut Sender) -> Result<(), Error> {
+        loop {
+            let before = sender.queued_bytes();
+            match timeout(STALL_TIMEOUT, sender.flush()).await {
+                Ok(flushed) => return flushed,
+                Err(_) => self.check_stall(sender.queued_bytes() == before)?,
+            }
+        }
+    }
+
+    pub fn has_room_for_replies(&self) -> bool {
+        self.reply_bytes.load(Relaxed) < self.pool_bytes
+    }
+
+    pub fn add_replies(&self, bytes: usize) {
+        self.reply_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn remove_replies(&self, bytes: usize) {
+        self.reply_bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    /// What both pools hold.
+    pub fn bytes(&self) -> usize {
+        self.pool_bytes - self.requests.available_permits() + self.reply_bytes.load(Relaxed)
+    }
+
+    fn check_stall(&self, has_stalled: bool) -> Result<(), Error> {
+        // A frame that waits for room takes all that is left meanwhile.
+        if has_stalled && (self.requests.available_permits() == 0 || !self.has_room_for_replies()) {
+            tracing::warn!("disconnected a caller that had stalled while the server's buffers were full");
+            return Err(Error::Closed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,32 @@
+//! The memory that logged writes may still come to, so that no write is logged whose rows would not fit.
+//!
+//! An entry that is in the log has to be applied, on both holders. So the primary counts each write at its
+//! largest from when it is logged until both have applied it, and their memory shows what it really took.
+
+use std::collections::VecDeque;
+
+use embank_wire::LogIndex;
+
+#[derive(Default)]
+pub(crate) struct PendingGrowth {
+    entries: VecDeque<(LogIndex, u64)>,
+    bytes: u64,
+}
+
+impl PendingGrowth {
+    pub fn add(&mut self, index: LogIndex, bytes: u64) {
+        self.entries.push_back((index, bytes));
+        self.bytes += bytes;
+    }
+
+    pub fn forget_through(&mut self, applied: LogIndex) {
+        while let Some((_, bytes)) = self.entries.pop_front_if(|(index, _)| *index <= applied) {
+            self.bytes -= bytes;
+        }
+    }
+
+    /// Whether a write of `bytes` has to wait until earlier ones show how much of `spare_bytes` they leave.
+    pub fn delays(&self, bytes: u64, spare_bytes: u64) -> bool {
+        bytes > 0 && self.bytes > 0 && self.bytes + bytes > spare_bytes
+    }
+}
