@@ -15,7 +15,6 @@ from runner import bench, save
 SERVERS = 8
 CLUSTER = f"--servers {SERVERS} --shards {SERVERS} --data /dev/shm"
 HOT_ROWS = 10_000
-FLUSH_INTERVAL = 36
 
 
 def mark(name, value, *, at_most=None, above=None):
@@ -56,15 +55,26 @@ def storm(workers):
 def flushes(workers):
     """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
     common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += f" --barrier --per-step --cache-bytes 2MiB --flush-interval {FLUSH_INTERVAL}"
+    common += " --barrier --per-step --cache-bytes 2MiB"
     common += " --steps 220 --warmup 70 --step-ms 110"
 
+    flush_interval = 36.0
+
+    def run(flags, planted):
+        """A run in which flush_interval first runs out after step 70, by when the caches are full."""
+        nonlocal flush_interval
+        for _ in range(3):
+            report = bench(f"{common} --flush-interval {flush_interval:.1f} {flags}", planted=planted)
+            warmup, measured = report["warmup_s"], report["seconds"]
+            if warmup < flush_interval * 0.85 < warmup + measured:
+                return report
+            # The run shows nothing, whatever its figures are. Fit the interval to this machine's speed.
+            flush_interval = (warmup + measured / 3) / 0.85
+            print(f"the warm-up took {warmup:.0f} s: trying a flush interval of {flush_interval:.0f} s")
+        sys.exit("this machine's speed varies too much from run to run")
+
     def peak(figure, flags="", planted=None):
-        # The caches are full by step 70, and flush_interval first runs out after that.
-        report = bench(f"{common} {flags}", planted=planted)
-        assert report["warmup_s"] < FLUSH_INTERVAL * 0.85 < report["warmup_s"] + report["seconds"], report[
-            "warmup_s"
-        ]
+        report = run(flags, planted)
         rows = np.array([step[figure] for step in report["rows_by_step"][70:]])
         return (rows.max(axis=0) / np.median(rows, axis=0)).max()
 
