@@ -20,18 +20,19 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 9. [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 10. [server](server.md): the server's threads, and what a row and a frame cost it.
 11. [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
+12. [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 
 **Using it and running it**
 
-12. [pytorch](pytorch.md): making a remote table behave like a parameter.
-13. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
-14. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
-15. [security](security.md): TLS, tokens and strangers.
-16. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+13. [pytorch](pytorch.md): making a remote table behave like a parameter.
+14. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
+15. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
+16. [security](security.md): TLS, tokens and strangers.
+17. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**
 
-17. [benchmark](benchmark.md): how to count, and what fooled us.
-18. [baseline](baseline.md): the first whole run, which later speed is held against.
-19. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
-20. [audit](audit.md): refuting the promises from outside, and what that found.
+18. [benchmark](benchmark.md): how to count, and what fooled us.
+19. [baseline](baseline.md): the first whole run, which later speed is held against.
+20. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+21. [audit](audit.md): refuting the promises from outside, and what that found.
