@@ -29,6 +29,7 @@ from embank._config import (
     Zeros,
 )
 from embank._errors import (
+    CheckpointLocked,
     CheckpointNotFound,
     ClusterReplaced,
     Conflict,
@@ -61,6 +62,7 @@ __all__ = [
     "Batch",
     "CacheConfig",
     "Checkpoint",
+    "CheckpointLocked",
     "CheckpointNotFound",
     "Client",
     "ClusterReplaced",

@@ -100,6 +100,15 @@ class CheckpointNotFound(Refused):
     """The number that was asked for, or `None` for the latest."""
 
 
+class CheckpointLocked(Refused):
+    """Another process is adding a checkpoint to this URL, or pruning it. Try again once it has finished."""
+
+    url: str
+    """The URL."""
+    holder: str
+    """That process's host and id, and a random number."""
+
+
 class FileError(Refused):
     """A file of a checkpoint or an export cannot be read or written."""
 

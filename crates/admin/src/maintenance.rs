@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embank_checkpoint::Location;
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS};
 use embank_checkpoint::row_file;
+use embank_checkpoint::{Location, WriteLock};
 use embank_shard::RowBlock;
 use embank_wire::transfer::RowFile;
 
@@ -47,10 +47,18 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
 /// Removes all but the latest `keep` checkpoints, and the files that only they needed.
 ///
 /// Manifests go first, so a prune that is cut short leaves no checkpoint without its files.
-pub fn prune(location: &Location, keep: usize) -> Result<PruneSummary> {
+pub fn prune(location: &Location, keep: usize, interrupted: fn() -> bool) -> Result<PruneSummary> {
     if keep == 0 {
         return Err(Error::Invalid("keep must be at least 1".into()));
     }
+    if location.list("")?.is_empty() && location.list(ROWS)?.is_empty() {
+        // Taking the lock would create a folder whose name may be a typing mistake.
+        return Ok(PruneSummary::default());
+    }
+    location.with_write_lock(interrupted, |lock| remove_old(location, lock, keep))
+}
+
+fn remove_old(location: &Location, lock: &WriteLock<'_>, keep: usize) -> Result<PruneSummary> {
     // Listed before the manifests, so that no file is judged without the manifest that names it.
     let files = location.list(ROWS)?;
     let mut old = list(location)?;
@@ -65,6 +73,7 @@ pub fn prune(location: &Location, keep: usize) -> Result<PruneSummary> {
     let released: BTreeSet<_> =
         old.iter().flat_map(|(_, old)| old).flat_map(Checkpoint::files).map(|file| &file.name).collect();
 
+    lock.renew()?;
     let mut pruned = PruneSummary::default();
     for &(id, _) in &old {
         location.remove(&manifest::name(id))?;

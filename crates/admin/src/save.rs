@@ -2,9 +2,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use embank_checkpoint::Location;
 use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable};
 use embank_checkpoint::row_file::{self, OnProgress};
+use embank_checkpoint::{Location, WriteLock};
 use embank_rows::ShardId;
 use embank_wire::transfer::{SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, LogIndex, TableInfo};
@@ -30,15 +30,28 @@ impl Transfers {
     /// Each shard's rows are those of one log position, at or after all that it had acknowledged when this
     /// call began. If the location's latest checkpoint is of this cluster and history, only changed rows are written.
     pub fn checkpoint(&self, location: &Location, options: SaveOptions) -> Result<Checkpoint> {
-        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let is_direct = !options.relay && self.is_direct(location)?;
+        location
+            .with_write_lock(self.pool.interrupted, |lock| self.save(location, lock, is_direct, options.full))
+    }
+
+    fn save(
+        &self,
+        location: &Location,
+        lock: &WriteLock<'_>,
+        is_direct: bool,
+        full: bool,
+    ) -> Result<Checkpoint> {
+        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let mut catalog = self.catalog()?;
         catalog.tables.retain(|table| !table.loading);
-        let base = self.find_base(location, &catalog)?.filter(|_| !options.full);
+        let base = self.find_base(location, &catalog)?.filter(|_| !full);
         let prefix = format!("{ROWS}/{created}-{:08x}-", rand::random::<u32>());
         let save = Save { transfers: self, location, catalog, base, prefix, is_direct };
 
         let written = save.write_rows(created);
+        // A lost lock comes first, since it explains any file that has gone missing.
+        let written = lock.renew().and(written);
         // Files of attempts that failed are of no use. Any that cannot be removed now go in a later prune.
         for file in
             location.list(ROWS).unwrap_or_default().iter().filter(|file| file.name.starts_with(&save.prefix))

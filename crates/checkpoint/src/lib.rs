@@ -6,6 +6,7 @@
 
 pub mod export_index;
 mod location;
+mod lock;
 pub mod manifest;
 pub mod row_file;
 pub mod safetensors;
@@ -13,5 +14,6 @@ mod service;
 
 use embank_wire::{Error, Result};
 pub use location::{CheckpointRoots, FileInfo, Location, Upload};
+pub use lock::WriteLock;
 pub use manifest::Checkpoint;
 pub use service::{PrimaryReplica, TransferService};

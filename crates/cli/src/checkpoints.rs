@@ -69,7 +69,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             (text, json!(checkpoint.summary()))
         }
         Action::Prune { url, keep } => {
-            let pruned = embank_admin::prune(&Location::open(&url)?, keep)?;
+            let pruned = embank_admin::prune(&Location::open(&url)?, keep, || false)?;
             (
                 format!("removed checkpoints {:?}, and {}", pruned.checkpoints, bytes::show(pruned.bytes)),
                 json!(pruned),

@@ -117,5 +117,5 @@ pub(crate) fn verify_checkpoint(
 
 #[pyfunction]
 pub(crate) fn prune_checkpoints(py: Python<'_>, url: &str, keep: usize) -> PyResult<Vec<u64>> {
-    detached(py, || Ok(embank_admin::prune(&Location::open(url)?, keep)?.checkpoints))
+    detached(py, || Ok(embank_admin::prune(&Location::open(url)?, keep, interrupted)?.checkpoints))
 }

@@ -85,6 +85,10 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
             attributes.set_item("url", url)?;
             attributes.set_item("checkpoint", checkpoint).map(|()| "CheckpointNotFound")
         }
+        Cause::CheckpointLocked { url, holder } => {
+            attributes.set_item("url", url)?;
+            attributes.set_item("holder", holder).map(|()| "CheckpointLocked")
+        }
         Cause::File { path, fault, .. } => attributes.set_item("path", path).map(|()| match fault {
             FileFault::Missing => "FileMissing",
             FileFault::Damaged => "FileDamaged",

@@ -79,6 +79,8 @@ pub enum Cause {
         .checkpoint.map(|id| format!("{id} ")).unwrap_or_default(),
         .latest.map(|id| format!("; the latest is {id}")).unwrap_or_default())]
     CheckpointNotFound { url: String, checkpoint: Option<u64>, latest: Option<u64> },
+    #[error("another process is writing or pruning checkpoints in {url} (its host and process id: {holder})")]
+    CheckpointLocked { url: String, holder: String },
     /// `detail` is a whole sentence that names the path.
     #[error("{detail}")]
     File { path: String, fault: FileFault, detail: String },

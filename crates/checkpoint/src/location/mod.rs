@@ -95,6 +95,13 @@ impl Location {
         self.attempt("read", name, |backend| backend.size(name))
     }
 
+    pub(crate) fn exists(&self, name: &str) -> Result<bool> {
+        self.attempt("read", name, |backend| match backend.size(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true),
+        })
+    }
+
     /// Reads `range` of a file, all of which must exist.
     pub fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {

@@ -1,0 +1,158 @@
+//! One writer at a time for a checkpoint URL, in a folder or on S3.
+//!
+//! The lock is a lease made of empty files called `lock-HOLDER.COUNT`. A contender adds its own file and then
+//! lists them, so of two that race at least one sees the other. The holder adds a file every second. One that
+//! has stopped doing so is taken for dead and its files are removed, which is also how it finds out if it was not.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use embank_wire::Cause;
+use parking_lot::Mutex;
+
+use crate::location::{FileInfo, Location};
+use crate::{Error, Result};
+
+const PREFIX: &str = "lock-";
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+const EXPIRY: Duration = Duration::from_secs(15);
+
+/// The right to add checkpoints to a location and to remove them.
+pub struct WriteLock<'a> {
+    location: &'a Location,
+    /// The host, the process id and a random number.
+    holder: String,
+    renewals: Mutex<u64>,
+}
+
+impl Location {
+    /// Runs `write` under the lock. It fails if another writer is at work, and waits out one that has died.
+    pub fn with_write_lock<T>(
+        &self,
+        interrupted: fn() -> bool,
+        write: impl FnOnce(&WriteLock<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let lock = &WriteLock::acquire(self, interrupted)?;
+        std::thread::scope(|scope| {
+            let (_until_done, done) = channel::<()>();
+            scope.spawn(move || {
+                while done.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    // A failure that lasts is met again when `write` renews.
+                    let _ = lock.renew();
+                }
+            });
+            write(lock)
+        })
+    }
+}
+
+impl<'a> WriteLock<'a> {
+    /// Fails if the lock has been lost. Call it before each step that another writer could be harmed by.
+    pub fn renew(&self) -> Result<()> {
+        let mut renewals = self.renewals.lock();
+        self.location.publish(&self.file(*renewals + 1), Bytes::new())?;
+        if !self.location.exists(&self.file(*renewals))? {
+            let _ = self.location.remove(&self.file(*renewals + 1));
+            let why = format!("this process stalled, and another has taken its lock on {}", self.location);
+            return Err(Cause::Conflict(why).into());
+        }
+        *renewals += 1;
+        // The last two stay, because a folder's listing may miss a file that is added while it runs.
+        renewals.checked_sub(2).map_or(Ok(()), |old| self.location.remove(&self.file(old)))
+    }
+
+    fn acquire(location: &'a Location, interrupted: fn() -> bool) -> Result<Self> {
+        // For each other holder, its newest file and since when that has been its newest.
+        let mut watched = BTreeMap::<String, (u64, Instant)>::new();
+        loop {
+            let lock = Self { location, holder: new_holder(), renewals: Mutex::new(0) };
+            location.publish(&lock.file(0), Bytes::new())?;
+            let mut holders = list_holders(location)?;
+            let ours = holders.remove(&lock.holder);
+            let now = ours.as_ref().and_then(|files| files.values().next()).map(|file| file.modified);
+            if holders.is_empty() && now.is_some() {
+                return Ok(lock);
+            }
+            drop(lock);
+            for (holder, files) in holders {
+                let (&count, newest) = files.last_key_value().expect("a holder is known by its files");
+                let (first_count, since) = *watched.entry(holder.clone()).or_insert((count, Instant::now()));
+                if count > first_count {
+                    return Err(Cause::CheckpointLocked { url: location.to_string(), holder }.into());
+                }
+                // Both times are the store's, so no two clocks are compared.
+                let age = now.and_then(|now| now.duration_since(newest.modified).ok()).unwrap_or_default();
+                if age.max(since.elapsed()) > EXPIRY {
+                    files.values().try_for_each(|file| location.remove(&file.name))?;
+                }
+            }
+            if interrupted() {
+                return Err(Error::Interrupted);
+            }
+            std::thread::sleep(RENEWAL_INTERVAL.mul_f64(rand::random_range(0.05..0.4)));
+        }
+    }
+
+    fn file(&self, count: u64) -> String {
+        format!("{PREFIX}{}.{count}", self.holder)
+    }
+}
+
+impl Drop for WriteLock<'_> {
+    fn drop(&mut self) {
+        let last = *self.renewals.get_mut();
+        // Whatever cannot be removed expires.
+        for count in last.saturating_sub(1)..=last + 1 {
+            let _ = self.location.remove(&self.file(count));
+        }
+    }
+}
+
+fn new_holder() -> String {
+    let host =
+        rustix::system::uname().nodename().to_string_lossy().replace(|c: char| !c.is_alphanumeric(), "-");
+    format!("{host}-{}-{:08x}", std::process::id(), rand::random::<u32>())
+}
+
+/// Each holder's files, by count.
+fn list_holders(location: &Location) -> Result<BTreeMap<String, BTreeMap<u64, FileInfo>>> {
+    let mut holders = BTreeMap::<String, BTreeMap<u64, FileInfo>>::new();
+    for file in location.list("")? {
+        if let Some((holder, count)) = file.name.strip_prefix(PREFIX).and_then(|rest| rest.split_once('.'))
+            && let Ok(count) = count.parse()
+            && file.bytes == 0
+        {
+            holders.entry(holder.into()).or_default().insert(count, file);
+        }
+    }
+    Ok(holders)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use super::*;
+
+    #[test]
+    fn racing_writers_never_overlap_and_leave_no_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let location = Location::open(folder.path().to_str().unwrap()).unwrap();
+        let is_held = AtomicBool::new(false);
+        let write = |lock: &WriteLock<'_>| {
+            assert!(!is_held.swap(true, SeqCst), "two hold the lock");
+            (0..3).for_each(|_| lock.renew().unwrap());
+            is_held.store(false, SeqCst);
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| while location.with_write_lock(|| false, write).is_err() {});
+            }
+        });
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+}
