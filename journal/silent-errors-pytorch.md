@@ -57,8 +57,10 @@ It is JSON in a `uint8` tensor of fixed size, because safetensors and much users
 that would roll back a shared cluster from a call that everyone takes to be local. A deep copy warns rather than raises, since a teacher or
 a moving average of the dense weights alone is a fair thing to want.
 
-What remains: a worker's token cannot read the counts, so training that touches none of the 36 rows goes unseen with it. And `resume("keep going")`
-refuses a table that was restored and then trained on, because nothing records which checkpoint a table came from.
+What remains: a worker's token cannot read the counts, so training that touches none of the 36 rows goes unseen with it.
+
+We first let `resume("keep going")` refuse a table that had been rolled back and then trained on, guessing that nobody mixes the two.
+The twin test did so on two of its first seeds. Rolling back now notes the tables' new ids beside the save.
 
 ## Siblings that the search found
 

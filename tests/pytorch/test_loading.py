@@ -181,6 +181,7 @@ def test_keeping_going_needs_the_saved_rows_or_their_successors(model, other_clu
     for tables in "roll back", "keep going":
         resume(tmp_path, {"model": other}, tables=tables)
         assert outputs(other) == expected
+    assert resume(tmp_path, {"model": train(other)}, tables="keep going") == {}
 
 
 def test_rolling_back_refuses_a_table_that_the_save_lacks(client, model, tmp_path):

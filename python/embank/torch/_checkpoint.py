@@ -2,13 +2,19 @@
 
 A folder holds ``dense.pt``, which names the checkpoint of the tables that belongs with it. That
 file is replaced last and atomically, so a save that fails leaves the one before it in force.
+A restored table gets a new id, so rolling back notes those ids in ``restored.json``, for a later
+``resume`` that keeps going from them.
 """
 
 from __future__ import annotations
 
 import io
+import json
 import os
+import uuid
 from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -24,6 +30,7 @@ from embank.torch._table_module import TableModule
 T = TypeVar("T")
 
 _DENSE_FILE = "dense.pt"
+_RESTORED_FILE = "restored.json"
 
 
 def save(
@@ -66,6 +73,7 @@ def save(
         saved = {
             "stateful": {key: whole[key] for key in stateful},
             "plain": plain,
+            "id": uuid.uuid4().hex,
             "url": tables_url,
             "checkpoint": checkpoint.id,
             "checkpoint_details": _details(checkpoint),
@@ -121,7 +129,8 @@ def resume(
         return None
     saved = torch.load(io.BytesIO(contents), map_location="cpu", weights_only=True)
 
-    check = _require_in_save if tables == "roll back" else _require_same_or_trained_on
+    restored = _Restored(path.with_name(_RESTORED_FILE), saved["id"])
+    check = _require_in_save if tables == "roll back" else partial(_require_same_or_trained_on, restored)
     is_checked = ranks.is_first and _fingerprint.current_check() is not None
     targets = {key: target for key, target in state.items() if hasattr(target, "load_state_dict")}
     for key in targets:
@@ -140,7 +149,9 @@ def resume(
         for found in list_checkpoints(url):
             if found.id == wanted and _details(found) != saved["checkpoint_details"]:
                 raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after {path} was saved")
-        modules[0].tables[0].client.restore(url, checkpoint=wanted, overwrite=True)
+        client = modules[0].tables[0].client
+        client.restore(url, checkpoint=wanted, overwrite=True)
+        restored.write(_fingerprint.origins(client))
 
     def reopen() -> None:
         for module in modules:
@@ -192,6 +203,23 @@ class _Ranks:
                 raise failure
 
 
+class _Restored:
+    """The origin that each table got when a save was last rolled back to."""
+
+    def __init__(self, path: Path, save_id: str) -> None:
+        self._path, self._save_id = path, save_id
+
+    def write(self, origins: dict[str, list[int]]) -> None:
+        # Without the note, as in a read-only folder, keeping going is refused. That is the safe side.
+        with suppress(OSError):
+            self._path.write_text(json.dumps({self._save_id: origins}))
+
+    def read(self) -> dict[str, list[int]]:
+        with suppress(OSError, ValueError):
+            return dict(json.loads(self._path.read_text()).get(self._save_id, {}))
+        return {}
+
+
 def _own_tables(folder: str | os.PathLike[str]) -> str:
     """Never stored, since a folder may be moved and another run may take its place."""
     return str(Path(folder).absolute() / "tables")
@@ -223,9 +251,10 @@ def _require_in_save(table: Table, saved: Fingerprint) -> None:
         )
 
 
-def _require_same_or_trained_on(table: Table, saved: Fingerprint) -> None:
+def _require_same_or_trained_on(restored: _Restored, table: Table, saved: Fingerprint) -> None:
     now = _fingerprint.take_afresh(table, saved)
-    is_trained_on = saved.origin == now.origin and saved.sample_updates <= now.sample_updates
+    is_related = now.origin in (saved.origin, restored.read().get(saved.name))
+    is_trained_on = is_related and saved.sample_updates <= now.sample_updates
     if not (is_trained_on or _fingerprint.is_same(saved, now)):
         raise RowsMismatch(
             f'the save belongs with {saved}, but the cluster has {now}. Resume with tables="roll back" to '
@@ -236,14 +265,14 @@ def _require_same_or_trained_on(table: Table, saved: Fingerprint) -> None:
 
 def _replace_file(path: Path, contents: dict[str, Any]) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    partial = path.with_suffix(".partial")
-    with partial.open("wb") as file:
+    unfinished = path.with_suffix(".partial")
+    with unfinished.open("wb") as file:
         torch.save(contents, file)
         file.flush()
         os.fsync(file.fileno())
     # A value that resume() would refuse to unpickle must fail now, not after the crash.
-    torch.load(partial, map_location="cpu", weights_only=True, mmap=True)
-    partial.replace(path)
+    torch.load(unfinished, map_location="cpu", weights_only=True, mmap=True)
+    unfinished.replace(path)
     directory = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(directory)

@@ -61,15 +61,19 @@ def take(table: Table, sample: Sequence[int]) -> Fingerprint:
     """Flushes ``table``, and describes it as the servers hold it."""
     table.flush()
     values, versions = table.read(list(sample))
-    status = table.client.status()
-    table_id = next(it["id"] for it in status["tables"] if it["name"] == table.name)
     try:
         counts = list(table.client.table_stats(table.name))
     except embank.Denied:
         counts = None
     digest = hashlib.sha256(values.tobytes() + versions.tobytes()).hexdigest()[:32]
-    origin = [status["cluster"], table_id, status["history"]]
+    origin = origins(table.client)[table.name]
     return Fingerprint(table.name, table.dim, origin, counts, list(sample), int(versions.sum()), digest)
+
+
+def origins(client: embank.Client) -> dict[str, list[int]]:
+    """The ``origin`` of each of the cluster's tables."""
+    status = client.status()
+    return {it["name"]: [status["cluster"], it["id"], status["history"]] for it in status["tables"]}
 
 
 def take_if_readable(table: Table, recent: Batch | None) -> Fingerprint:
