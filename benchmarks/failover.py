@@ -21,7 +21,7 @@ from runner import ROOT, save
 sys.path.append(str(ROOT / "tests"))
 from harness import Cluster, Etcd, embank_command, wait_until
 
-LOAD = "--workload standin --rows 2000000 --fill --no-cache --workers 4 --seconds 16 --warmup 20%"
+LOAD = "--workload standin --rows 2000000 --fill --no-labels --no-cache --workers 4 --seconds 16 --warmup 20%"
 FAULT_AFTER_S = 6
 MARK_MS = 3000
 

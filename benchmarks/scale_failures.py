@@ -29,7 +29,7 @@ def storm(workers):
     """10,000 rows are in every batch of every worker. Do they stay off the wire?"""
 
     def run(workload, workers, flags):
-        return bench(f"--workload {workload} {CLUSTER} --workers {workers} --dim 4 {flags}")
+        return bench(f"--workload {workload} {CLUSTER} --workers {workers} --dim 4 --no-labels {flags}")
 
     def moved(report):
         return (report["rows_pulled"] + report["rows_pushed"]) / report["counters"]["steps"]

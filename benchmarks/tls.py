@@ -14,8 +14,8 @@ from runner import ROOT, bench, figures, load, save, spread
 
 SHARED = "--servers 2 --workers 4 --data /dev/shm --seconds 10 --warmup 30%"
 SETTINGS = {
-    "standin": "--workload standin --rows 2M --fill",
-    "standin, no cache": "--workload standin --rows 2M --fill --no-cache",
+    "standin": "--workload standin --rows 2M --fill --no-labels",
+    "standin, no cache": "--workload standin --rows 2M --fill --no-labels --no-cache",
     "clicks": "--workload clicks --heldout 1k",
 }
 

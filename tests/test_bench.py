@@ -13,7 +13,7 @@ import embank
 from embank.workloads import Stream
 from harness import Cluster, embank_command, free_port, run_embank, wait_until
 
-SMALL = "--servers 2 --workers 3 --batch 64 --dim 8"
+SMALL = "--servers 2 --workers 3 --batch 64 --dim 8 --heldout 1k"
 
 
 def run(flags, **environment):
@@ -47,7 +47,7 @@ def test_an_uncached_run_counts_exactly_what_the_workload_holds():
 
 
 def test_bytes_include_replication():
-    figures = report("--workload standin --rows 20k --fill --workers 2 --steps 30 --no-cache")
+    figures = report("--workload standin --rows 20k --fill --workers 2 --steps 30 --no-cache --no-labels")
     assert figures["check"]["rows_in_table"] == 20_000
     payload = 256 * (figures["rows_pulled"] + 2 * figures["rows_pushed"])
     assert figures["bytes_per_sample"] * figures["samples"] > 0.98 * payload
@@ -57,7 +57,25 @@ def test_one_worker_learns_what_the_synchronous_reference_learns():
     flags = "--workload clicks --workers 1 --batch 256 --dim 8 --steps 200 --heldout 20k"
     real, reference = report(f"{flags} --no-cache --prefetch 0"), report(f"{flags} --peer synchronous")
     assert real["heldout_log_loss"] == pytest.approx(reference["heldout_log_loss"], rel=1e-5)
+    assert real["training_log_loss"] == pytest.approx(reference["training_log_loss"], rel=1e-5)
+    assert real["training_log_loss"] == pytest.approx(real["heldout_log_loss"], rel=0.2)
     assert real["heldout_auc"] > 0.6
+
+
+@pytest.mark.parametrize("workload", ["standin", "longtail", "shop", "storm"])
+def test_every_workload_is_learned_and_scored(workload):
+    flags = f"--workload {workload} --workers 2 --batch 128 --dim 4 --heldout 10k --peer synchronous"
+    early, late = report(f"{flags} --steps 2"), report(f"{flags} --steps 200")
+    assert late["heldout_log_loss"] < early["heldout_log_loss"]
+    assert late["heldout_auc"] > early["heldout_auc"] + 0.02
+
+
+def test_the_loss_exposes_a_worker_that_drops_the_updates_of_cold_rows():
+    flags = "--workload shop --workers 1 --dim 8 --steps 600 --heldout 100k --no-cache --prefetch 0"
+    assert (
+        report(f"{flags} --drop-cold-updates 4")["heldout_log_loss"]
+        > 1.001 * report(flags)["heldout_log_loss"]
+    )
 
 
 def test_a_constant_of_the_staleness_rules_can_be_changed():
@@ -106,7 +124,7 @@ def test_the_check_catches_a_shard_that_drops_updates():
 
 
 def test_the_torch_rpc_peer_gets_the_same_batches():
-    flags = "--workload standin --servers 2 --workers 2 --batch 64 --dim 8 --steps 20"
+    flags = "--workload standin --servers 2 --workers 2 --batch 64 --dim 8 --steps 20 --heldout 1k"
     assert report(f"{flags} --peer torch-rpc")["distinct_rows"] == report(flags)["distinct_rows"]
 
 
@@ -123,7 +141,7 @@ def test_workers_join_from_elsewhere_and_the_table_is_dropped(tmp_path):
 
     with Cluster(tmp_path, servers=2) as cluster, ThreadPoolExecutor() as pool:
         port = free_port()
-        flags = f"--workload storm --cluster {cluster.address} --workers 3 --steps 5"
+        flags = f"--workload storm --cluster {cluster.address} --workers 3 --steps 5 --heldout 1k"
         collector = pool.submit(report, f"{flags} --listen 127.0.0.1:{port}")
         wait_until(listens, "the collector listens")
         hosts = pool.map(run, [f"--join 127.0.0.1:{port} --workers {workers}" for workers in (1, 2)])

@@ -6,10 +6,11 @@ use anyhow::{Result, ensure};
 use embank_rows::TableSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::options::{CacheArgs, FaultArgs, Options, TableArgs, TrainingArgs, Warmup};
+use crate::options::{CacheArgs, FaultArgs, OptimizerKind, Options, TableArgs, TrainingArgs, Warmup};
 use crate::workload::{Reader, Workload};
 
 const DEFAULT_STEPS: u64 = 300;
+const TRACE_RATE: f32 = 0.05;
 const SLOW_SPEED: f64 = 0.1;
 
 /// One run, as its workers need to know it.
@@ -21,6 +22,7 @@ pub struct Job {
     pub(crate) workload: Workload,
     pub(crate) training: TrainingArgs,
     pub(crate) table: TableArgs,
+    lr: f32,
     pub(crate) cache: CacheArgs,
     pub(crate) faults: FaultArgs,
 }
@@ -49,12 +51,15 @@ impl Job {
     /// Refuses flags that make no run. The address is filled in once there are servers.
     pub(crate) fn new(options: &Options) -> Result<Self> {
         let started = std::time::UNIX_EPOCH.elapsed()?.as_millis();
+        let mut stream = options.workload.open(Reader::Worker(0))?;
+        let width = stream.take(0, 0)?.width;
         let job = Self {
             address: String::new(),
             table_name: format!("bench-{started}-{}", std::process::id()),
             workload: options.workload.clone(),
             training: options.training.clone(),
             table: options.table.clone(),
+            lr: options.table.lr.unwrap_or_else(|| default_rate(options, width)),
             cache: options.cache.clone(),
             faults: options.faults.clone(),
         };
@@ -62,7 +67,6 @@ impl Job {
         job.table.staleness().check()?;
         ensure!(job.fault(0) == WorkerFault::Healthy, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
-        let stream = job.workload.open(Reader::Worker(0))?;
         if let (Warmup::Steps(warmup), Some(steps)) = (job.training.warmup, job.steps(stream.length())) {
             ensure!(warmup < steps, "--warmup {warmup} leaves none of the {steps} steps to measure");
         }
@@ -78,7 +82,7 @@ impl Job {
 
     /// The table that the job trains.
     pub fn spec(&self) -> TableSpec {
-        self.table.spec(self.workload.seed)
+        self.table.spec(self.workload.seed, self.lr)
     }
 
     /// A worker's steps if all go at one speed, given the length of its trace. `None` if time decides.
@@ -135,6 +139,17 @@ impl Job {
 
     fn workers_in(&self, share: f64) -> u32 {
         (share * f64::from(self.training.workers)).round() as u32
+    }
+}
+
+/// Only row-wise Adagrad's rates were measured for each workload. The others' are safe places to start.
+fn default_rate(Options { workload, training, table, .. }: &Options, width: usize) -> f32 {
+    let adagrad = workload.best_rate(table.dim).unwrap_or(TRACE_RATE);
+    match table.optimizer {
+        OptimizerKind::Adagrad | OptimizerKind::RowwiseAdagrad => adagrad,
+        OptimizerKind::Adam => adagrad / 15.0,
+        // A hot row's gradient is a sum over all the workers' batches, and SGD does not normalise it.
+        OptimizerKind::Sgd => 4.0 / (training.workers as f32 * training.batch as f32 * width as f32),
     }
 }
 

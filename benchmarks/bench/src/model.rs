@@ -5,6 +5,7 @@
 //! loss *summed* over the batch, so that many workers' gradients add up to the joint batch's.
 
 use crate::rng::Rng;
+use crate::score::log_loss;
 
 /// Every logit starts here, at about the rate at which people click.
 pub(crate) const BIAS: f32 = -1.5;
@@ -49,13 +50,13 @@ impl Model {
         input.inverse.chunks_exact(input.width).map(|sample| self.forward(input.values, sample)).collect()
     }
 
-    /// The gradient of the summed loss, for each row of `input.values`.
-    pub(crate) fn gradients(&mut self, input: Input, labels: &[f32]) -> &[f32] {
-        pulp::Arch::new().dispatch(
+    /// The summed loss, and its gradient for each row of `input.values`.
+    pub(crate) fn gradients(&mut self, input: Input, labels: &[f32]) -> (f64, &mut [f32]) {
+        let loss = pulp::Arch::new().dispatch(
             #[inline(always)]
             || self.backward(input, labels),
         );
-        &self.gradients
+        (loss, &mut self.gradients)
     }
 
     /// Gradients for a workload without labels: small noise, drawn once, so that they cost nothing.
@@ -70,15 +71,17 @@ impl Model {
     /// A factor's gradient is the error times the sum of the *other* rows. Each row's own share is
     /// taken out once at the end, which saves reading the row again for each of its samples.
     #[inline(always)]
-    fn backward(&mut self, input: Input, labels: &[f32]) {
-        let dim = self.dim;
+    fn backward(&mut self, input: Input, labels: &[f32]) -> f64 {
+        let (dim, mut loss) = (self.dim, 0.0);
         self.measure_lengths(input.values);
         self.errors.clear();
         self.errors.resize(self.lengths.len(), 0.0);
         self.gradients.clear();
         self.gradients.resize(input.values.len(), 0.0);
         for (sample, label) in input.inverse.chunks_exact(input.width).zip(labels) {
-            let error = sigmoid(self.forward(input.values, sample)) - label;
+            let logit = self.forward(input.values, sample);
+            loss += f64::from(log_loss(logit, *label));
+            let error = sigmoid(logit) - label;
             for &i in sample {
                 self.errors[i as usize] += error;
                 add(&mut self.gradients[i as usize * dim..][..dim], error, &self.sum);
@@ -89,6 +92,7 @@ impl Model {
             add(gradient, -error, row);
             gradient[0] = error;
         }
+        loss
     }
 
     #[inline(always)]
@@ -157,7 +161,9 @@ mod tests {
         let mut rng = Rng::new(7);
         let values: Vec<f32> = (0..4 * DIM).map(|_| rng.unit() - 0.5).collect();
         let mut model = Model::new(DIM, 0);
-        let gradients = model.gradients(Input { values: &values, inverse: &INVERSE, width: 3 }, &LABELS);
+        let (loss, gradients) =
+            model.gradients(Input { values: &values, inverse: &INVERSE, width: 3 }, &LABELS);
+        assert!((loss - plain_loss(&values)).abs() < 1e-5);
         for (index, &gradient) in gradients.iter().enumerate() {
             let [up, down] = [0.001, -0.001].map(|nudge| {
                 let mut nudged = values.clone();

@@ -84,12 +84,15 @@ pub(crate) struct TrainingArgs {
     /// Meet the other workers in every step, as under DDP's all-reduce
     #[arg(long)]
     pub barrier: bool,
-    /// Samples to score a labelled workload on [default: 1M, or all of a trace's]
+    /// Samples to score a labelled workload on [default: 1M, fewer if they are wide, or all of a trace's]
     #[arg(long, value_name = "N", value_parser = units::count)]
     pub heldout: Option<u64>,
     /// Report the rows that each shard moved in each step
     #[arg(long)]
     pub per_step: bool,
+    /// Zero each worker's first N gradients of every row: a control, which the loss should expose
+    #[arg(long, value_name = "N", conflicts_with_all = ["peer", "no_labels"])]
+    pub drop_cold_updates: Option<u32>,
 }
 
 /// How much of a run goes unmeasured.
@@ -159,9 +162,10 @@ pub(crate) struct TableArgs {
     /// How the shards apply gradients
     #[arg(long, default_value = "rowwise-adagrad")]
     pub optimizer: OptimizerKind,
-    /// The learning rate, on a loss that is summed over the batch
-    #[arg(long, default_value_t = 0.05)]
-    pub lr: f32,
+    /// The learning rate, on a loss that is summed over the batch [default: the workload's best for
+    /// synchronous training; 0.05 for a trace]
+    #[arg(long, value_name = "X")]
+    pub lr: Option<f32>,
     /// Adagrad's first sum of squares
     #[arg(long, value_name = "X", default_value_t = 0.1)]
     pub initial_accumulator: f32,
@@ -200,10 +204,10 @@ fn tuning_constant(text: &str) -> anyhow::Result<(String, f64)> {
 }
 
 impl TableArgs {
-    pub(crate) fn spec(&self, seed: u64) -> TableSpec {
+    pub(crate) fn spec(&self, seed: u64, lr: f32) -> TableSpec {
         /// A standard deviation of 0.01.
         const SPREAD: f32 = 0.0173;
-        let (lr, eps, initial_accumulator) = (self.lr, 1e-8, self.initial_accumulator);
+        let (eps, initial_accumulator) = (1e-8, self.initial_accumulator);
         let optimizer = match self.optimizer {
             OptimizerKind::Sgd => Optimizer::Sgd { lr },
             OptimizerKind::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator },

@@ -67,6 +67,8 @@ pub(crate) struct Cpu {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Step {
     pub samples: u32,
+    /// The loss that was differentiated, summed over the samples. `None` without labels.
+    pub loss: Option<f64>,
     /// The time in prefetch, lookup, update and the barrier: all that the step was held up for.
     pub wait_us: u32,
     /// The part of it in lookup.

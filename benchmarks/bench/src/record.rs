@@ -24,6 +24,8 @@ pub(crate) struct Record {
     steps_done: Vec<usize>,
     pub waits_us: Histogram<u64>,
     pub lookups_us: Histogram<u64>,
+    /// The training loss summed over the measured steps, and their samples.
+    pub loss: (f64, u64),
     pub timeline: Vec<Second>,
     /// With `--per-step`: for each step, the rows that all workers moved.
     pub rows_by_step: Vec<RowsMoved>,
@@ -71,6 +73,7 @@ impl Record {
             steps_done: vec![0; workers],
             waits_us: histogram(3),
             lookups_us: histogram(3),
+            loss: (0.0, 0),
             timeline: Vec::new(),
             rows_by_step: Vec::new(),
             counters: Counters::new(),
@@ -95,6 +98,9 @@ impl Record {
             if is_healthy && step.is_measured {
                 self.waits_us += u64::from(step.wait_us);
                 self.lookups_us += u64::from(step.lookup_us);
+            }
+            if let Some(loss) = step.loss.filter(|_| step.is_measured) {
+                self.loss = (self.loss.0 + loss, self.loss.1 + u64::from(step.samples));
             }
             if let Some(moved) = &step.moved {
                 self.add_moved(self.steps_done[worker], moved);

@@ -39,6 +39,10 @@ pub(crate) struct Report {
     pub check: Check,
     #[serde(flatten)]
     pub score: Option<Score>,
+    /// The mean loss of the measured steps, on the rows as each worker was served them.
+    pub training_log_loss: Option<f64>,
+    /// The share of the loss that the caches put down to staleness. They do not measure it yet.
+    pub staleness_cost: Option<f64>,
     pub server_killed_at_s: Option<f64>,
     /// Every counter of the workers' clients, summed.
     pub counters: Counters,
@@ -57,6 +61,8 @@ pub(crate) struct Setting {
     pub workers: u32,
     pub batch: u32,
     pub dim: usize,
+    pub lr: f32,
+    pub barrier: bool,
     pub filled: bool,
     pub cache_bytes: u64,
     pub wire: String,
@@ -115,6 +121,7 @@ impl Report {
             worker_peak_memory_bytes: record.worker_peak_memory_bytes,
             verified: check.passed(),
             check,
+            training_log_loss: (record.loss.1 > 0).then(|| record.loss.0 / record.loss.1 as f64),
             server_killed_at_s: record.server_killed_at_s,
             timeline: record.timeline.iter().map(second).collect(),
             rows_by_step: record.rows_by_step,
@@ -167,11 +174,12 @@ impl fmt::Display for Report {
 
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { system, workload, servers, workers, batch, dim, wire, .. } = self;
+        let Self { system, workload, servers, workers, batch, dim, lr, wire, .. } = self;
         write!(
             f,
-            "{system} on {workload}: {servers} servers, {workers} workers, batch {batch}, {dim} floats, "
+            "{system} on {workload}: {servers} servers, {workers} workers, batch {batch}, {dim} floats, lr {lr}, "
         )?;
+        write!(f, "{}, ", if self.barrier { "a barrier" } else { "no barrier" })?;
         write!(f, "{} table, {wire}, ", if self.filled { "filled" } else { "new" })?;
         match self.cache_bytes {
             0 => write!(f, "no cache")?,

@@ -68,7 +68,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
         return join(collector, options, launcher, &security);
     }
     let mut job = Job::new(options)?;
-    let mut setting = setting(options);
+    let mut setting = setting(options, &job);
     let report = match (options.servers.peer, &options.machines.cluster) {
         (Some(Peer::Synchronous), _) => synchronous::run(&job)?,
         (_, Some(address)) => {
@@ -190,7 +190,7 @@ fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report>
     Ok(Report { score, ..Report::of(record, check) })
 }
 
-fn setting(options: &Options) -> Setting {
+fn setting(options: &Options, job: &Job) -> Setting {
     let Options { workload, training, servers, table, cache, .. } = options;
     Setting {
         system: servers.peer.map_or("embank".to_owned(), units::name_of),
@@ -200,6 +200,8 @@ fn setting(options: &Options) -> Setting {
         workers: training.workers,
         batch: training.batch,
         dim: table.dim,
+        lr: job.spec().optimizer.lr(),
+        barrier: training.barrier || servers.peer == Some(Peer::Synchronous),
         filled: table.fill,
         cache_bytes: if servers.peer.is_none() { cache.settings().bytes } else { 0 },
         wire: if servers.peer.is_none() { cache.wire } else { embank_rows::Format::F32 }.to_string(),

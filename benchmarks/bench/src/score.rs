@@ -39,7 +39,7 @@ impl Score {
     }
 }
 
-fn log_loss(logit: f32, label: f32) -> f32 {
+pub(crate) fn log_loss(logit: f32, label: f32) -> f32 {
     logit.max(0.0) - logit * label + (-logit.abs()).exp().ln_1p()
 }
 

@@ -78,7 +78,7 @@ impl Store for EmbankStore {
         Ok(&self.values)
     }
 
-    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32]) -> Result<()> {
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], _loss: Option<f64>) -> Result<()> {
         Ok(self.table.update(batch, gradients, None)?)
     }
 

@@ -36,14 +36,21 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
         for (samples, batch) in rounds {
             let Samples { labels, width, .. } = &samples;
             let input = Input { values: &table.read(&batch), inverse: batch.inverse(), width: *width };
-            table.step(&batch, model.gradients(input, labels));
+            let (loss, gradients) = model.gradients(input, labels);
+            table.step(&batch, gradients);
 
             let distinct = batch.distinct().len() as u64;
             record.updates_acknowledged += distinct;
             *record.counters.entry("distinct_rows".to_owned()).or_default() += distinct;
             *record.counters.entry("lookups".to_owned()).or_default() += samples.ids.len() as u64;
             let cpu = Cpu { process_s: host::cpu_seconds(), model_s: host::cpu_seconds() };
-            record.add_steps(0, true, &[Step { samples: samples.count() as u32, ..Step::default() }], cpu);
+            let step = Step {
+                samples: samples.count() as u32,
+                loss: Some(loss),
+                is_measured: true,
+                ..Step::default()
+            };
+            record.add_steps(0, true, &[step], cpu);
         }
         drawing.join().expect("drawing samples does not panic")
     })?;

@@ -17,6 +17,8 @@ use crate::store::EmbankStore;
 use crate::workload::Reader;
 
 const DEFAULT_HELDOUT: u64 = 1_000_000;
+/// Wide samples take long to read back, so fewer of them are scored by default.
+const DEFAULT_HELDOUT_IDS: u64 = 50_000_000;
 /// Large, so that the hot rows are read only a few times.
 const IDS_PER_READ: usize = 1 << 20;
 
@@ -90,9 +92,11 @@ pub(crate) fn score(
         return Ok(None);
     }
     let mut stream = job.workload.open(Reader::HeldOut)?;
-    let wanted = job.training.heldout.or(stream.length()).unwrap_or(DEFAULT_HELDOUT);
+    let width = stream.take(0, clock)?.width;
+    let default = DEFAULT_HELDOUT.min(DEFAULT_HELDOUT_IDS / width as u64);
+    let wanted = job.training.heldout.or(stream.length()).unwrap_or(default);
     let wanted = wanted.min(stream.length().unwrap_or(u64::MAX)) as usize;
-    let chunk = IDS_PER_READ.div_ceil(stream.take(0, clock)?.width);
+    let chunk = IDS_PER_READ.div_ceil(width);
     let (mut model, bar) = (Model::new(job.table.dim, 0), bar("scoring", wanted as u64));
     let mut predictions = Vec::with_capacity(wanted);
     while predictions.len() < wanted {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail};
 use embank_link::Security;
 use embank_node::host;
 use embank_rows::{Batch, RowId};
+use hashbrown::HashMap;
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::collector_link::CollectorLink;
@@ -28,8 +29,8 @@ pub trait Store {
     fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()>;
     /// The rows of a step. Steps come in the order in which they were prefetched.
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]>;
-    /// Takes the gradients of the step that was last looked up.
-    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32]) -> Result<()>;
+    /// Takes the gradients of the step that was last looked up, and the loss that they are the gradients of.
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], loss: Option<f64>) -> Result<()>;
     /// Returns once every update is acknowledged.
     fn flush(&mut self) -> Result<()>;
     /// At least `rows_pulled` and `rows_pushed`.
@@ -73,6 +74,8 @@ struct Worker<'a> {
     drawn: u64,
     update_counter: UpdateCounter,
     updates: u64,
+    /// With `--drop-cold-updates`: how many steps of this worker have used each row.
+    uses: HashMap<RowId, u32>,
     /// What the worker counts itself, so that it means the same for every store.
     counters: Counters,
     model_cpu_s: f64,
@@ -91,6 +94,7 @@ impl<'a> Worker<'a> {
             drawn: 0,
             update_counter: UpdateCounter::new(job.training.workers),
             updates: 0,
+            uses: HashMap::new(),
             counters: Counters::new(),
             model_cpu_s: 0.0,
         })
@@ -101,7 +105,7 @@ impl<'a> Worker<'a> {
         let mut ids = self.job.workload.share_of_ids(index, self.job.training.workers)?.peekable();
         while ids.peek().is_some() {
             let batch = Arc::new(Batch::new(&ids.by_ref().take(FILL_BATCH_ROWS).collect::<Vec<RowId>>()));
-            store.update(&batch, self.model.noise(batch.distinct().len()))?;
+            store.update(&batch, self.model.noise(batch.distinct().len()), None)?;
             store.flush()?;
             self.count_updates(&batch);
             self.link.send(&FromWorker::Filled(batch.distinct().len() as u64))?;
@@ -181,23 +185,34 @@ impl<'a> Worker<'a> {
         self.draw()?;
 
         let cpu_before = usage::thread_cpu_s();
-        let gradients = if self.stream.is_labelled() {
+        let (loss, gradients) = if self.stream.is_labelled() {
             let input = Input { values, inverse: batch.inverse(), width: samples.width };
-            self.model.gradients(input, &samples.labels)
+            let (loss, gradients) = self.model.gradients(input, &samples.labels);
+            if let Some(cold_uses) = training.drop_cold_updates {
+                for (&id, gradient) in
+                    batch.distinct().iter().zip(gradients.chunks_exact_mut(self.job.table.dim))
+                {
+                    if *self.uses.entry(id).and_modify(|uses| *uses += 1).or_insert(1) <= cold_uses {
+                        gradient.fill(0.0);
+                    }
+                }
+            }
+            (Some(loss), &*gradients)
         } else {
-            self.model.noise(batch.distinct().len())
+            (None, self.model.noise(batch.distinct().len()))
         };
         self.model_cpu_s += usage::thread_cpu_s() - cpu_before;
         std::thread::sleep(training.step_ms);
         if training.barrier || self.schedule.fault == WorkerFault::Slow {
             timed(&mut wait, || self.link.ask(&FromWorker::Waiting(share_after)))?;
         }
-        timed(&mut wait, || store.update(&batch, gradients))?;
+        timed(&mut wait, || store.update(&batch, gradients, loss))?;
         self.count_updates(&batch);
 
         let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         Ok(Step {
             samples: samples.count() as u32,
+            loss,
             wait_us: microseconds(wait + lookup),
             lookup_us: microseconds(lookup),
             is_measured: false,

@@ -12,7 +12,7 @@ class Stream:
     """An endless, repeatable stream of samples: the ones that `embank bench` gives to a worker.
 
     Args:
-        name: `clicks` or `visits`, which are labelled; or `standin`, `longtail` or `storm`.
+        name: `clicks`, `visits`, `shop`, `standin`, `longtail` or `storm`. See `embank bench --help`.
         seed: Draws the ids, the hidden model and the samples.
         worker: Whose samples these are. `None` gives the held-out ones.
 
@@ -25,7 +25,7 @@ class Stream:
         self._stream = _native.Stream(name, seed, worker)
 
     def take(self, count: int, *, clock: int = 0) -> tuple[npt.NDArray[np.uint64], npt.NDArray[np.float32]]:
-        """The next `count` samples' ids, and their labels, of which an unlabelled workload has none.
+        """The next `count` samples' ids, and their labels.
 
         `clock` is how many samples the whole job has seen. Only `visits` depends on it: it drifts.
         """

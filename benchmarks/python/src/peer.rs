@@ -46,7 +46,7 @@ impl Store for PeerStore<'_> {
     }
 
     #[allow(unsafe_code, reason = "a copy would be charged to the peer, and embank's client makes none")]
-    fn update(&mut self, _: &Arc<Batch>, gradients: &[f32]) -> Result<()> {
+    fn update(&mut self, _: &Arc<Batch>, gradients: &[f32], _loss: Option<f64>) -> Result<()> {
         // SAFETY: the array must not be used after `gradients` is gone, nor written. The only peer reads it
         // during this call and keeps no reference, and the function that leads here is private to it.
         let lent = unsafe { PyArray1::borrow_from_array(&ArrayView1::from(gradients), self.store.clone()) };

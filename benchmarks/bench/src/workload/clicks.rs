@@ -1,101 +1,69 @@
-//! `clicks` and `visits`: one id from each of Criteo's fields, and a click drawn from a hidden
-//! factorisation machine whose weights are hashes of the ids.
+//! `clicks` and `visits`: one id from each of 26 fields that have the sizes of Criteo's.
 
-use std::f64::consts::FRAC_PI_2;
-
-use anyhow::Result;
-
+use super::Kind;
 use super::fields::{FIELD_ROWS, FIELDS};
-use super::visits::{self, Visits};
+use super::generated::{Generator, Moment};
+use super::hidden::{Emphasis, HiddenRows};
+use super::visits::Visits;
 use super::zipf::Zipf;
-use super::{IdsByRank, Kind, Samples, Stream, Workload, mix};
-use crate::model::{BIAS, sigmoid};
 use crate::rng::Rng;
 
 const EXPONENT: f64 = 1.1;
 
-/// The standard deviations of a hidden row: its linear weight, then seven factors.
-const SPREAD: [f32; 8] = [0.2, 0.125, 0.125, 0.125, 0.125, 0.125, 0.125, 0.125];
-
 pub(super) struct Clicks {
-    rng: Rng,
     fields: [Zipf; FIELDS],
     visits: Option<Visits>,
-    seed: u64,
-    id_lifetime: Option<u64>,
-    quarter_turn: Option<u64>,
+    emphasis: Emphasis,
+    /// The emphasis on each id of the last sample.
+    last_emphasis: [f32; FIELDS],
 }
 
 impl Clicks {
-    pub(super) fn new(workload: &Workload, rng: Rng) -> Self {
-        let in_visits = workload.kind == Some(Kind::Visits);
-        let drift = in_visits.then_some(visits::DRIFT_SAMPLES);
+    pub(super) fn new(kind: Kind, seed: u64) -> Self {
+        let on_rare = if kind == Kind::Criteo { 1.0 } else { 3.0 };
         Self {
-            rng,
             fields: FIELD_ROWS.map(|rows| Zipf::new(rows, EXPONENT)),
-            visits: in_visits.then(|| Visits::new(workload.seed)),
-            seed: workload.seed,
-            id_lifetime: workload.drift_ids.or(drift),
-            quarter_turn: workload.drift_weights.or(drift),
+            visits: (kind == Kind::Visits).then(|| Visits::new(seed)),
+            emphasis: Emphasis { rare: 100..1_000_000, on_rare, on_others: 1.0 },
+            last_emphasis: [0.0; FIELDS],
         }
     }
 }
 
-impl Stream for Clicks {
-    fn take(&mut self, count: usize, clock: u64) -> Result<Samples> {
-        let ids_by_rank = IdsByRank::at(clock, self.seed, self.id_lifetime);
-        let turn = self.quarter_turn.map(|samples| (FRAC_PI_2 * clock as f64 / samples as f64).sin_cos());
-        let mut samples = Samples {
-            ids: Vec::with_capacity(count * FIELDS),
-            labels: Vec::with_capacity(count),
-            width: FIELDS,
-        };
-        for _ in 0..count {
-            let mut ranks = std::array::from_fn(|field| self.fields[field].rank(self.rng.bits()));
-            if let Some(visits) = &mut self.visits {
-                visits.reshape(&mut ranks, clock, &mut self.rng);
-            }
-            let mut first_key = 0;
-            let ids: [u64; FIELDS] = std::array::from_fn(|field| {
-                let key = first_key + ranks[field];
-                first_key += FIELD_ROWS[field];
-                ids_by_rank.id(key)
-            });
-            samples.labels.push(f32::from(self.rng.unit() < sigmoid(hidden_logit(&ids, turn))));
-            samples.ids.extend(ids);
+impl Generator for Clicks {
+    fn width(&self) -> usize {
+        FIELDS
+    }
+
+    fn draw(&mut self, now: Moment, rng: &mut Rng, ids: &mut Vec<u64>) {
+        let mut ranks = std::array::from_fn(|field| self.fields[field].rank(rng.bits()));
+        if let Some(visits) = &mut self.visits {
+            visits.reshape(&mut ranks, now.clock, rng);
         }
-        Ok(samples)
+        self.last_emphasis = ranks.map(|rank| self.emphasis.of(rank));
+        append_fields(now, ranks, FIELD_ROWS, ids);
     }
 
-    fn is_labelled(&self) -> bool {
-        true
+    fn logit(&self, ids: &[u64], hidden: HiddenRows) -> f32 {
+        hidden.factorisation_machine(ids, &self.last_emphasis)
     }
 
-    fn expected_rows(&self, samples: f64) -> Option<f64> {
-        Some(self.fields.iter().map(|field| field.expected_rows(samples)).sum())
+    fn expected_rows(&self, samples: f64) -> f64 {
+        self.fields.iter().map(|field| field.expected_rows(samples)).sum()
     }
 }
 
-/// `turn` is the sine and cosine of the angle by which the true weights have drifted.
-fn hidden_logit(ids: &[u64], turn: Option<(f64, f64)>) -> f32 {
-    let (mut sum, mut squares) = ([0.0f32; 8], [0.0f32; 8]);
-    for &id in ids {
-        let mut row = noise(id);
-        if let Some((sine, cosine)) = turn {
-            let towards = noise(!id);
-            row = std::array::from_fn(|i| cosine as f32 * row[i] + sine as f32 * towards[i]);
-        }
-        for i in 0..8 {
-            sum[i] += row[i];
-            squares[i] += row[i] * row[i];
-        }
-    }
-    let pairs: f32 = (1..8).map(|i| SPREAD[i] * SPREAD[i] * (sum[i] * sum[i] - squares[i])).sum();
-    BIAS + SPREAD[0] * sum[0] + 0.5 * pairs
-}
-
-/// Eight uniform numbers of mean 0 and variance 1, one from each byte of a hash that is not the shard's.
-fn noise(id: u64) -> [f32; 8] {
-    const BYTE_DEVIATION: f32 = 73.9;
-    mix(id.rotate_left(1)).to_le_bytes().map(|byte| (f32::from(byte) - 127.5) * (1.0 / BYTE_DEVIATION))
+/// Appends the id of each field's value. The fields' keys follow one another, with no gaps.
+pub(super) fn append_fields<const N: usize>(
+    now: Moment,
+    values: [u64; N],
+    sizes: [u64; N],
+    ids: &mut Vec<u64>,
+) {
+    let mut first_key = 0;
+    ids.extend(values.into_iter().zip(sizes).map(|(value, size)| {
+        let key = first_key + value;
+        first_key += size;
+        now.id(key)
+    }));
 }

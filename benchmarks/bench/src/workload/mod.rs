@@ -1,12 +1,15 @@
-//! Where samples come from: five generated workloads, or a recorded trace.
+//! Where samples come from: six generated workloads, or a recorded trace.
 //!
 //! A stream is a pure function of the workload, the seed and its reader, so two runs with one seed
 //! see the same samples, whatever their other settings.
 
 mod clicks;
 mod fields;
+mod generated;
+mod hidden;
+mod one_zipf;
+mod shop;
 mod trace;
-mod unlabelled;
 mod visits;
 mod zipf;
 
@@ -18,11 +21,13 @@ use embank_rows::{Batch, RowId, mix};
 use serde::{Deserialize, Serialize};
 
 use self::clicks::Clicks;
+use self::generated::Generated;
+use self::one_zipf::OneZipf;
+use self::shop::Shop;
 use self::trace::Trace;
-use self::unlabelled::Unlabelled;
 use crate::rng::Rng;
 
-/// The generated workloads. The aliases keep the commands in old journal entries working.
+/// The generated workloads, all labelled by a hidden model. The hidden names keep old journal entries' commands working.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Kind {
     /// 26 ids a sample from one Zipf(1.02) over 200 million rows
@@ -30,9 +35,13 @@ pub enum Kind {
     /// 200 ids a sample from one Zipf(0.993) over 30 billion keys
     #[value(alias = "marigold")]
     Longtail,
-    /// Criteo's 26 fields, each Zipf(1.1), labelled by a hidden model
-    #[value(alias = "criteo")]
+    /// 26 fields of the sizes of Criteo's, each Zipf(1.1)
     Clicks,
+    /// The ids of clicks with version 0.1's labels, which cannot tell whether rare rows were trained
+    #[value(hide = true)]
+    Criteo,
+    /// 14 correlated fields: users in visits, items, their attributes and crosses, with signal in rare rows
+    Shop,
     /// standin, plus the same 10,000 rows in every batch of 512
     Storm,
     /// clicks with users who come in visits, items that burst, and drift
@@ -47,7 +56,7 @@ pub struct Workload {
     #[arg(long = "workload", value_name = "NAME", required_unless_present_any = ["trace", "join"])]
     pub kind: Option<Kind>,
     /// Replay DIR/worker-00000.ids.npy and so on, with .labels.npy and heldout.*.npy if labelled
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["kind", "rows", "drift_ids", "drift_weights"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["kind", "rows", "drift_ids", "drift_weights", "click_rate", "no_labels"])]
     pub trace: Option<PathBuf>,
     /// Draws the ids, the samples and the rows' first values
     #[arg(long, value_name = "N", default_value_t = 0)]
@@ -61,6 +70,12 @@ pub struct Workload {
     /// The true weights turn by a right angle in this many of the job's samples
     #[arg(long, value_name = "SAMPLES", value_parser = crate::units::count)]
     pub drift_weights: Option<u64>,
+    /// Shift the hidden model until this share of the samples are clicks, such as 0.03
+    #[arg(long, value_name = "SHARE", value_parser = crate::units::share)]
+    pub click_rate: Option<f64>,
+    /// Skip the model and push noise as gradients, to time the data path alone. There is then no loss
+    #[arg(long, conflicts_with_all = ["drift_weights", "click_rate"])]
+    pub no_labels: bool,
 }
 
 /// Whose samples a stream holds.
@@ -126,10 +141,12 @@ impl Workload {
             Reader::Worker(index) => mix(self.seed) ^ mix(u64::from(index) + 1).rotate_left(17),
             Reader::HeldOut => !mix(self.seed),
         });
-        Ok(match self.checked_kind()? {
-            Kind::Clicks | Kind::Visits => Box::new(Clicks::new(self, rng)),
-            kind => Box::new(Unlabelled::new(kind, self, rng)),
-        })
+        let kind = self.checked_kind()?;
+        Ok(Box::new(Generated::new(self, rng, || match kind {
+            Kind::Clicks | Kind::Criteo | Kind::Visits => Box::new(Clicks::new(kind, self.seed)),
+            Kind::Shop => Box::new(Shop::new(self.seed)),
+            Kind::Standin | Kind::Longtail | Kind::Storm => Box::new(OneZipf::new(kind, self)),
+        })))
     }
 
     /// The `part`th of `parts` shares of all the ids that the workload starts with.
@@ -143,9 +160,28 @@ impl Workload {
     /// How many different ids the workload starts with.
     pub(crate) fn row_count(&self) -> Result<u64> {
         Ok(match self.checked_kind()? {
-            Kind::Clicks | Kind::Visits => fields::FIELD_ROWS.iter().sum(),
-            kind => unlabelled::row_count(kind, self.rows),
+            Kind::Clicks | Kind::Criteo | Kind::Visits => fields::FIELD_ROWS.iter().sum(),
+            Kind::Shop => shop::row_count(),
+            kind => one_zipf::row_count(kind, self.rows),
         })
+    }
+
+    /// The rate at which synchronous training ends with the least held-out loss, under row-wise Adagrad
+    /// on rows of `dim` floats. `journal/scoreboard.md` has the runs. A trace's best rate is unknown.
+    pub(crate) fn best_rate(&self, dim: usize) -> Option<f32> {
+        let at_64_floats = match self.kind? {
+            Kind::Clicks | Kind::Criteo | Kind::Visits => 0.02,
+            Kind::Shop => 0.025,
+            Kind::Standin | Kind::Storm => 0.02,
+            Kind::Longtail => 0.003,
+        };
+        Some(at_64_floats * (64.0 / dim.max(16) as f32).sqrt())
+    }
+
+    /// The samples in which every id gives way to a new one, and in which the true weights turn.
+    fn drift(&self) -> (Option<u64>, Option<u64>) {
+        let default = (self.kind == Some(Kind::Visits)).then_some(visits::DRIFT_SAMPLES);
+        (self.drift_ids.or(default), self.drift_weights.or(default))
     }
 
     /// What to call the workload in a report.
@@ -158,11 +194,12 @@ impl Workload {
 
     fn checked_kind(&self) -> Result<Kind> {
         let Some(kind) = self.kind else { bail!("this needs a generated workload: pass --workload") };
-        if matches!(kind, Kind::Clicks | Kind::Visits) {
-            ensure!(self.rows.is_none(), "--rows does not apply to {}: its fields are fixed", self.name());
-        } else {
-            ensure!(self.drift_weights.is_none(), "--drift-weights needs labels: {} has none", self.name());
-        }
+        let has_fields = !matches!(kind, Kind::Standin | Kind::Longtail | Kind::Storm);
+        ensure!(
+            !has_fields || self.rows.is_none(),
+            "--rows does not apply to {}: its fields are fixed",
+            self.name()
+        );
         Ok(kind)
     }
 }
@@ -170,30 +207,6 @@ impl Workload {
 /// Spreads small keys over 64 bits. For one seed, different keys give different ids.
 fn scatter(key: u64, seed: u64) -> u64 {
     mix(key.wrapping_add(mix(seed)))
-}
-
-/// Which id holds each rank of popularity.
-#[derive(Clone, Copy)]
-struct IdsByRank {
-    seed: u64,
-    /// How often every rank has passed to a new id, with a 32-bit fraction.
-    turnovers: u64,
-}
-
-impl IdsByRank {
-    /// Above every key, so that no successor collides with another rank's id.
-    const GENERATION_SHIFT: u32 = 40;
-
-    fn at(clock: u64, seed: u64, lifetime: Option<u64>) -> Self {
-        let turnovers = lifetime.map_or(0, |life| ((u128::from(clock) << 32) / u128::from(life)) as u64);
-        Self { seed, turnovers }
-    }
-
-    /// Ranks pass to new ids at scattered moments, so the hot set moves a little all the time.
-    fn id(self, key: u64) -> u64 {
-        let generation = if self.turnovers == 0 { 0 } else { (self.turnovers + (mix(!key) >> 32)) >> 32 };
-        scatter(key | generation << Self::GENERATION_SHIFT, self.seed)
-    }
 }
 
 #[cfg(test)]

@@ -63,6 +63,44 @@ fn storm_is_standin_plus_the_same_ten_thousand_rows_for_everyone() {
     assert_eq!(extra(0), extra(1));
 }
 
+fn click_rate(samples: &Samples) -> f64 {
+    f64::from(samples.labels.iter().sum::<f32>()) / samples.count() as f64
+}
+
+#[test]
+fn every_workload_has_labels_of_both_kinds_and_the_same_ids_without_them() {
+    for (&kind, seed) in Kind::value_variants().iter().flat_map(|kind| (0..8).map(move |seed| (kind, seed))) {
+        let labelled = Workload { seed, ..workload(kind) };
+        let samples = first(&labelled, 0, 1000, 0);
+        assert!(
+            (0.05..0.8).contains(&click_rate(&samples)),
+            "{kind:?}, seed {seed}: {}",
+            click_rate(&samples)
+        );
+        let bare = first(&Workload { no_labels: true, ..labelled }, 0, 1000, 0);
+        assert_eq!(bare, Samples { labels: Vec::new(), ..samples });
+    }
+}
+
+#[test]
+fn the_click_rate_is_the_one_asked_for() {
+    let rare = Workload { click_rate: Some(0.03), ..workload(Kind::Shop) };
+    assert!((click_rate(&first(&rare, 5, 200_000, 0)) - 0.03).abs() < 0.003);
+}
+
+#[test]
+fn a_shop_s_users_come_in_visits_that_stay_on_one_worker_and_decide_their_attributes() {
+    let users_and_cities = |worker| -> HashSet<(u64, u64)> {
+        let samples = first(&workload(Kind::Shop), worker, 80_000, 0);
+        samples.ids.chunks(samples.width).map(|sample| (sample[0], sample[5])).collect()
+    };
+    let (ours, theirs) = (users_and_cities(0), users_and_cities(1));
+    assert!((8000..10_300).contains(&ours.len()), "{} users in 10,000 visits", ours.len());
+    assert!((&ours & &theirs).len() < ours.len() / 5);
+    let all = &ours | &theirs;
+    assert_eq!(all.iter().map(|(user, _)| user).collect::<HashSet<_>>().len(), all.len());
+}
+
 #[test]
 fn drift_replaces_ids_gradually() {
     let drifting = Workload { drift_ids: Some(1000), ..workload(Kind::Standin) };
