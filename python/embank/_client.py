@@ -1,11 +1,7 @@
 """The connection to a cluster."""
 
-import atexit
 import json
-import math
-import multiprocessing.util
 import os
-import sys
 import threading
 from collections.abc import Callable, Sequence
 from dataclasses import replace
@@ -18,14 +14,12 @@ from numpy.typing import ArrayLike
 from embank import _checkpoints, _native
 from embank._batch import Ids, Values, Versions, as_batch, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
+from embank._closing import Connection
 from embank._config import DEFAULTS, CacheConfig, Init, Normal, Optimizer, Staleness, TableInfo, Uniform
 from embank._errors import Error
 from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
-
-# Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
-_SECONDS_AFTER_CTRL_C = 2.0
 
 
 def connect(
@@ -61,10 +55,11 @@ def connect(
 class Client:
     """One worker's connections to a cluster, made by `connect` or `local`.
 
-    It flushes when it is closed, and at the latest when the program exits normally. A failure that late
-    is printed but cannot change the exit status, so prefer a `with` block. It cannot be used in a forked
-    child. It pickles as its address and settings: the copy takes its token from `token_file` or the
-    environment, and connects when it is first used.
+    It flushes when it is closed. At the latest that happens when nothing refers to it or to its tables any
+    more, or when the program exits. A failure that late is printed, and makes the exit status 120; use a
+    `with` block to get it as an exception. It cannot be used in a forked child. It pickles as its address
+    and settings: the copy takes its token from `token_file` or the environment, and connects when it is
+    first used.
     """
 
     def __init__(
@@ -87,7 +82,7 @@ class Client:
         }
         self._token = token
         self._on_close = on_close
-        self._connected: _native.Client | None = None
+        self._connection: Connection | None = None
         self._connecting = threading.Lock()
         self._closed = False
 
@@ -307,32 +302,20 @@ class Client:
         return next((table for table in self.tables() if table.name == name), None)
 
     def _close(self, cause: BaseException | None) -> None:
-        connected, self._connected, self._closed = self._connected, None, True
-        if connected is None or connected.is_forked():
-            return
-        atexit.unregister(self._close_at_exit)
-        try:
-            connected.close(_SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf)
-        finally:
-            if self._on_close:
-                self._on_close()
-
-    def _close_at_exit(self) -> None:
-        self._close(getattr(sys, "last_value", None))
+        connection, self._connection, self._closed = self._connection, None, True
+        if connection is not None:
+            connection.close(cause)
 
     def _connect(self) -> _native.Client:
-        if self._connected is not None:
-            return self._connected
+        if (connection := self._connection) is not None:
+            return connection.native
         with self._connecting:
             if self._closed:
                 raise Error("the client is closed")
-            if self._connected is None:
-                self._connected = _native.Client(self._address, token=self._token, **self._options)
-                atexit.register(self._close_at_exit)
-                if multiprocessing.parent_process():
-                    # Its forked children end without running atexit's functions.
-                    multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
-            return self._connected
+            if self._connection is None:
+                native = _native.Client(self._address, token=self._token, **self._options)
+                self._connection = Connection(native, self, self._on_close)
+            return self._connection.native
 
 
 def _outputs(wanted: Sequence[tuple[Table, Ids]], out: Sequence[Values | None] | None) -> list[Output]:

@@ -1,5 +1,6 @@
 """How a client ends, is copied and is interrupted, and what it says when the cluster is gone."""
 
+import gc
 import os
 import pickle
 import select
@@ -15,10 +16,11 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
+import torch
 
 import embank
 from harness import NO_CACHE, Cluster, free_port, wait_until
-from harness.process import PATIENCE_S
+from harness.process import PATIENCE_S, is_running
 
 EVERY_SHARD = np.arange(100)
 ONES = np.ones((100, 2), np.float32)
@@ -127,27 +129,79 @@ def test_errors_survive_pickling():
 def test_a_local_cluster_keeps_its_folder_to_itself_and_its_tables_for_next_time(tmp_path, new_table):
     with embank.local(tmp_path) as first:
         hold_updates(new_table(first, staleness=BOUNDS_ONLY))
-        with pytest.raises(embank.Error, match="in use"):
-            embank.local(tmp_path)
+        _, errors = start_python(f"embank.local({str(tmp_path)!r})").communicate(timeout=PATIENCE_S)
+        assert "embank.Error" in errors and "in use" in errors
     with embank.local(tmp_path) as second:
         assert new_table(second).lookup([1]).tolist() == [[-5, -5]]
 
 
-def test_a_local_cluster_does_not_outlive_a_killed_program(tmp_path):
-    program = start_python(
-        f"print(embank.local({str(tmp_path)!r}).status()['servers'][0]['pid'], flush=True); input()"
-    )
-    server = int(program.stdout.readline())
+def test_a_local_cluster_and_its_temporary_folder_do_not_outlive_a_killed_program():
+    program = start_python("""
+        client = embank.local()
+        print(*map(client.status()["servers"][0].get, ["pid", "data"]), flush=True)
+        input()
+    """)
+    server, data = program.stdout.readline().split()
+    assert is_running(int(server))
     program.kill()
     program.communicate()
+    wait_until(lambda: not is_running(int(server)) and not os.path.exists(data), "the server ends")
 
-    def is_gone():
-        state = subprocess.run(
-            ["ps", "-o", "stat=", "-p", str(server)], capture_output=True, text=True
-        ).stdout
-        return state.strip()[:1] in ("", "Z")
 
-    wait_until(is_gone, "the server ends")
+@pytest.mark.parametrize("has_path", [False, True])
+def test_running_a_notebooks_cell_again_leaves_no_clusters_behind(tmp_path, has_path):
+    cell = f"""if True:
+        client = embank.local({str(tmp_path) if has_path else None!r})
+        bag = embank.torch.EmbeddingBag(client.table("ads", dim=2))
+        sparse = embank.torch.Optimizer(bag)
+        bag.cycle = [bag]
+        bag(torch.tensor([[7]])).sum().backward()
+        sparse.step()
+    """
+    notebook, servers = {"embank": embank, "torch": torch}, []
+    gc.disable()  # A notebook that is mostly idle seldom collects its oldest objects.
+    try:
+        for _ in range(5):
+            exec(cell, notebook)
+            servers.append(notebook["client"].status()["servers"][0]["pid"])
+    finally:
+        gc.enable()
+    assert sum(map(is_running, set(servers))) <= 2, "the latest, and the one whose names it took"
+    notebook.clear()
+    gc.collect()
+    assert not any(map(is_running, servers))
+    if has_path:
+        with embank.local(tmp_path) as client:
+            assert client.table_stats("ads") == (1, 5)
+
+
+@pytest.mark.parametrize("ending", ["exit", "dropped", "fork", "spawn"])
+def test_a_flush_that_fails_with_nobody_to_tell_sets_the_exit_status(
+    client, new_table, name, tmp_path, ending
+):
+    new_table(staleness=BOUNDS_ONLY)
+    train = f"""if True:
+        import embank
+        table = embank.connect({client.address!r}).table({name!r})
+        for _ in range(5):
+            table.lookup([1])
+            table.update([1], [[1, 1]])
+        embank.connect({client.address!r}).drop_table({name!r})
+    """
+    code = {"exit": f"exec({train!r})", "dropped": f"exec({train!r}); del table"}.get(
+        ending,
+        f"child = multiprocessing.get_context({ending!r}).Process(target=exec, args=({train!r}, {{}})); "
+        "child.start(); child.join(); sys.exit(child.exitcode)",
+    )
+    program = start_python(f"""
+        import atexit, multiprocessing
+        log = open({str(tmp_path / "log")!r}, "w")
+        atexit.register(log.write, "still written")
+        {code}
+    """)
+    _, errors = program.communicate(timeout=PATIENCE_S)
+    assert "UpdatesLost" in errors and program.returncode == 120
+    assert (tmp_path / "log").read_text() == "still written"
 
 
 def test_connecting_skips_dead_coordinators_and_times_out_with_the_reason(client):

@@ -43,6 +43,12 @@ def wait_until(condition: Callable[[], T | None], what: str, patience_s: float =
     return value
 
 
+def is_running(pid: int) -> bool:
+    """Whether any process, a child of this one or not, has this id and has not ended."""
+    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True, text=True).stdout
+    return state.strip()[:1] not in ("", "Z")
+
+
 def free_port() -> int:
     """A port below those that the kernel hands out, so that it stays free while its node restarts."""
     while True:

@@ -1,0 +1,131 @@
+"""The process behind `embank.local()`: it runs `embank up` for as long as any client needs it.
+
+    _local_supervisor.py OWNER_PID SHARDS {keep,exit} [FOLDER]
+
+Its standard input is a listening Unix socket. Each client connects, is sent one line ("ready ADDRESS" or
+"error WHY"), and stays connected. The kernel ends the connection of a client that dies.
+
+The cluster stops when the last client has left, and only then is that client's connection closed, so that the
+folder is free by the time its `close()` returns. The supervisor then exits, unless it must "keep" a temporary
+folder for ranks that come later. It never outlives its owner.
+
+This file runs as a script, and imports only the standard library.
+"""
+
+import os
+import selectors
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from typing import IO, cast
+
+_SECONDS_BETWEEN_OWNER_CHECKS = 0.1
+
+
+class Supervisor:
+    """Starts the cluster for the first client, and stops it after the last."""
+
+    def __init__(self, listener: socket.socket, folder: str, shards: str) -> None:
+        self.clients: list[socket.socket] = []
+        self.departed: list[socket.socket] = []
+        """Clients that have left and have not been let go yet."""
+        self._listener = listener
+        self._arguments = ["up", "--servers", "1", "--shards", shards, "--data", folder]
+        self._cluster: subprocess.Popen[bytes] | None = None
+        self._greeting = b""
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(listener, selectors.EVENT_READ, self._accept)
+
+    def poll(self) -> None:
+        """Handles one event, or returns after a short wait."""
+        for key, _ in self._selector.select(_SECONDS_BETWEEN_OWNER_CHECKS)[:1]:
+            key.data(key.fileobj)
+
+    def stop_cluster(self) -> None:
+        if self._cluster:
+            with suppress(KeyError):
+                self._selector.unregister(cast(IO[bytes], self._cluster.stdout))
+            self._cluster.terminate()
+            self._cluster.communicate()
+            self._log.close()
+        self._cluster, self._greeting = None, b""
+
+    def _accept(self, listener: socket.socket) -> None:
+        client, _ = listener.accept()
+        self.clients.append(client)
+        self._selector.register(client, selectors.EVENT_READ, self._depart)
+        if self._greeting and self._cluster and self._cluster.poll() is not None:
+            self.stop_cluster()  # It crashed, or failed to start.
+        if self._cluster is None:
+            self._start_cluster()
+        self._greet([client])
+
+    def _depart(self, client: socket.socket) -> None:
+        self._selector.unregister(client)
+        self.clients.remove(client)
+        self.departed.append(client)
+        if not self.clients:
+            self.stop_cluster()
+
+    def _start_cluster(self) -> None:
+        command = os.path.join(os.path.dirname(__file__), "__main__.py")
+        self._log = tempfile.TemporaryFile()  # noqa: SIM115 (closed by `stop_cluster`)
+        self._cluster = subprocess.Popen(
+            [sys.executable, "-S", command, *self._arguments, "--until-stdin-closes"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=self._log,
+        )
+        self._selector.register(cast(IO[bytes], self._cluster.stdout), selectors.EVENT_READ, self._announce)
+
+    def _announce(self, output: IO[bytes]) -> None:
+        self._selector.unregister(output)
+        self._greeting = output.readline()
+        if not self._greeting and self._cluster:
+            self._cluster.wait()
+            self._log.seek(0)
+            self._greeting = b"error " + b" ".join(self._log.read()[-2000:].split()) + b"\n"
+        self._greet(self.clients)
+
+    def _greet(self, clients: list[socket.socket]) -> None:
+        for client in clients:
+            with suppress(OSError):  # It has died, and its departure is the next event.
+                client.sendall(self._greeting)
+
+
+def main(owner: str, shards: str, when_idle: str, folder: str | None = None) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    listener = socket.socket(fileno=sys.stdin.fileno())
+    temporary = None if folder else tempfile.mkdtemp(prefix="embank-")
+    supervisor = Supervisor(listener, folder or str(temporary), shards)
+    try:
+        while _is_alive(int(owner)):
+            supervisor.poll()
+            if supervisor.departed and not supervisor.clients and when_idle != "keep":
+                break
+            while supervisor.departed:
+                supervisor.departed.pop().close()
+    finally:
+        supervisor.stop_cluster()
+        if temporary:
+            shutil.rmtree(temporary)
+        # While it still listens, since a client that is refused puts a new socket at this path.
+        os.unlink(listener.getsockname())
+
+
+def _is_alive(pid: int) -> bool:
+    try:
+        os.kill(pid, 0)
+    except ProcessLookupError:
+        return False
+    except PermissionError:
+        pass
+    return True
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
