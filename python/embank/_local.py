@@ -69,6 +69,12 @@ def local(
     return client
 
 
+def check_that_ranks_share(client: Client) -> None:
+    """Raises what `local` would have, if it made `client` before this process had joined its group."""
+    if client in _clients and not _launcher.find_torchrun():
+        _refuse_all_ranks_but_the_first()
+
+
 class _Cluster(NamedTuple):
     """Calls of `local` that come up with equal values share a cluster."""
 
@@ -88,13 +94,17 @@ def _choose_cluster(folder: str | None) -> _Cluster:
                 "way), and call embank.connect(address)."
             )
         return _Cluster(torchrun.pid, torchrun.run_id, folder, outlasts_clients=folder is None)
+    _refuse_all_ranks_but_the_first()
+    return _Cluster(os.getpid(), "" if folder else uuid.uuid4().hex, folder)
+
+
+def _refuse_all_ranks_but_the_first() -> None:
     if rank := _launcher.rank():
         raise Error(
             f"embank.local() would give rank {rank} a cluster of its own, and so rows of its own. Launch the "
             "job with torchrun, whose ranks share one. Or call embank.local() once, in rank 0 or before the "
             "ranks start, and pass client.address to the others for embank.connect(address)."
         )
-    return _Cluster(os.getpid(), "" if folder else uuid.uuid4().hex, folder)
 
 
 class _Ticket:

@@ -14,9 +14,9 @@ def first_values(table):
     return table.read(IDS)[0]
 
 
-def test_a_model_that_multiplies_two_default_tables_learns(client, name):
+def test_a_model_that_multiplies_two_default_tables_learns(client):
     torch.manual_seed(0)
-    users, items = (embank.torch.Embedding(client.table(f"{name}.{it}", dim=8)) for it in "ui")
+    users, items = (embank.torch.Embedding(client.table(name, dim=8)) for name in ("users", "items"))
     sparse = embank.torch.Optimizer(torch.nn.ModuleList([users, items]))
     for _ in range(300):
         user, item = torch.randint(20, (2, 128))

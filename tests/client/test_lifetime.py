@@ -176,30 +176,26 @@ def test_running_a_notebooks_cell_again_leaves_no_clusters_behind(tmp_path, has_
 
 
 @pytest.mark.parametrize("ending", ["exit", "dropped", "fork", "spawn"])
-def test_a_flush_that_fails_with_nobody_to_tell_sets_the_exit_status(
-    client, new_table, name, tmp_path, ending
-):
-    new_table(staleness=BOUNDS_ONLY)
-    train = f"""if True:
-        import embank
-        table = embank.connect({client.address!r}).table({name!r})
-        for _ in range(5):
-            table.lookup([1])
-            table.update([1], [[1, 1]])
-        embank.connect({client.address!r}).drop_table({name!r})
-    """
-    code = {"exit": f"exec({train!r})", "dropped": f"exec({train!r}); del table"}.get(
-        ending,
-        f"child = multiprocessing.get_context({ending!r}).Process(target=exec, args=({train!r}, {{}})); "
-        "child.start(); child.join(); sys.exit(child.exitcode)",
-    )
-    program = start_python(f"""
-        import atexit, multiprocessing
-        log = open({str(tmp_path / "log")!r}, "w")
-        atexit.register(log.write, "still written")
-        {code}
-    """)
-    _, errors = program.communicate(timeout=PATIENCE_S)
+def test_a_flush_that_fails_with_nobody_to_tell_sets_the_exit_status(tmp_path, ending):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        train = f"""if True:
+            import embank, os, signal
+            table = embank.connect({cluster.address!r}, timeout=3).table("t", dim=1)
+            os.kill({cluster.servers[0].pid}, signal.SIGKILL)
+            table.update([1], [[1]])
+        """
+        code = {"exit": f"exec({train!r})", "dropped": f"exec({train!r}); del table"}.get(
+            ending,
+            f"child = multiprocessing.get_context({ending!r}).Process(target=exec, args=({train!r}, {{}})); "
+            "child.start(); child.join(); sys.exit(child.exitcode)",
+        )
+        program = start_python(f"""
+            import atexit, multiprocessing
+            log = open({str(tmp_path / "log")!r}, "w")
+            atexit.register(log.write, "still written")
+            {code}
+        """)
+        _, errors = program.communicate(timeout=PATIENCE_S)
     assert "UpdatesLost" in errors and program.returncode == 120
     assert (tmp_path / "log").read_text() == "still written"
 

@@ -26,7 +26,7 @@ def make_table(shared_client: embank.Client) -> Iterator[Callable[..., embank.Ta
             if cache
             else shared_client
         )
-        defaults = {"dim": 8, "optimizer": embank.Sgd(0.1), "init": embank.Normal(0, 0.5)}
+        defaults = {"dim": 8, "optimizer": embank.Sgd(0.1), "init": embank.Normal(0, 0.5, seed=0)}
         return client.table(f"t{uuid.uuid4().hex}", **defaults | settings)
 
     torch.manual_seed(0)

@@ -7,6 +7,8 @@ import textwrap
 from pathlib import Path
 
 import pytest
+import torch
+import torch.distributed as dist
 
 import embank
 from harness import free_port, wait_until
@@ -164,3 +166,14 @@ def test_another_launchers_ranks_are_refused_clusters_of_their_own(monkeypatch):
         embank.local()
     os.environ["LOCAL_RANK"] = "0"
     embank.local().close()
+
+
+def start_a_cluster_before_joining_the_group(rank, folder):
+    with embank.local() as client:
+        dist.init_process_group("gloo", f"file://{folder / 'store'}", rank=rank, world_size=2)
+        embank.torch.Optimizer(embank.torch.Embedding(client.table("ads", dim=1)))
+
+
+def test_the_optimizer_refuses_a_cluster_that_a_spawned_rank_started_for_itself(tmp_path):
+    with pytest.raises(torch.multiprocessing.ProcessRaisedException, match="rank 1 a cluster of its own"):
+        torch.multiprocessing.spawn(start_a_cluster_before_joining_the_group, (tmp_path,), nprocs=2)

@@ -21,7 +21,7 @@ def table(tmp_path):
         Cluster(tmp_path / "cluster", servers=2, shards=4) as cluster,
         embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
-        yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5))
+        yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5, seed=0))
 
 
 def model_around(bag):

@@ -21,7 +21,7 @@ import embank.torch
 @pytest.fixture
 def table():
     with embank.local(cache=embank.CacheConfig(bytes=0)) as client:
-        yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5))
+        yield client.table("ads", dim=8, optimizer=embank.Sgd(0.5), init=embank.Normal(0, 0.5, seed=0))
 
 
 def new_model(bag, wrapper=None):

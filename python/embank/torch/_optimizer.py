@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 
 from embank import Batch, Client, Table
+from embank._local import check_that_ranks_share
 from embank.torch._gradients import RowGradient, merge
 from embank.torch._lookup import to_host
 from embank.torch._table_module import identity, table_modules
@@ -57,6 +58,9 @@ class Optimizer(torch.optim.Optimizer):
         super().__init__([it.parameter_group(lr) for it in self._by_table], {})
         self._average = average
         self._group = group
+        if self._ranks() > 1:
+            for table in self.tables:
+                check_that_ranks_share(table.client)
 
     @torch.no_grad()
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
