@@ -47,7 +47,7 @@ class PlainTable:
 
 
 class PlainTrainer:
-    """Has the methods of `remote.RemoteTrainer`. A deep copy is its checkpoint."""
+    """The twin of `remote.RemoteTrainer`. A deep copy is its checkpoint."""
 
     def __init__(self, features: list[FeaturePlan], weights: dict[TablePlan, Tensor]) -> None:
         self.features = features
@@ -95,9 +95,9 @@ class PlainTrainer:
         )
 
 
-def dense_optimizer(head: Head) -> torch.optim.Optimizer:
+def dense_optimizer(model: nn.Module) -> torch.optim.Optimizer:
     """It has momentum, so that a resume has dense state to bring back."""
-    return torch.optim.SGD(head.parameters(), lr=0.02, momentum=0.5)
+    return torch.optim.SGD(model.parameters(), lr=0.02, momentum=0.5)
 
 
 def _optimizer(weight: nn.Parameter, rule) -> torch.optim.Optimizer:

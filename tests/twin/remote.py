@@ -29,7 +29,7 @@ class RemoteTrainer:
                 {it.name: self.tables[it.table] for it in self._collected},
                 mode={it.name: it.mode for it in self._collected},
             )
-        self.dense = dense_optimizer(self.head)
+        self.dense = dense_optimizer(self.model)
         self.sparse = embank.torch.Optimizer(self.model)
 
     @property
@@ -75,10 +75,6 @@ class RemoteTrainer:
         self.dense.step()
         self.sparse.step()
         self.dense.zero_grad()
-
-    def zero_grad(self) -> None:
-        self.dense.zero_grad()
-        self.sparse.zero_grad()
 
     def _open(self, plan: TablePlan) -> embank.Table:
         return self.client.table(

@@ -68,7 +68,7 @@ class Session:
         self.plain = PlainTrainer(self.features, self.first_values)
         self.remote.head.load_state_dict(self.plain.head.state_dict())
         self.saved: PlainTrainer | None = None
-        self.has_imported_since_save = False
+        self.can_keep_going = False  # `resume` allows that only on the very tables that were saved.
         self.lost_server: Node | None = None
         self.done: Counter[str] = Counter()
         self.largest_gap = 0.0
@@ -99,7 +99,7 @@ class Session:
         for count, batch in enumerate(self.remote.prefetching(batches + unused, depth), 1):
             self._backward(batch, 1 / accumulated)
             if rng.random() < 0.03:
-                self.do(pick(rng, Session.evaluate, Session.evict, Session.flush))
+                self.do(pick(rng, Session.evaluate, Session.log_a_gradient, Session.evict, Session.flush))
             if count % accumulated == 0:
                 if max_norm:
                     self._compare("the gradient's norm", *(it.clip(max_norm) for it in self._twins))
@@ -151,8 +151,15 @@ class Session:
     def skip_a_batch(self) -> None:
         """Rows are looked up, and their gradient is either never computed or thrown away."""
         pick(self.rng, self._predict, self._backward)(self.traffic.batch(16))
-        for twin in self._twins:
-            twin.zero_grad()
+        self.plain.zero_grad()
+        pick(self.rng, self.remote.model, self.remote.dense).zero_grad()
+
+    @action(1)
+    def log_a_gradient(self) -> None:
+        """`autograd.grad` must leave nothing behind for the next step."""
+        _, prediction = self._predict(self.traffic.batch(16))
+        trained = [it for it in self.remote.model.parameters() if it.requires_grad]
+        torch.autograd.grad(prediction.sum(), trained, allow_unused=True)
 
     @action(1)
     def update_without_a_module(self) -> None:
@@ -184,7 +191,7 @@ class Session:
     @action(2)
     def save(self) -> None:
         embank.torch.save(self.folder / "save", self.remote.state)
-        self.saved, self.has_imported_since_save = copy.deepcopy(self.plain), False
+        self.saved, self.can_keep_going = copy.deepcopy(self.plain), True
 
     @action(2)
     def resume(self) -> None:
@@ -194,7 +201,7 @@ class Session:
         if pick(self.rng, False, True):
             self.remote.client.close()
             self.remote = self._start_trainer()
-        tables = pick(self.rng, "roll back", "roll back" if self.has_imported_since_save else "keep going")
+        tables = pick(self.rng, "roll back", "keep going" if self.can_keep_going else "roll back")
         print(f"    {tables}")
         embank.torch.resume(self.folder / "save", self.remote.state, tables=tables)
         live, self.plain = self.plain, copy.deepcopy(self.saved)
@@ -202,7 +209,7 @@ class Session:
             for plan, saved in self.plain.tables.items():
                 live.set_lr(plan, saved.lr)
             self.plain.tables = live.tables
-        self.has_imported_since_save = False
+        self.can_keep_going = tables == "keep going"
 
     @action(1)
     def import_weights(self) -> None:
@@ -222,7 +229,7 @@ class Session:
         table.reopen()
         self.plain.tables[plan] = PlainTable(plan, weights, old.lr)
         self.plain.tables[plan].updates[:-1] = imported  # An imported row starts at version 1.
-        self.has_imported_since_save = True
+        self.can_keep_going = False
 
     @action(1)
     def lose_a_server(self) -> None:

@@ -19,7 +19,8 @@ SWITCHES = Switches(
 ACTIONS_IN_A_RUN = 60
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
-pytestmark = pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+# Nothing that the twins do is a mistake, so none of it may bring one of embank's warnings about gradients.
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:Sparse invariant checks")
 
 
 def seeds() -> range:
