@@ -123,9 +123,43 @@ def test_the_check_catches_a_shard_that_drops_updates():
     assert "the version check failed" in result.stderr
 
 
-def test_the_torch_rpc_peer_gets_the_same_batches():
-    flags = "--workload standin --servers 2 --workers 2 --batch 64 --dim 8 --steps 20 --heldout 1k"
-    assert report(f"{flags} --peer torch-rpc")["distinct_rows"] == report(flags)["distinct_rows"]
+def test_the_torch_rpc_peer_takes_the_same_step_as_the_synchronous_reference():
+    flags = "--workload shop --workers 1 --batch 4096 --dim 8 --steps 1 --lr 0.1 --heldout 10k"
+    peer, reference = report(f"{flags} --peer torch-rpc"), report(f"{flags} --peer synchronous")
+    assert peer["distinct_rows"] == peer["rows_pushed"] == reference["distinct_rows"]
+    assert peer["heldout_log_loss"] == pytest.approx(reference["heldout_log_loss"], rel=1e-6)
+
+
+@pytest.mark.parametrize(("wire", "row_bytes"), [("f32", 256), ("f16", 128), ("int8", 66)])
+def test_the_torch_rpc_peer_learns_in_each_wire_format_and_sends_little_else(wire, row_bytes):
+    flags = (
+        f"--workload clicks --workers 2 --hosts 2 --link-mbit 10000 --steps 60 --heldout 10k --wire {wire}"
+    )
+    figures = report(f"{flags} --peer torch-rpc --barrier")
+    assert figures["heldout_auc"] > 0.65
+    rows, traffic = figures["distinct_rows"] / figures["samples"], figures["server_bytes_per_sample"]
+    # A row's id goes in twice: to ask for it, and with its gradient.
+    assert 0.99 < traffic["inward"] / (rows * (row_bytes + 16)) < 1.2
+    assert 0.95 < traffic["outward"] / (rows * row_bytes) < 1.2
+
+
+def test_embank_refuses_the_wire_format_that_only_the_peer_has():
+    assert "only --peer torch-rpc" in run("--workload clicks --wire f16").stderr
+
+
+def test_each_host_is_behind_its_own_capped_link_and_the_second_copy_is_counted():
+    links = "--hosts 2 --link-mbit 10000 --host-link-mbit 20"
+    figures = report(f"--workload standin --workers 4 --batch 64 --steps 15 --heldout 1k --no-cache {links}")
+    pushed = 256 * figures["rows_pushed"]
+    assert figures["seconds"] > 0.9 * pushed / 2 / (20e6 / 8)
+    assert figures["server_bytes_per_sample"]["inward"] * figures["samples"] > 2 * pushed
+    assert figures["bytes_per_sample"] > figures["server_bytes_per_sample"]["inward"]
+
+
+def test_the_report_says_that_a_host_s_caches_are_separate():
+    result = run(f"--workload shop {SMALL} --steps 5 --hosts 2")
+    assert "3 workers on 2 hosts" in result.stdout
+    assert "a separate cache" in result.stdout
 
 
 def test_a_run_that_cannot_fit_in_memory_is_refused_beforehand():

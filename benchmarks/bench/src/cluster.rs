@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::network::Network;
+use crate::network::{Machine, Network};
 use crate::options::ServerArgs;
 use crate::processes::Processes;
 use crate::usage;
@@ -68,7 +68,7 @@ impl Cluster {
         let shards = options.shards.unwrap_or(options.count * threads.min(4));
 
         runtime.block_on(async {
-            let coordinator = flags("coordinator", network.hub_host())
+            let coordinator = flags("coordinator", network.hub_address())
                 .with("durability", &options.durability)
                 .with("servers", options.count.to_string())
                 .with("shards", shards.to_string());
@@ -77,11 +77,11 @@ impl Cluster {
 
             for server in 0..options.count {
                 let name = format!("server-{server}");
-                let flags = flags(&name, network.server_host(server))
+                let flags = flags(&name, network.address_of(Machine::Server(server)))
                     .with("coordinator", &*address)
                     .with("machine", &name)
                     .with("threads", threads.to_string());
-                let command = network.behind_link(server, nodes.command("server", flags));
+                let command = network.run_on(Machine::Server(server), nodes.command("server", flags));
                 nodes.spawn_command("server", &name, command)?;
             }
             nodes.addresses().await.map(drop)
@@ -97,7 +97,7 @@ impl Cluster {
     ) -> Result<()> {
         let Self { address, network, nodes, runtime, .. } = self;
         let port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
-        *address = format!("{}:{port}/{}/{workers}", network.server_host(0), options.count);
+        *address = format!("{}:{port}/{}/{workers}", network.address_of(Machine::Server(0)), options.count);
         runtime.block_on(async {
             for server in 0..options.count {
                 let mut command = peer_command(python, *network);
@@ -105,21 +105,11 @@ impl Cluster {
                 nodes.spawn_command(
                     "server",
                     &format!("server-{server}"),
-                    network.behind_link(server, command),
+                    network.run_on(Machine::Server(server), command),
                 )?;
             }
             nodes.addresses().await.map(drop)
         })
-    }
-
-    /// Ends the peer's servers, which end their logs with the number of updates that they have applied.
-    pub(crate) fn stop_torch_rpc(&mut self, servers: u32) -> Result<u64> {
-        self.runtime.block_on(self.nodes.stop());
-        let applied = |server| {
-            let log = std::fs::read_to_string(self.folder.path().join(format!("server-{server}.log")))?;
-            Ok(log.lines().next_back().unwrap_or_default().parse::<u64>()?)
-        };
-        (0..servers).map(applied).sum()
     }
 
     /// The processor time of all the servers and the coordinator so far.
@@ -160,9 +150,8 @@ pub(crate) fn peer_command(python: &Path, network: Network) -> Command {
     let mut command = Command::new(python);
     command.args(["-W", "ignore", "-m", PEER_MODULE]).env("TORCH_CPP_LOG_LEVEL", "ERROR");
     command.envs(["TP_SOCKET_IFNAME", "GLOO_SOCKET_IFNAME"].map(|name| (name, network.device())));
-    // Keeps large tensors' memory in the process between calls, and the table on huge pages.
+    // Keeps large tensors' memory in the process between calls.
     command.envs(["MALLOC_MMAP_THRESHOLD_", "MALLOC_TRIM_THRESHOLD_"].map(|name| (name, "1073741824")));
-    command.env("THP_MEM_ALLOC_ENABLE", "1");
     command
 }
 

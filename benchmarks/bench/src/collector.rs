@@ -2,14 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use embank_link::{Listener, Receiver, Sender};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::sync::mpsc;
 
 use crate::cluster::Cluster;
 use crate::job::{Job, WorkerFault};
-use crate::protocol::{FromWorker, Progress, ToWorker};
+use crate::protocol::{Examination, FromWorker, Progress, ToWorker};
 use crate::record::{Record, Totals};
 
 /// When this many messages wait, workers' sockets fill, and then workers block.
@@ -32,15 +32,34 @@ struct Member {
 }
 
 impl<'a> Collector<'a> {
-    /// Waits until all the job's workers have joined, and gives each its part.
+    /// Waits until all the job's workers have joined, and gives each its part. The workers of one host
+    /// get consecutive parts, whatever the order in which they join.
     pub(crate) async fn gather(job: &'a Job, mut listener: Listener) -> Result<Self> {
-        let (forward, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
         let bar = bar("workers joining", job.training.workers.into());
-        let mut workers = Vec::new();
-        for index in 0..job.training.workers {
+        let mut joined = Vec::new();
+        for _ in 0..job.training.workers {
             let mut link = listener.accept().await;
+            let FromWorker::Joined { host } = link.receiver.receive().await? else {
+                bail!("a worker did not say where it runs")
+            };
+            joined.push((host, link));
+            bar.inc(1);
+        }
+        joined.sort_by(|a, b| a.0.cmp(&b.0));
+        for (index, pair) in (0..).zip(joined.windows(2)) {
+            let (one, other) = (&pair[0].0, &pair[1].0);
+            let is_one_host = job.host_of(index).is_some() && job.host_of(index) == job.host_of(index + 1);
+            ensure!(
+                !is_one_host || one == other,
+                "--hosts would deal workers on {one} and on {other} to one host"
+            );
+        }
+
+        let (forward, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let mut workers = Vec::new();
+        for (index, (_, mut link)) in (0..).zip(joined) {
             link.sender.send(&ToWorker::Assign { job: Box::new(job.clone()), index }).await?;
-            tokio::spawn(listen(index as usize, link.receiver, forward.clone()));
+            tokio::spawn(listen(index as usize, job.is_examiner(index), link.receiver, forward.clone()));
             let (sender, fault) = (link.sender, job.fault(index));
             workers.push(Member {
                 sender,
@@ -50,7 +69,6 @@ impl<'a> Collector<'a> {
                 is_done: false,
                 waiting: None,
             });
-            bar.inc(1);
         }
         Ok(Self { job, workers, messages })
     }
@@ -116,7 +134,21 @@ impl<'a> Collector<'a> {
             }
         }
         record.close_window(Totals::of(cluster)?);
+        if let Some(cluster) = cluster {
+            cluster.network.lift_caps()?;
+        }
+        if self.job.is_examiner(0) {
+            record.examination = Some(self.examine(self.job.final_clock(record.samples)).await?);
+        }
         Ok(record)
+    }
+
+    async fn examine(&mut self, clock: u64) -> Result<Examination> {
+        self.workers[0].sender.send(&ToWorker::Examine { clock }).await?;
+        match self.next_message().await? {
+            (_, FromWorker::Examined(examination)) => Ok(examination),
+            (index, message) => bail!("worker {index} sent {message:?} after the run"),
+        }
     }
 
     async fn next_message(&mut self) -> Result<(usize, FromWorker)> {
@@ -151,11 +183,20 @@ impl<'a> Collector<'a> {
 }
 
 /// Passes on one worker's messages, up to its last.
-async fn listen(index: usize, mut receiver: Receiver, forward: mpsc::Sender<(usize, FromWorker)>) {
+async fn listen(
+    index: usize,
+    is_examiner: bool,
+    mut receiver: Receiver,
+    forward: mpsc::Sender<(usize, FromWorker)>,
+) {
     loop {
         let message =
             receiver.receive().await.unwrap_or_else(|error| FromWorker::Failed(format!("it died ({error})")));
-        let is_last = matches!(message, FromWorker::Done(_) | FromWorker::Failed(_));
+        let is_last = match message {
+            FromWorker::Done(_) => !is_examiner,
+            FromWorker::Examined(_) | FromWorker::Failed(_) => true,
+            _ => false,
+        };
         if forward.send((index, message)).await.is_err() || is_last {
             return;
         }

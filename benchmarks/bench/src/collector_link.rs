@@ -21,7 +21,7 @@ pub(crate) struct CollectorLink {
 impl CollectorLink {
     pub(crate) fn connect(address: &str, security: &Security) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let (security, started) = (protocol::security_for(address, security), Instant::now());
+        let (security, started) = (protocol::security_for(address, security)?, Instant::now());
         loop {
             let error = match runtime.block_on(embank_link::connect(address, &security, Role::Worker)) {
                 Ok(link) => return Ok(Self { link, runtime }),

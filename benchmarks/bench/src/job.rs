@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use embank_client::CacheConfig;
 use embank_rows::TableSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::options::{CacheArgs, FaultArgs, OptimizerKind, Options, TableArgs, TrainingArgs, Warmup};
+use crate::options::{CacheArgs, FaultArgs, OptimizerKind, Options, Peer, TableArgs, TrainingArgs, Warmup};
+use crate::wire::Wire;
 use crate::workload::{Reader, Workload};
 
 const DEFAULT_STEPS: u64 = 300;
@@ -22,6 +24,7 @@ pub struct Job {
     pub(crate) workload: Workload,
     pub(crate) training: TrainingArgs,
     pub(crate) table: TableArgs,
+    pub(crate) peer: Option<Peer>,
     lr: f32,
     pub(crate) cache: CacheArgs,
     pub(crate) faults: FaultArgs,
@@ -59,12 +62,16 @@ impl Job {
             workload: options.workload.clone(),
             training: options.training.clone(),
             table: options.table.clone(),
+            peer: options.servers.peer,
             lr: options.table.lr.unwrap_or_else(|| default_rate(options, width)),
             cache: options.cache.clone(),
             faults: options.faults.clone(),
         };
         job.spec().check()?;
         job.table.staleness().check()?;
+        let has_wire = job.wire() != Wire::F16 || job.peer == Some(Peer::TorchRpc);
+        ensure!(has_wire, "only --peer torch-rpc has --wire f16");
+        ensure!(job.training.hosts <= Some(job.training.workers), "there are more --hosts than --workers");
         ensure!(job.fault(0) == WorkerFault::Healthy, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
         if let (Warmup::Steps(warmup), Some(steps)) = (job.training.warmup, job.steps(stream.length())) {
@@ -83,6 +90,33 @@ impl Job {
     /// The table that the job trains.
     pub fn spec(&self) -> TableSpec {
         self.table.spec(self.workload.seed, self.lr)
+    }
+
+    /// The format in which rows and gradients are sent.
+    pub fn wire(&self) -> Wire {
+        self.cache.wire
+    }
+
+    /// With `--hosts`, the host of a worker. Each host has a run of consecutive workers.
+    pub(crate) fn host_of(&self, worker: u32) -> Option<u32> {
+        let TrainingArgs { hosts, workers, .. } = self.training;
+        Some((u64::from(worker) * u64::from(hosts?) / u64::from(workers)) as u32)
+    }
+
+    /// The cache of a client on the given host. The workers of a host cannot share one yet, and
+    /// [`Self::caches`] says so in the report.
+    pub(crate) fn cache_config(&self, _host: Option<u32>) -> CacheConfig {
+        self.cache.settings()
+    }
+
+    /// How many caches the job has.
+    pub(crate) fn caches(&self) -> u32 {
+        if self.peer.is_some() || self.cache.settings().bytes == 0 { 0 } else { self.training.workers }
+    }
+
+    /// The peer's servers can be reached only from within its RPC group, so its first worker examines them.
+    pub(crate) fn is_examiner(&self, worker: u32) -> bool {
+        self.peer == Some(Peer::TorchRpc) && worker == 0
     }
 
     /// A worker's steps if all go at one speed, given the length of its trace. `None` if time decides.
@@ -177,5 +211,20 @@ impl Schedule {
     /// The workload's clock at this worker's step.
     pub(crate) fn clock(&self, step: u64) -> u64 {
         (step as f64 * self.job_samples_per_step) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[test]
+    fn workers_are_dealt_to_hosts_in_order_and_evenly() {
+        let job =
+            Job::new(&Options::parse_from("bench --workload shop --workers 7 --hosts 3".split(' '))).unwrap();
+        let hosts: Vec<_> = (0..7).filter_map(|worker| job.host_of(worker)).collect();
+        assert_eq!(hosts, [0, 0, 0, 1, 1, 2, 2]);
     }
 }

@@ -9,16 +9,17 @@ use clap::{Args, Parser, ValueEnum, value_parser};
 use embank_cli::LogArgs;
 use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
-use embank_rows::{Format, Init, Optimizer, TableSpec};
+use embank_rows::{Init, Optimizer, TableSpec};
 use embank_wire::Staleness;
 use serde::{Deserialize, Serialize};
 
 use crate::units;
+use crate::wire::Wire;
 use crate::workload::Workload;
 
 const EXAMPLES: &str = "\
 Examples:
-  embank bench --workload clicks --servers 4 --workers 16 --wire int8 --link-mbit 200
+  embank bench --workload shop --servers 4 --workers 64 --hosts 8 --barrier --wire int8 --link-mbit 500
   embank bench --workload clicks --workers 64 --batch 128 --dim 16 --samples 64M --warmup 75%
   embank bench --trace clicks/ --workers 8 --no-cache --json
 
@@ -63,6 +64,9 @@ pub(crate) struct TrainingArgs {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
     pub workers: u32,
+    /// Deal the workers to this many hosts, in order. Each worker still has a cache of its own
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub hosts: Option<u32>,
     /// Samples in one worker's step
     #[arg(long, value_name = "N", default_value_t = 512, value_parser = value_parser!(u32).range(1..=1 << 20))]
     pub batch: u32,
@@ -131,9 +135,12 @@ pub(crate) struct ServerArgs {
     /// Keep the servers' files in a new folder under DIR, until the run ends [default: $TMPDIR]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// Cap every server's link, in both directions
+    /// Cap every server's link in both directions, and with --hosts every host's too
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub link_mbit: Option<u32>,
+    /// Another cap for the hosts' links
+    #[arg(long, value_name = "N", requires_all = ["link_mbit", "hosts"], value_parser = value_parser!(u32).range(1..))]
+    pub host_link_mbit: Option<u32>,
     /// Run something else on the same batches, for comparison
     #[arg(long, conflicts_with_all = ["cluster", "listen", "kill_server", "fill"])]
     pub peer: Option<Peer>,
@@ -142,9 +149,9 @@ pub(crate) struct ServerArgs {
     pub no_memory_check: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 pub(crate) enum Peer {
-    /// A parameter server on PyTorch's RPC, with no replica and no log
+    /// A parameter server on PyTorch's RPC, with no cache, no replica and no log
     TorchRpc,
     /// One process that takes one optimizer step on all the workers' batches together
     Synchronous,
@@ -240,9 +247,9 @@ pub(crate) struct CacheArgs {
     /// The cache's size
     #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_node::bytes::parse)]
     pub cache_bytes: u64,
-    /// How rows and gradients are sent: f32 or int8
-    #[arg(long, value_name = "FORMAT", default_value_t = CacheConfig::default().wire)]
-    pub wire: Format,
+    /// How rows and gradients are sent: f32 or int8, or f16 for the PyTorch RPC peer
+    #[arg(long, value_name = "FORMAT", default_value_t = Wire::Embank(CacheConfig::default().wire))]
+    pub wire: Wire,
     /// How many batches ahead to fetch
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub prefetch: usize,
@@ -263,7 +270,10 @@ impl CacheArgs {
         settings.bytes = if self.no_cache { 0 } else { self.cache_bytes };
         settings.max_read_delay = self.max_read_delay.unwrap_or(settings.max_read_delay);
         settings.flush_interval = self.flush_interval.unwrap_or(settings.flush_interval);
-        (settings.wire, settings.feed) = (self.wire, !self.no_feed);
+        settings.feed = !self.no_feed;
+        if let Wire::Embank(format) = self.wire {
+            settings.wire = format;
+        }
         settings
     }
 }

@@ -5,6 +5,8 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result};
 
 const IS_CHILD: &str = "EMBANK_BENCH_CHILD";
+/// Names the host that the bench has dealt a worker to, where all of them are on one machine.
+pub(crate) const HOST_NAME: &str = "EMBANK_BENCH_HOST";
 
 /// Processes that are killed when this is dropped. If the bench itself is killed, they see their
 /// standard input close.
@@ -27,6 +29,11 @@ pub(crate) fn end_with_parent() {
             std::process::exit(1);
         });
     }
+}
+
+/// The host that this worker runs on.
+pub(crate) fn host_name() -> String {
+    std::env::var(HOST_NAME).unwrap_or_else(|_| embank_node::host::name())
 }
 
 impl Drop for Processes {

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use embank_link::Security;
+use anyhow::Result;
+use embank_link::{Security, SecurityArgs};
 use serde::{Deserialize, Serialize};
 
 use crate::job::Job;
+use crate::network;
+use crate::score::Score;
 use crate::update_counts::UpdateCounts;
 
 /// A store's counts by name, all of which only rise.
@@ -14,12 +17,15 @@ pub type Counters = BTreeMap<String, u64>;
 
 /// What guards the link to the collector at `address`. One that listens only to its own machine has
 /// no certificate, and tells nothing secret.
-pub(crate) fn security_for(address: &str, cluster: &Security) -> Security {
-    if is_local(address) { Security::default() } else { cluster.clone() }
+pub(crate) fn security_for(address: &str, cluster: &Security) -> Result<Security> {
+    if network::is_isolated() {
+        return Ok(SecurityArgs { insecure: true, ..SecurityArgs::default() }.load()?);
+    }
+    Ok(if is_local(address) { Security::default() } else { cluster.clone() })
 }
 
 pub(crate) fn is_local(address: &str) -> bool {
-    address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    network::is_isolated() || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
 /// From the collector.
@@ -31,20 +37,36 @@ pub(crate) enum ToWorker {
     },
     /// Answers [`FromWorker::Ready`] and [`FromWorker::Waiting`].
     Go,
+    /// The run is over, with the workload at this clock. Only the job's examiner hears it.
+    Examine {
+        clock: u64,
+    },
 }
 
 /// From a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum FromWorker {
+    /// A worker's first message.
+    Joined {
+        host: String,
+    },
     /// So many more rows of the table have been written.
     Filled(u64),
     Ready,
     Progress(Progress),
     /// At a barrier, or slow and ahead of its time. The share of its part done, this step included.
     Waiting(f64),
-    /// The last message of a worker that finished or is about to be killed.
+    /// The worker has finished, or is about to be killed.
     Done(Outcome),
+    Examined(Examination),
     Failed(String),
+}
+
+/// What the peer's servers hold after a run.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Examination {
+    pub updates_applied: u64,
+    pub score: Option<Score>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

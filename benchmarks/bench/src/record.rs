@@ -11,7 +11,8 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 
 use crate::cluster::Cluster;
-use crate::protocol::{Counters, Cpu, Outcome, RowsMoved, Step};
+use crate::network::ByteCounts;
+use crate::protocol::{Counters, Cpu, Examination, Outcome, RowsMoved, Step};
 use crate::update_counts::ExpectedVersions;
 
 pub(crate) struct Record {
@@ -36,6 +37,8 @@ pub(crate) struct Record {
     /// Those of killed workers.
     pub updates_in_doubt: u64,
     pub expected: ExpectedVersions,
+    /// Only for the PyTorch RPC peer.
+    pub examination: Option<Examination>,
 }
 
 /// The running totals at one moment.
@@ -45,7 +48,7 @@ pub(crate) struct Totals {
     pub samples: u64,
     pub workers: Cpu,
     pub server_cpu_s: Option<f64>,
-    pub bytes: Option<u64>,
+    pub bytes: Option<ByteCounts>,
 }
 
 /// The steps that were reported during one second of the run, warm-up included.
@@ -81,6 +84,7 @@ impl Record {
             worker_peak_memory_bytes: 0,
             updates_acknowledged: 0,
             updates_in_doubt: 0,
+            examination: None,
             expected: ExpectedVersions::default(),
         }
     }

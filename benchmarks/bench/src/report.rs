@@ -6,8 +6,9 @@ use hdrhistogram::Histogram;
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 
+use crate::network::ByteCounts;
 use crate::protocol::{Counters, RowsMoved};
-use crate::record::{Record, Totals};
+use crate::record::Record;
 use crate::score::Score;
 use crate::verify::Check;
 
@@ -28,6 +29,10 @@ pub(crate) struct Report {
     /// Those of `rows_pushed` that the last flush sent.
     pub rows_flushed: u64,
     pub bytes_per_sample: Option<f64>,
+    /// The part of `bytes_per_sample` that went through the servers' capped links, in each direction.
+    pub server_bytes_per_sample: Option<Directions>,
+    /// The same as a share of what the links can carry. Headers that the kernel adds late make 0.95 full.
+    pub server_link_use: Option<Directions>,
     pub bytes_counted_at: Option<&'static str>,
     pub server_cpu_s: Option<f64>,
     pub worker_cpu_s: f64,
@@ -59,6 +64,11 @@ pub(crate) struct Setting {
     pub seed: u64,
     pub servers: u32,
     pub workers: u32,
+    pub hosts: Option<u32>,
+    /// As many as `workers` if no cache is shared.
+    pub caches: u32,
+    /// Each worker's, with the warm-up. `None` if the clock or a trace's end decided.
+    pub steps: Option<u64>,
     pub batch: u32,
     pub dim: usize,
     pub lr: f32,
@@ -67,6 +77,13 @@ pub(crate) struct Setting {
     pub cache_bytes: u64,
     pub wire: String,
     pub link_mbit: Option<u32>,
+}
+
+/// A figure for each direction of the servers' links.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct Directions {
+    inward: f64,
+    outward: f64,
 }
 
 #[derive(Default, Serialize)]
@@ -94,8 +111,10 @@ impl Percentiles {
 impl Report {
     pub(crate) fn of(record: Record, check: Check) -> Self {
         let (opening, closing) = (record.opening, record.closing);
-        let rise = |figure: fn(&Totals) -> Option<f64>| Some(figure(&closing)? - figure(&opening)?);
         let (samples, seconds) = (closing.samples - opening.samples, closing.seconds - opening.seconds);
+        let per_sample = |count: fn(ByteCounts) -> u64| {
+            Some((count(closing.bytes?) - count(opening.bytes?)) as f64 / samples as f64)
+        };
         let count = |name: &str| record.counters.get(name).copied().unwrap_or_default();
         let second = |second: &crate::record::Second| Second {
             samples: second.samples,
@@ -113,9 +132,14 @@ impl Report {
             rows_pulled: count("rows_pulled"),
             rows_pushed: count("rows_pushed"),
             rows_flushed: count("rows_flushed"),
-            bytes_per_sample: rise(|at| at.bytes.map(|bytes| bytes as f64))
-                .map(|bytes| bytes / samples as f64),
-            server_cpu_s: rise(|at| at.server_cpu_s),
+            bytes_per_sample: per_sample(|bytes| bytes.all),
+            server_bytes_per_sample: per_sample(|bytes| bytes.into_servers)
+                .zip(per_sample(|bytes| bytes.out_of_servers))
+                .map(|(inward, outward)| Directions { inward, outward }),
+            server_cpu_s: closing
+                .server_cpu_s
+                .zip(opening.server_cpu_s)
+                .map(|(after, before)| after - before),
             worker_cpu_s: closing.workers.process_s - opening.workers.process_s,
             model_cpu_s: closing.workers.model_s - opening.workers.model_s,
             worker_peak_memory_bytes: record.worker_peak_memory_bytes,
@@ -128,6 +152,16 @@ impl Report {
             counters: record.counters,
             ..Self::default()
         }
+    }
+
+    /// Adds what was run, and the figures that follow from it.
+    pub(crate) fn with_setting(self, setting: Setting) -> Self {
+        let server_bytes_per_sample = setting.link_mbit.and(self.server_bytes_per_sample);
+        let server_link_use = server_bytes_per_sample.zip(setting.link_mbit).map(|(bytes, mbit)| {
+            let scale = self.samples_per_s * 8.0 / (f64::from(setting.servers) * f64::from(mbit) * 1e6);
+            Directions { inward: bytes.inward * scale, outward: bytes.outward * scale }
+        });
+        Self { setting, server_bytes_per_sample, server_link_use, ..self }
     }
 }
 
@@ -149,6 +183,13 @@ impl fmt::Display for Report {
             line(
                 "network",
                 format_args!("{} bytes a sample, counted at {counted_at}", HumanCount(bytes as u64)),
+            )?;
+        }
+        if let Some(Directions { inward, outward }) = self.server_link_use {
+            let (inward, outward) = (100.0 * inward, 100.0 * outward);
+            line(
+                "links",
+                format_args!("the servers' are {inward:.0}% used inward and {outward:.0}% outward"),
             )?;
         }
         let microseconds = |cpu_s: f64| cpu_s * 1e6 / self.samples as f64;
@@ -175,15 +216,19 @@ impl fmt::Display for Report {
 impl fmt::Display for Setting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { system, workload, servers, workers, batch, dim, lr, wire, .. } = self;
+        let on_hosts = self.hosts.map(|hosts| format!(" on {hosts} hosts")).unwrap_or_default();
         write!(
             f,
-            "{system} on {workload}: {servers} servers, {workers} workers, batch {batch}, {dim} floats, lr {lr}, "
+            "{system} on {workload}: {servers} servers, {workers} workers{on_hosts}, batch {batch}, {dim} floats, lr {lr}, "
         )?;
         write!(f, "{}, ", if self.barrier { "a barrier" } else { "no barrier" })?;
         write!(f, "{} table, {wire}, ", if self.filled { "filled" } else { "new" })?;
         match self.cache_bytes {
             0 => write!(f, "no cache")?,
-            bytes => write!(f, "{} of cache", HumanBytes(bytes))?,
+            bytes if self.caches == *workers => {
+                write!(f, "a separate cache of {} in each worker", HumanBytes(bytes))?
+            }
+            bytes => write!(f, "{} shared caches of {}", self.caches, HumanBytes(bytes))?,
         }
         self.link_mbit.map_or(Ok(()), |mbit| write!(f, ", {mbit} Mbit/s links"))
     }

@@ -13,13 +13,16 @@ use embank_link::{Listener, Security};
 use crate::cluster::{Cluster, peer_command};
 use crate::collector::Collector;
 use crate::job::Job;
-use crate::network::{self, Network};
+use crate::network::{self, Machine, Network};
 use crate::options::{Options, Peer};
-use crate::processes::Processes;
+use crate::processes::{HOST_NAME, Processes};
+use crate::protocol::Examination;
 use crate::record::Record;
 use crate::report::{Report, Setting};
 use crate::store::EmbankStore;
 use crate::verify::{self, Check};
+use crate::wire::Wire;
+use crate::worker::Store;
 use crate::{memory, protocol, synchronous, units, worker};
 
 /// How to start the other processes of a run.
@@ -73,7 +76,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
         (Some(Peer::Synchronous), _) => synchronous::run(&job)?,
         (_, Some(address)) => {
             job.address.clone_from(address);
-            let mut table = EmbankStore::open(&job, &security)?;
+            let mut table = EmbankStore::open(&job, None, &security)?;
             let record =
                 collect(&job, None, options, &security, &|collector| launcher.worker(collector, options));
             let report = record.and_then(|record| examine(&job, record, &mut table));
@@ -85,7 +88,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
         (_, None) => run_here(job, options, launcher, &security)?,
     };
 
-    let report = Report { setting, ..report };
+    let report = report.with_setting(setting);
     if options.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -98,7 +101,9 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
 /// Lends workers to a run that is collected elsewhere.
 fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Security) -> Result<()> {
     if options.training.workers == 1 {
-        return worker::work(collector, security, |job, _| EmbankStore::open(job, security));
+        return worker::work(collector, security, |job, index| {
+            EmbankStore::open(job, job.host_of(index), security)
+        });
     }
     let mut workers = Processes::default();
     for _ in 0..options.training.workers {
@@ -118,7 +123,7 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
         memory::check(&job, servers)?;
     }
     network::isolate(launcher.bench.command().args(&launcher.arguments))?;
-    let network = Network::build(servers.count, servers.link_mbit)?;
+    let network = Network::build(servers, job.training.hosts)?;
     let mut cluster = Cluster::new(servers, network, &launcher.embank, &options.security)?;
     match servers.peer {
         None => cluster.start_embank(servers)?,
@@ -134,13 +139,13 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
             command
         }
     };
-    let report = collect(&job, Some(&cluster), options, security, &worker).and_then(|record| {
+    let report = collect(&job, Some(&cluster), options, security, &worker).and_then(|mut record| {
         let server_peak_memory_bytes = Some(cluster.peak_memory_bytes());
-        let report = if servers.peer.is_some() {
-            let check = Check::of_totals(&record, cluster.stop_torch_rpc(servers.count)?);
-            Report::of(record, check)
+        let report = if let Some(Examination { updates_applied, score }) = record.examination.take() {
+            let check = Check::of_totals(&record, updates_applied);
+            Report { score, ..Report::of(record, check) }
         } else {
-            examine(&job, record, &mut EmbankStore::open(&job, security)?)?
+            examine(&job, record, &mut EmbankStore::open(&job, None, security)?)?
         };
         Ok(Report { server_peak_memory_bytes, bytes_counted_at: Some(network.describe()), ..report })
     });
@@ -158,11 +163,19 @@ fn collect(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut workers = Processes::default();
     runtime.block_on(async {
-        let address = options.machines.listen.as_deref().unwrap_or("127.0.0.1:0");
-        let listener = Listener::bind(address, &protocol::security_for(address, security)).await?;
+        let network = cluster.map_or(Network::Shared, |cluster| cluster.network);
+        let address =
+            options.machines.listen.clone().unwrap_or_else(|| format!("{}:0", network.hub_address()));
+        let listener = Listener::bind(&address, &protocol::security_for(&address, security)?).await?;
         if options.machines.listen.is_none() {
-            let address = listener.local_addr().to_string();
-            (0..job.training.workers).try_for_each(|_| workers.spawn(&mut worker(&address)).map(drop))?;
+            for index in 0..job.training.workers {
+                let mut command = worker(&listener.local_addr().to_string());
+                if let Some(host) = job.host_of(index).map(Machine::Host) {
+                    command = network.run_on(host, command);
+                    command.env(HOST_NAME, host.to_string());
+                }
+                workers.spawn(&mut command)?;
+            }
         }
         let mut collector = tokio::select! {
             collector = Collector::gather(job, listener) => collector?,
@@ -186,7 +199,7 @@ async fn first_failure(workers: &mut Processes) -> anyhow::Error {
 
 fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report> {
     let check = Check::of_table(&record, table).context("cannot check the versions")?;
-    let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)?.0))?;
+    let score = verify::score(job, job.final_clock(record.samples), |batch| table.read_values(batch))?;
     Ok(Report { score, ..Report::of(record, check) })
 }
 
@@ -198,13 +211,16 @@ fn setting(options: &Options, job: &Job) -> Setting {
         seed: workload.seed,
         servers: if servers.peer == Some(Peer::Synchronous) { 0 } else { servers.count },
         workers: training.workers,
+        hosts: training.hosts,
+        caches: job.caches(),
+        steps: job.steps(None).filter(|_| workload.trace.is_none()).or(training.steps),
         batch: training.batch,
         dim: table.dim,
         lr: job.spec().optimizer.lr(),
         barrier: training.barrier || servers.peer == Some(Peer::Synchronous),
         filled: table.fill,
         cache_bytes: if servers.peer.is_none() { cache.settings().bytes } else { 0 },
-        wire: if servers.peer.is_none() { cache.wire } else { embank_rows::Format::F32 }.to_string(),
+        wire: if servers.peer == Some(Peer::Synchronous) { Wire::F32 } else { cache.wire }.to_string(),
         link_mbit: servers.link_mbit,
     }
 }

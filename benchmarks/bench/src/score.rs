@@ -1,11 +1,11 @@
 //! How good a model's predictions are.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::model::sigmoid;
 
 /// The quality of a model on samples that it was not trained on.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Score {
     #[serde(rename = "heldout_log_loss")]
     pub log_loss: f64,

@@ -27,10 +27,12 @@ pub(crate) struct EmbankStore {
 }
 
 impl EmbankStore {
-    pub(crate) fn open(job: &Job, security: &Security) -> Result<Self> {
+    /// `host` is that of a worker, with `--hosts`.
+    pub(crate) fn open(job: &Job, host: Option<u32>, security: &Security) -> Result<Self> {
         let options = Options { security: security.clone(), ..Options::default() };
         let client = Client::connect(&job.address, options.clone())?;
-        let table = client.table(&job.table_name, job.spec(), job.table.staleness(), job.cache.settings())?;
+        let table =
+            client.table(&job.table_name, job.spec(), job.table.staleness(), job.cache_config(host))?;
         let operator = Operator::new(&job.address, options)?;
         Ok(Self {
             table,
@@ -84,6 +86,14 @@ impl Store for EmbankStore {
 
     fn flush(&mut self) -> Result<()> {
         Ok(self.table.flush()?)
+    }
+
+    fn read_values(&mut self, batch: &Arc<Batch>) -> Result<Vec<f32>> {
+        Ok(self.read(batch)?.0)
+    }
+
+    fn updates_applied(&self) -> Result<u64> {
+        Ok(self.table_stats()?.1)
     }
 
     fn counters(&self) -> Result<Counters> {

@@ -5,11 +5,11 @@ use std::sync::mpsc;
 
 use anyhow::{Result, ensure};
 use embank_node::host;
-use embank_rows::{Batch, RowId, TableSpec};
-use hashbrown::HashMap;
+use embank_rows::Batch;
 
 use crate::collector::bar;
 use crate::job::{Job, WorkerFault};
+use crate::local_table::LocalTable;
 use crate::model::{Input, Model};
 use crate::protocol::{Cpu, Step};
 use crate::record::{Record, Totals};
@@ -27,7 +27,7 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
         "--peer synchronous has no workers to fail"
     );
 
-    let mut table = LocalTable { spec: job.spec(), offsets: HashMap::new(), rows: Vec::new(), updates: 0 };
+    let mut table = LocalTable::new(job.spec());
     let mut record = Record::new(1, Totals::default());
     let mut model = Model::new(job.table.dim, 0);
     std::thread::scope(|scope| {
@@ -58,7 +58,7 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
     record.worker_peak_memory_bytes = usage::peak_memory("self");
 
     let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)))?;
-    let check = Check::of_totals(&record, table.updates);
+    let check = Check::of_totals(&record, table.updates());
     Ok(Report { score, ..Report::of(record, check) })
 }
 
@@ -87,41 +87,4 @@ fn draw_rounds(job: &Job, rounds: mpsc::SyncSender<(Samples, Batch)>) -> Result<
         bar.inc(1);
     }
     Ok(())
-}
-
-struct LocalTable {
-    spec: TableSpec,
-    /// Where each row starts in `rows`.
-    offsets: HashMap<RowId, usize>,
-    rows: Vec<f32>,
-    updates: u64,
-}
-
-impl LocalTable {
-    fn read(&self, batch: &Batch) -> Vec<f32> {
-        let dim = self.spec.dim;
-        let offsets: Vec<_> = batch.distinct().iter().map(|id| self.offsets.get(id)).collect();
-        let mut values = vec![0.0; offsets.len() * dim];
-        for ((row, offset), &id) in values.chunks_exact_mut(dim).zip(offsets).zip(batch.distinct()) {
-            match offset {
-                Some(&offset) => row.copy_from_slice(&self.rows[offset..][..dim]),
-                None => self.spec.init.fill(id, row),
-            }
-        }
-        values
-    }
-
-    fn step(&mut self, batch: &Batch, gradients: &[f32]) {
-        let (floats, optimizer) = (self.spec.row_floats(), self.spec.optimizer);
-        for (&id, gradient) in batch.distinct().iter().zip(gradients.chunks_exact(self.spec.dim)) {
-            let offset = *self.offsets.entry(id).or_insert_with(|| {
-                let offset = self.rows.len();
-                self.rows.resize(offset + floats, 0.0);
-                self.spec.create(id, &mut self.rows[offset..]);
-                offset
-            });
-            optimizer.step(&mut self.rows[offset..][..floats], gradient, optimizer.lr());
-            self.updates += 1;
-        }
-    }
 }

@@ -15,10 +15,10 @@ use rustix::process::{Signal, getpid, kill_process};
 use crate::collector_link::CollectorLink;
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
-use crate::protocol::{Counters, Cpu, FromWorker, Outcome, Progress, RowsMoved, Step, ToWorker};
+use crate::protocol::{Counters, Cpu, Examination, FromWorker, Outcome, Progress, RowsMoved, Step, ToWorker};
 use crate::update_counts::UpdateCounter;
-use crate::usage;
 use crate::workload::{Reader, Samples, Stream};
+use crate::{processes, usage, verify};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 const FILL_BATCH_ROWS: usize = 16_384;
@@ -33,6 +33,10 @@ pub trait Store {
     fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], loss: Option<f64>) -> Result<()>;
     /// Returns once every update is acknowledged.
     fn flush(&mut self) -> Result<()>;
+    /// The servers' own values, exactly.
+    fn read_values(&mut self, batch: &Arc<Batch>) -> Result<Vec<f32>>;
+    /// How many updates the servers say that they have applied.
+    fn updates_applied(&self) -> Result<u64>;
     /// At least `rows_pulled` and `rows_pushed`.
     fn counters(&self) -> Result<Counters>;
     /// The rows moved so far.
@@ -48,8 +52,9 @@ pub fn work<S: Store>(
     security: &Security,
     open: impl Fn(&Job, u32) -> Result<S>,
 ) -> Result<()> {
-    crate::processes::end_with_parent();
+    processes::end_with_parent();
     let mut link = CollectorLink::connect(address, security)?;
+    link.send(&FromWorker::Joined { host: processes::host_name() })?;
     let ToWorker::Assign { job, index } = link.receive()? else { bail!("the collector assigned no job") };
     let result = Worker::new(&job, index, &mut link).and_then(|mut worker| {
         if job.table.fill {
@@ -57,7 +62,12 @@ pub fn work<S: Store>(
             uncached.cache.no_cache = true;
             worker.fill(&mut open(&uncached, index)?, index)?;
         }
-        worker.train(&mut open(&job, index)?)
+        let mut store = open(&job, index)?;
+        worker.train(&mut store)?;
+        if job.is_examiner(index) {
+            worker.examine(&mut store)?;
+        }
+        Ok(())
     });
     // The collector says it once. It is only this worker's to say if the collector cannot hear it.
     result.or_else(|error| link.send(&FromWorker::Failed(format!("{error:#}"))).map_err(|_| error))
@@ -157,6 +167,14 @@ impl<'a> Worker<'a> {
         let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
         self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
         self.report(store, at_warmup.as_ref(), true)
+    }
+
+    /// Once every worker has flushed, checks and scores the table for the collector.
+    fn examine(&mut self, store: &mut impl Store) -> Result<()> {
+        let ToWorker::Examine { clock } = self.link.receive()? else { bail!("the run was not over") };
+        let score = verify::score(self.job, clock, |batch| store.read_values(batch))?;
+        self.link
+            .send(&FromWorker::Examined(Examination { updates_applied: store.updates_applied()?, score }))
     }
 
     /// Draws the first steps and prefetches them, all but the newest: the first step does that.

@@ -1,6 +1,7 @@
-//! `embank_bench._native`: the benchmark's command, its workloads, and its worker loop for the peer.
+//! `embank_bench._native`: the benchmark's command, its workloads, and the native halves of the peer.
 
-mod peer;
+mod peer_client;
+mod peer_server;
 mod stream;
 
 use std::ffi::OsString;
@@ -22,5 +23,5 @@ fn to_python(error: anyhow::Error) -> PyErr {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::{peer::run_worker, run_command, stream::Stream};
+    use crate::{peer_client::run_worker, peer_server::PeerTable, run_command, stream::Stream};
 }
