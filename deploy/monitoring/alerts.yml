@@ -19,6 +19,14 @@ groups:
           summary: "{{ $value }} shards do not serve. Workers are waiting for them."
           runbook: docs/runbook.md#training-is-stalled-or-slow
 
+      - alert: EmbankShardHasNoRoom
+        expr: max(embank_shards{state="degraded"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have one copy of their rows, and no server has room for a second."
+          runbook: docs/runbook.md#no-server-has-room-for-a-copy
+
       - alert: EmbankShardUnderReplicated
         expr: max(embank_shards{state="rebuilding"}) > 0
         for: 30m

@@ -47,7 +47,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
-    let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards, {elapsed}")?;
+    let style = ProgressStyle::with_template("draining {bar:40} {pos}/{len} shards, {elapsed} {wide_msg}")?;
     let progress = ProgressBar::new(0).with_style(style);
     loop {
         std::thread::sleep(Duration::from_millis(100));
@@ -63,6 +63,7 @@ fn wait_until_drained(operator: &Operator, server: ServerId) -> Result<()> {
             Some((ServerCondition::Up, _)) => {}
             Some((_, left)) => {
                 let all = progress.length().unwrap_or(0).max(left.into());
+                progress.set_message(status.warnings.join(" "));
                 progress.set_length(all);
                 progress.set_position(all - u64::from(left));
             }

@@ -200,6 +200,7 @@ impl Screen<'_> {
                 style(bar(self.moved(shard) as f64, busiest)).green()
             }
             ShardCondition::Rebuilding => style('r').yellow(),
+            ShardCondition::Degraded => style('D').yellow(),
             ShardCondition::Waiting => style('W').red(),
             ShardCondition::Lost => style('L').red().reverse(),
         };
@@ -211,8 +212,9 @@ impl Screen<'_> {
             )
         };
         let skew = if mean > 0.0 { busiest / mean } else { 1.0 };
-        let mut lines =
-            vec![format!("shards   the busiest moves {skew:.2}x the mean (r rebuilding, W waiting, L lost)")];
+        let mut lines = vec![format!(
+            "shards   busiest {skew:.2}x the mean (r rebuilding, D degraded, W waiting, L lost)"
+        )];
         lines.extend(shards.chunks((width.saturating_sub(9) / 10).max(1) * 10).map(line));
         lines
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 
+use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
 use crate::monitor::Monitor;
 use crate::report::{FollowerStatus, RowsHeld};
@@ -37,7 +38,8 @@ impl Load {
                 load.entry(member.server).or_default().copies += 1;
             }
             let learner = placement.learner.map(|learner| learner.member);
-            for target in learner.into_iter().chain(pair.backup.filter(|_| !placement.fully_replicated)) {
+            let backup = pair.backup.filter(|_| !placement.fully_replicated && !placement.lacks_room);
+            for target in learner.into_iter().chain(backup) {
                 load.entry(pair.primary.server).or_default().copying += 1;
                 load.entry(target.server).or_default().copying += 1;
             }
@@ -100,6 +102,7 @@ pub(crate) fn balance(map: &mut ClusterMap, monitor: &Monitor) {
         end_move(map, monitor, shard);
         recall_retiring_replica(map, monitor, shard);
     }
+    FreeSpace::of(map, monitor).review(map);
     while let Some((shard, learner)) = next_move(map, monitor) {
         map.shards[shard.0 as usize].learner = Some(learner);
     }
@@ -160,20 +163,36 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
     map.shards[shard.0 as usize].learner = retiring.map(|member| Learner { member, replaces: backup.server });
 }
 
-/// The move that helps most: off a drained server, or from a fuller server to an emptier one.
+/// The move that helps most: from a backup that has no room for the rows, off a drained server, or from a fuller server to an emptier one.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
-    let load = Load::of(map);
+    let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     targets.retain(|&member| monitor.is_steady(member) && !is_drained(member) && is_free(member));
     targets.sort_by_key(|member| load.copies(member.server));
 
+    let target_for = |shard, leaves: Member, stays: Member| {
+        let fits = |target: &Member| {
+            *target != leaves
+                && map.are_apart(target.server, stays.server)
+                && space.has_room(map, shard, *target)
+        };
+        targets.iter().copied().find(fits)
+    };
+    let rescue = map.placements().find_map(|(shard, placement)| {
+        let pair = placement.active.filter(|_| placement.forming.is_none() && placement.learner.is_none())?;
+        let backup = placement.log_only_backup().filter(|_| is_ready(monitor, pair.primary, shard, pair))?;
+        Some((shard, Learner { member: target_for(shard, backup, pair.primary)?, replaces: backup.server }))
+    });
+    if rescue.is_some() {
+        return rescue;
+    }
+
     let mut moves = Vec::new();
     for (shard, pair, backup) in stable_shards(map, monitor).filter(|(_, pair, _)| is_free(pair.primary)) {
         for (leaves, stays) in [(backup, pair.primary), (pair.primary, backup)] {
-            let fits = |target: &&Member| **target != leaves && map.are_apart(target.server, stays.server);
-            let Some(&member) = targets.iter().find(fits) else { continue };
+            let Some(member) = target_for(shard, leaves, stays) else { continue };
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
             if is_drained(leaves) || gain >= 2 {
                 let learner = Learner { member, replaces: leaves.server };

@@ -15,8 +15,9 @@ use embank_wire::control::AcceptedLoss;
 use embank_wire::{Error, ServerId, Time};
 
 use crate::change::{self, Change};
+use crate::free_space::FreeSpace;
 use crate::lineage::Relation;
-use crate::map::{ClusterMap, CoordinatorId, ServerState};
+use crate::map::{ClusterMap, CoordinatorId, Member, Placement, ServerState};
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
 use crate::{balance, repair};
@@ -193,6 +194,21 @@ impl Coordinator {
         let copy = primary.and_then(|it| Some((it.server, self.monitor.replica(it, shard)?.tip.index)));
         let known_committed = self.monitor.known_committed(shard).index;
         AcceptedLoss { copy: copy.filter(|(_, last)| last.0 > 0), known_committed }
+    }
+
+    /// The copies that should be made and fit on no server: of a shard that lacks one, or to empty a drained
+    /// server. Each comes with the memory that it would take.
+    pub fn copies_without_room(&self) -> Vec<(ShardId, u64)> {
+        let (map, space) = (&*self.map, FreeSpace::of(&self.map, &self.monitor));
+        let is_drained = |member: Member| map.servers.get(&member.server).is_some_and(|entry| entry.drained);
+        let is_stuck = |&(shard, placement): &(ShardId, &Placement)| {
+            let others = self.monitor.reports().map(|report| report.member);
+            let mut others = others.filter(|&other| !map.names(shard, other.server) && !is_drained(other));
+            placement.learner.is_none()
+                && (placement.lacks_room || placement.members().any(is_drained))
+                && !others.any(|other| space.has_room(map, shard, other))
+        };
+        map.placements().filter(is_stuck).map(|(shard, _)| (shard, space.size(shard))).collect()
     }
 
     /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.

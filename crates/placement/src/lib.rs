@@ -13,6 +13,7 @@ mod balance;
 mod change;
 mod coordinator;
 pub mod eligibility;
+mod free_space;
 mod lineage;
 mod map;
 mod monitor;
@@ -27,4 +28,4 @@ pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,
     Placement, Position, ServerEntry, ServerState,
 };
-pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, Reporter, RowsHeld};
+pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, Reporter, RowsHeld, Space};

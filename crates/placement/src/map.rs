@@ -135,6 +135,8 @@ pub struct Placement {
     pub learner: Option<Learner>,
     /// Both holders have the rows, so that copies elsewhere may be deleted.
     pub fully_replicated: bool,
+    /// The backup has no room for the rows, so it takes only the log.
+    pub lacks_room: bool,
     /// A loss was accepted with no rows left anywhere, so the forming primary starts an empty shard.
     pub from_scratch: bool,
 }
@@ -296,7 +298,7 @@ impl ClusterMap {
         assert!(tables.clone().is_sorted_by(|one, next| one < next), "tables are listed once, by id");
         assert!(tables.max() <= Some(self.catalog.last_table), "no table's id is given out again");
         for (shard, placement) in self.placements() {
-            let Placement { active, forming, learner, fully_replicated, from_scratch } = *placement;
+            let Placement { active, forming, learner, fully_replicated, from_scratch, .. } = *placement;
             for pair in active.iter().chain(&forming) {
                 assert!(
                     pair.members().all(|it| self.servers.contains_key(&it.server)),
@@ -349,11 +351,16 @@ impl Placement {
         pair.chain(self.learner.map(|learner| learner.member))
     }
 
+    /// The backup, if it has no room for the rows.
+    pub fn log_only_backup(&self) -> Option<Member> {
+        self.newest()?.backup.filter(|_| self.lacks_room)
+    }
+
     /// Proposes the next epoch. `primary` must be one that [`crate::eligibility`] allows.
     pub fn form(&mut self, primary: Member, backup: Option<Member>) {
         self.forming = Some(Pair { epoch: self.epoch().next(), primary, backup });
         self.learner = None;
-        (self.fully_replicated, self.from_scratch) = (false, false);
+        (self.fully_replicated, self.lacks_room, self.from_scratch) = (false, false, false);
     }
 
     /// Lets the forming epoch commit. Its primary must have reported that its backup has caught up.

@@ -107,7 +107,8 @@ impl Monitor {
             return;
         };
         for (follower, state) in pair.backup.zip(replica.backup).into_iter().chain(replica.learner) {
-            if state == FollowerStatus::Stalled && self.report(follower).is_some() {
+            // A follower that waits for room on its disk has no trouble with the link.
+            if state == FollowerStatus::Stalled && self.report(follower).is_some_and(|it| !it.disk_full) {
                 self.broken_links.insert((primary.min(follower), primary.max(follower)), self.now);
             }
         }

@@ -6,13 +6,14 @@
 use embank_rows::ShardId;
 
 use crate::balance::Load;
+use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Member, Pair};
 use crate::monitor::Monitor;
 use crate::report::{FollowerStatus, RowsHeld};
 
 /// Takes the next urgent step, if any, for every shard.
 pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
-    let mut load = Load::of(map);
+    let (mut load, mut space) = (Load::of(map), FreeSpace::of(map, monitor));
     for shard in (0..map.settings.shards).map(ShardId) {
         let index = shard.0 as usize;
         let Some(pair) = map.shards[index].newest() else { continue };
@@ -26,11 +27,13 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
             map.shards[index].fully_replicated = rows != RowsHeld::Missing;
         }
         if needs_repair(map, monitor, shard, pair)
-            && let Some((primary, backup)) = cheapest_pair(map, monitor, &load, shard, pair)
+            && let Some((primary, backup)) = cheapest_pair(map, monitor, &load, &space, shard, pair)
             && (primary, backup) != (pair.primary, pair.backup)
         {
+            let lacks_room = backup.is_some_and(|backup| !space.has_room(map, shard, backup));
             map.shards[index].form(primary, backup);
-            load = Load::of(map);
+            map.shards[index].lacks_room = lacks_room;
+            (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
         }
     }
 }
@@ -60,6 +63,8 @@ struct Cost {
     primary_lacks_rows: bool,
     primary_unfit: bool,
     backup_unfit: bool,
+    /// It would take the log, so that writes go on, but no rows.
+    backup_lacks_room: bool,
     no_backup: bool,
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
@@ -85,6 +90,7 @@ fn cheapest_pair(
     map: &ClusterMap,
     monitor: &Monitor,
     load: &Load,
+    space: &FreeSpace<'_>,
     shard: ShardId,
     current: Pair,
 ) -> Option<(Member, Option<Member>)> {
@@ -109,6 +115,7 @@ fn cheapest_pair(
             primary_lacks_rows: rows == RowsHeld::Missing,
             primary_unfit: monitor.is_unfit(primary),
             backup_unfit: backup.is_some_and(|backup| monitor.is_unfit(backup)),
+            backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
             broken_links: monitor.broken_links_of(primary)

@@ -29,10 +29,29 @@ pub struct Report {
     pub leaving: bool,
     /// Its disk has no room for writes.
     pub disk_full: bool,
+    /// The room that it has for more rows.
+    pub free: Space,
     /// Its previous run synced its logs before it stopped.
     pub clean_start: bool,
     /// Every replica that it has.
     pub replicas: Vec<ReplicaReport>,
+}
+
+/// The room that a server has for more rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    /// All the memory that its rows may take.
+    pub memory_budget_bytes: u64,
+    /// What is left of that.
+    pub memory_bytes: u64,
+    /// What is left on its disk, above the reserve.
+    pub disk_bytes: u64,
+}
+
+impl Space {
+    /// Room for anything.
+    pub const AMPLE: Self =
+        Self { memory_budget_bytes: u64::MAX, memory_bytes: u64::MAX, disk_bytes: u64::MAX };
 }
 
 /// The state of one replica.
@@ -50,6 +69,8 @@ pub struct ReplicaReport {
     pub committed: Position,
     /// Whether it has the rows as well as the log.
     pub rows: RowsHeld,
+    /// The memory that its rows take, those still arriving included.
+    pub memory_bytes: u64,
     /// A sync has been outstanding for too long.
     pub disk_stalled: bool,
     /// From a primary: how its backup is doing. With no backup, whether its own log is ready.
@@ -115,6 +136,7 @@ impl Reporter {
             silent_leader: None,
             leaving: false,
             disk_full: false,
+            free: Space::AMPLE,
             clean_start,
             replicas: Vec::new(),
         };
@@ -190,9 +212,9 @@ impl Reporter {
         self.sent = None;
     }
 
-    /// Says whether the disk has room. If it stays full, the shards go to servers that have some.
-    pub fn set_disk_full(&mut self, is_full: bool) {
-        self.last.disk_full = is_full;
+    /// Says how much room there is. If the disk stays full, the shards go to servers that have some.
+    pub fn set_free_space(&mut self, free: Space) {
+        (self.last.free, self.last.disk_full) = (free, free.disk_bytes == 0);
     }
 
     /// The report for every coordinator, if one is due or a replica has news.

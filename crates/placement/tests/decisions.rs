@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_placement::{
     Change, ClusterMap, ClusterSettings, Contact, Coordinator, CoordinatorId, FollowerStatus, Incarnation,
-    Member, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState,
+    Member, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, Space,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableSpec};
 use embank_wire::{ClusterId, LogIndex, ServerId, Staleness, Time};
@@ -67,6 +67,7 @@ impl Cluster {
                 tip,
                 committed: Position::default(),
                 rows: RowsHeld::Ready,
+                memory_bytes: 0,
                 disk_stalled: false,
                 backup: leads.then_some(FollowerStatus::CaughtUp),
                 learner: placement
@@ -84,6 +85,7 @@ impl Cluster {
             silent_leader: None,
             leaving: false,
             disk_full: false,
+            free: Space::AMPLE,
             clean_start: false,
             replicas: replicas.collect(),
         }

@@ -61,7 +61,7 @@ impl Copier {
         self.earliest = None;
     }
 
-    pub fn has_failed(&self, core: &Core) -> bool {
+    fn has_failed(&self, core: &Core) -> bool {
         core.now < self.retry_at
     }
 

@@ -159,13 +159,16 @@ impl Replica {
         }
         match &mut self.role {
             Role::Primary(primary, service) => {
-                primary.handle_map(placement.forming.is_none(), placement.learner, core);
+                primary.handle_map(placement, core);
                 service.handle_map(map);
             }
             Role::Idle if follows => {
                 self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_backup))
             }
             Role::Idle | Role::Follower(_) => {}
+        }
+        if placement.log_only_backup() == Some(core.me) {
+            core.state.abandon_copy(&mut core.out);
         }
         if placement.fully_replicated && !map.names(core.out.shard, core.me.server) {
             core.out.push(Output::Retire);
@@ -306,6 +309,7 @@ impl Replica {
             tip: log.outline.tip,
             committed: log.position(log.committed),
             rows: state.held(),
+            memory_bytes: self.memory_bytes(),
             disk_stalled: log
                 .syncing_since()
                 .is_some_and(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),

@@ -4,7 +4,7 @@
 //! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
 //! makes the epoch active. Only then is anything committed, or any worker answered.
 
-use embank_placement::{FollowerStatus, Learner, Member, Pair, RowsHeld};
+use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
@@ -26,6 +26,8 @@ pub(crate) struct Primary {
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
     backup: Option<Progress>,
+    /// The backup has no room for the rows, so it is sent only the log.
+    is_backup_log_only: bool,
     learner: Option<Progress>,
     /// The holder that the learner is to relieve.
     replaces: Option<ServerId>,
@@ -40,15 +42,17 @@ impl Primary {
             is_spread,
             start: None,
             backup,
+            is_backup_log_only: false,
             learner: None,
             replaces: None,
         }
     }
 
     /// Takes in what can change within an epoch.
-    pub fn handle_map(&mut self, is_active: bool, learner: Option<Learner>, core: &mut Core) {
-        (self.is_active, self.replaces) = (is_active, learner.map(|learner| learner.replaces));
-        let learner = learner.map(|learner| learner.member);
+    pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
+        (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
+        self.replaces = placement.learner.map(|learner| learner.replaces);
+        let learner = placement.learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
             self.learner = learner.map(|learner| Progress::new(learner, self.epoch, core));
         }
@@ -107,7 +111,7 @@ impl Primary {
                     .learner
                     .as_ref()
                     .is_some_and(|learner| learner.rows != RowsHeld::Missing && !learner.is_stuck(core));
-            backup.advance(self.is_active && !has_relief, reads_waiting, core);
+            backup.advance(self.is_active && !has_relief && !self.is_backup_log_only, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
             learner.advance(self.is_active, 0, core);
@@ -144,7 +148,10 @@ impl Primary {
 
     /// Refuses if either holder is short of memory or disk.
     pub fn check_headroom(&self, core: &Core) -> Result<(), Refusal> {
-        let backup = self.backup.iter().map(|backup| (backup.member.server, backup.headroom));
+        let backup = self.backup.iter().map(|backup| {
+            let memory = backup.headroom.memory || self.is_backup_log_only;
+            (backup.member.server, Headroom { memory, ..backup.headroom })
+        });
         for (server, Headroom { memory, disk }) in backup.chain([(core.me.server, core.headroom)]) {
             if !memory {
                 return Err(Refusal::Full(Full::Memory(server)));
@@ -158,7 +165,8 @@ impl Primary {
 
     /// The holder whose rows may grow the least, and by how much.
     pub fn least_spare_memory(&self, core: &Core) -> (u64, ServerId) {
-        let backup = self.backup.iter().map(|backup| (backup.spare_bytes, backup.member.server));
+        let backup = self.backup.iter().filter(|_| !self.is_backup_log_only);
+        let backup = backup.map(|backup| (backup.spare_bytes, backup.member.server));
         backup.fold((core.spare_bytes(), core.me.server), Ord::min)
     }
 

@@ -214,8 +214,6 @@ impl Progress {
     /// Whether it has got nowhere for so long that even a learner, whom nobody waits for, is given up.
     pub fn is_stuck(&self, core: &Core) -> bool {
         let is_overdue = |since| core.now >= since + core.settings.failure_timeout * DISK_TIMEOUTS;
-        self.silent_since.is_some_and(is_overdue)
-            || self.unsaved_since.is_some_and(is_overdue)
-            || self.copier.has_failed(core)
+        self.silent_since.is_some_and(is_overdue) || self.unsaved_since.is_some_and(is_overdue)
     }
 }

@@ -113,6 +113,8 @@ pub enum ShardCondition {
     Moving,
     /// It serves, and a lost copy is being rebuilt.
     Rebuilding,
+    /// It serves, but its backup has only the log, because no server has room for the rows.
+    Degraded,
     /// It does not serve: it is starting, changing hands, or waiting for a second machine.
     Waiting,
     /// No running replica is known to hold all of it. Bring a missing server back, or accept the loss.

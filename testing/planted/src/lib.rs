@@ -62,6 +62,8 @@ bugs! {
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
+    /// A coordinator has rows copied to a server without asking whether they fit.
+    IgnoresFreeSpace = "ignores-free-space",
     /// Updates in flight do not count towards the write bound.
     InFlightUncounted = "in-flight-uncounted",
     /// A push that is sent again is applied again.

@@ -55,7 +55,7 @@ impl Process {
                 if core.map().cluster != env.cluster() {
                     return;
                 }
-                core.handle_report(now, report);
+                core.handle_report(now, *report);
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }

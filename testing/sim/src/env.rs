@@ -24,7 +24,7 @@ pub(crate) enum Message {
     Request(Request),
     Reply(Reply),
     Peer { from: ServerId, to: ServerId, message: PeerMessage },
-    Report(Report),
+    Report(Box<Report>),
     HeartbeatAck(HeartbeatAck),
     Map(Arc<ClusterMap>),
     Load,

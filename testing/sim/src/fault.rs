@@ -34,6 +34,8 @@ pub enum Fault {
     SlowDisk(usize, Duration),
     /// Fills or frees a server's memory and disk.
     SetHeadroom(usize, Headroom),
+    /// Sets the bytes that a server's rows may take.
+    SetMemoryBudget(usize, u64),
     /// Kills a coordinator, or a worker, which starts again at once.
     Kill(Host),
     /// Starts a server or a coordinator that is not running.

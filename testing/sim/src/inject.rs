@@ -34,6 +34,7 @@ impl World {
                 replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(writes));
             }
             Fault::SlowDisk(server, delay) => self.servers[server].disk_delay = delay,
+            Fault::SetMemoryBudget(server, bytes) => self.servers[server].memory_budget_bytes = bytes,
             Fault::SetHeadroom(server, headroom) => self.servers[server].headroom = headroom,
             Fault::Kill(host) => {
                 self.paused.remove(&host);

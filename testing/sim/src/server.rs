@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter};
+use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, Space};
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
@@ -36,7 +36,9 @@ pub(crate) struct Server {
     /// The map on the disk, and the one that goes with `old_copy`.
     pub saved_map: Option<Arc<ClusterMap>>,
     pub old_saved_map: Option<Arc<ClusterMap>>,
+    /// Whether something other than its rows has filled its memory or its disk.
     pub headroom: Headroom,
+    pub memory_budget_bytes: u64,
     pub disk_delay: Duration,
     stopped_cleanly: bool,
 }
@@ -74,6 +76,7 @@ impl Server {
             saved_map: None,
             old_saved_map: None,
             headroom: Headroom::AMPLE,
+            memory_budget_bytes: u64::MAX,
             disk_delay: Duration::ZERO,
             stopped_cleanly: false,
         }
@@ -147,8 +150,22 @@ impl Server {
         copy
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        let replicas = self.process.iter().flat_map(|process| process.replicas.values());
+        replicas.map(|hosted| hosted.replica.memory_bytes()).sum()
+    }
+
+    fn free_space(&self) -> Space {
+        let memory_bytes = self.memory_budget_bytes.saturating_sub(self.memory_bytes());
+        Space {
+            memory_budget_bytes: self.memory_budget_bytes,
+            memory_bytes: if self.headroom.memory { memory_bytes } else { 0 },
+            disk_bytes: if self.headroom.disk { u64::MAX } else { 0 },
+        }
+    }
+
     pub fn handle(&mut self, input: Input, env: &mut Env) {
-        let host = host_of(self.id);
+        let (host, free) = (host_of(self.id), self.free_space());
         let Some(process) = &mut self.process else {
             if let Input::Message(from, _) = input {
                 env.lose(from, host);
@@ -159,14 +176,14 @@ impl Server {
         match input {
             Input::Message(from, Message::Map(map)) => {
                 process.handle_map(now, from, map, self.disk_delay, env);
-                process.obey_map(now, self.headroom, self.disk_delay, env);
+                process.obey_map(now, free, self.disk_delay, env);
             }
             Input::MapSaved(run, map) => {
                 let is_newer = self.saved_map.as_ref().is_none_or(|saved| map.version() > saved.version());
                 if run == process.member && is_newer {
                     process.reporter.handle_map_saved(&map);
                     self.saved_map = Some(map);
-                    process.obey_map(now, self.headroom, self.disk_delay, env);
+                    process.obey_map(now, free, self.disk_delay, env);
                 }
             }
             Input::Message(from, message) => process.receive(now, from, message, env),
@@ -182,7 +199,7 @@ impl Server {
                 hosted.is_ready = true;
             }
             Input::Wake | Input::Disconnected(_) => {
-                process.advance(now, self.headroom, self.disk_delay, env);
+                process.advance(now, free, self.disk_delay, env);
                 let may_stop = || process.map.as_ref().is_some_and(|map| map.may_stop(self.id));
                 if process.leave_by.is_some_and(|deadline| env.now >= deadline || may_stop()) {
                     env.trace(format_args!("{host:?} has left"));
@@ -258,7 +275,7 @@ impl Process {
         }
     }
 
-    fn obey_map(&mut self, now: Time, headroom: Headroom, disk_delay: Duration, env: &mut Env) {
+    fn obey_map(&mut self, now: Time, free: Space, disk_delay: Duration, env: &mut Env) {
         if let Some(map) = self.reporter.poll_map_to_obey() {
             for (shard, _) in map.placements() {
                 if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
@@ -271,7 +288,7 @@ impl Process {
             self.map = Some(map);
         }
         // A replica that retires must be gone before the next map names its shard again.
-        self.advance(now, headroom, disk_delay, env);
+        self.advance(now, free, disk_delay, env);
     }
 
     fn mark_ready(&mut self, shard: ShardId) -> Option<&mut Replica> {
@@ -280,13 +297,15 @@ impl Process {
         Some(&mut hosted.replica)
     }
 
-    fn advance(&mut self, now: Time, headroom: Headroom, disk_delay: Duration, env: &mut Env) {
+    fn advance(&mut self, now: Time, free: Space, disk_delay: Duration, env: &mut Env) {
         let host = host_of(self.member.server);
         self.replicas.retain(|&shard, hosted| {
             if !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;
             }
-            hosted.replica.set_headroom(headroom);
+            hosted
+                .replica
+                .set_headroom(Headroom { memory: free.memory_bytes > 0, disk: free.disk_bytes > 0 });
             // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
             let is_backed_up =
                 |worker: u64| env.mishaps > 0.0 && mix((env.now.0 >> 22) ^ worker).is_multiple_of(32);
@@ -299,10 +318,10 @@ impl Process {
         });
         let replicas: Vec<ReplicaReport> =
             self.replicas.values().map(|hosted| hosted.replica.report()).collect();
-        self.reporter.set_disk_full(!headroom.disk);
+        self.reporter.set_free_space(free);
         if let Some(report) = self.reporter.poll_report(now, replicas) {
             for coordinator in 0..env.plan.coordinators {
-                env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone()));
+                env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone().into()));
             }
         }
         let wakes = self.replicas.values().map(|hosted| hosted.replica.next_wake());

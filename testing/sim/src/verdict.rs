@@ -53,6 +53,7 @@ impl World {
         }
         for server in &mut self.servers {
             (server.headroom, server.disk_delay) = (Headroom::AMPLE, Duration::ZERO);
+            server.memory_budget_bytes = u64::MAX;
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
             replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }

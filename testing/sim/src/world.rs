@@ -124,6 +124,11 @@ impl World {
         Some(&self.servers[server].process.as_ref()?.replicas.get(&ShardId(shard))?.replica)
     }
 
+    /// The memory that a server's rows take.
+    pub fn memory_bytes(&self, server: usize) -> u64 {
+        self.servers[server].memory_bytes()
+    }
+
     /// Whether a server's process is running.
     pub fn is_running(&self, server: usize) -> bool {
         self.servers[server].process.is_some()

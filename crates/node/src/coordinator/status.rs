@@ -9,6 +9,7 @@ use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardSt
 use prometheus_client::metrics::MetricType::Gauge;
 
 use super::{Coordinator, map_store};
+use crate::bytes;
 use crate::metrics::{MetricsPage, Observable};
 
 impl Coordinator {
@@ -26,11 +27,23 @@ impl Coordinator {
             durability: map_store::durability(&map.settings),
             redundant: shards.iter().all(|shard| shard.state <= ShardCondition::Moving) && map.is_redundant(),
             trouble: self.readiness().err(),
-            warnings: self.refusals.recent(),
+            warnings: self.refusals.recent().into_iter().chain(self.room_warning()).collect(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             shards,
             tables: map.catalog.tables.clone(),
         }
+    }
+
+    fn room_warning(&self) -> Option<String> {
+        let copies = self.placement.lock().copies_without_room();
+        let largest = copies.iter().map(|&(_, bytes)| bytes).max()?;
+        let shards: Vec<_> = copies.iter().map(|(shard, _)| shard.to_string()).collect();
+        Some(format!(
+            "No server has room for another copy of shard {}, which takes up to {} of memory and twice that of disk: \
+             add a server, raise --memory, free some disk or drop a table.",
+            shards.join(", "),
+            bytes::show(largest)
+        ))
     }
 
     fn server_status(&self, map: &ClusterMap, id: ServerId, entry: &ServerEntry) -> ServerStatus {
@@ -74,6 +87,7 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
         (true, true) if placement.learner.is_none() => ShardCondition::Healthy,
         (true, true) => ShardCondition::Moving,
         _ if coordinator.is_lost(id) => ShardCondition::Lost,
+        (true, false) if placement.lacks_room && placement.learner.is_none() => ShardCondition::Degraded,
         (true, false) => ShardCondition::Rebuilding,
         (false, _) => ShardCondition::Waiting,
     };
@@ -99,7 +113,7 @@ impl Observable for Coordinator {
         let name = |state: &dyn fmt::Debug| format!("{state:?}").to_lowercase();
         let servers = [Up, Draining, Drained, Leaving, Dead]
             .map(|state| (name(&state), status.servers.iter().filter(|it| it.state == state).count()));
-        let shards = [Healthy, Moving, Rebuilding, Waiting, Lost]
+        let shards = [Healthy, Moving, Rebuilding, Degraded, Waiting, Lost]
             .map(|state| (name(&state), status.shards.iter().filter(|it| it.state == state).count()));
         page.family(Gauge, ("embank_servers", "Servers in each state."), "state", servers)?;
         page.family(Gauge, ("embank_shards", "Shards in each state."), "state", shards)?;

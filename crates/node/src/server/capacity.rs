@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::Result;
+use embank_placement::Space;
 use embank_replica::Headroom;
 use embank_wire::status::Usage;
 
@@ -51,6 +52,14 @@ impl Capacity {
             memory_budget_bytes: self.memory_budget_bytes,
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
             full: self.headroom() != Headroom::AMPLE,
+        }
+    }
+
+    pub fn free_space(&self) -> Space {
+        Space {
+            memory_budget_bytes: self.memory_budget_bytes,
+            memory_bytes: self.free_memory_bytes(),
+            disk_bytes: self.disk_free_bytes.load(Relaxed).saturating_sub(self.disk_reserve_bytes),
         }
     }
 

@@ -67,7 +67,7 @@ pub(super) async fn run(
     let mut is_leaving = false;
     loop {
         let replicas = server.all_replicas().iter().map(|hosted| hosted.summary().report).collect();
-        reporter.set_disk_full(!server.capacity.headroom().disk);
+        reporter.set_free_space(server.capacity.free_space());
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
             heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
                 report.into(),

@@ -1,0 +1,126 @@
+//! Which servers have the memory and the disk for another copy of a shard.
+//!
+//! Room is reserved before a copy starts, so a rebuild never fills a server and stops its other shards. A shard
+//! that fits nowhere still gets a backup, since writes need one. That backup takes the log and no rows.
+
+use std::collections::BTreeMap;
+
+use embank_planted::planted;
+use embank_rows::ShardId;
+use embank_wire::ServerId;
+
+use crate::map::{ClusterMap, Member};
+use crate::monitor::Monitor;
+use crate::report::{RowsHeld, Space};
+
+/// A copy must leave one part in this many of a server's memory free, for its shards to grow into.
+/// One that is under way is stopped at half of that, so that it does not start and stop by turns.
+const SLACK_DIVISOR: u64 = 20;
+/// A copy takes its size on disk for the rows, and up to as much again for the log.
+const DISK_PER_BYTE: i128 = 2;
+
+/// What each server will have left once the copies under way have ended.
+pub(crate) struct FreeSpace<'a> {
+    monitor: &'a Monitor,
+    /// The memory that a whole copy of each shard takes.
+    sizes: Vec<u64>,
+    left: BTreeMap<ServerId, Left>,
+}
+
+/// In bytes. Less than nothing is left if shards have grown since their room was reserved.
+#[derive(Clone, Copy)]
+struct Left {
+    memory: i128,
+    disk: i128,
+    slack: i128,
+}
+
+impl<'a> FreeSpace<'a> {
+    pub fn of(map: &ClusterMap, monitor: &'a Monitor) -> Self {
+        let mut space = Self { monitor, sizes: vec![0; map.shards.len()], left: BTreeMap::new() };
+        for report in monitor.reports() {
+            let Space { memory_budget_bytes, memory_bytes, disk_bytes } = report.free;
+            let slack = (memory_budget_bytes / SLACK_DIVISOR).into();
+            space.left.insert(
+                report.member.server,
+                Left { memory: memory_bytes.into(), disk: disk_bytes.into(), slack },
+            );
+            for replica in &report.replicas {
+                let size = &mut space.sizes[replica.shard.0 as usize];
+                *size = replica.memory_bytes.max(*size);
+            }
+        }
+        for (shard, placement) in map.placements() {
+            for member in placement.members().filter(|&member| Some(member) != placement.log_only_backup()) {
+                space.reserve(shard, member, 1);
+            }
+        }
+        space
+    }
+
+    /// The memory that a whole copy of `shard` takes.
+    pub fn size(&self, shard: ShardId) -> u64 {
+        self.sizes[shard.0 as usize]
+    }
+
+    /// Whether `member` has the rows of `shard`, or room that is reserved for them, or room to reserve.
+    pub fn has_room(&self, map: &ClusterMap, shard: ShardId, member: Member) -> bool {
+        planted!(Bug::IgnoresFreeSpace, return true);
+        let (placement, needed) = (map.placement(shard), self.needed(shard, member));
+        let is_reserved =
+            placement.members().any(|it| it == member) && placement.log_only_backup() != Some(member);
+        let fits = |left: &Left| left.memory - needed >= left.slack && left.disk >= needed * DISK_PER_BYTE;
+        is_reserved || !self.needs_copy(shard, member) || self.left.get(&member.server).is_some_and(fits)
+    }
+
+    /// Starts the copies that have come to fit, and stops those that no longer do.
+    pub fn review(&mut self, map: &mut ClusterMap) {
+        for shard in (0..map.settings.shards).map(ShardId) {
+            let i = shard.0 as usize;
+            if let Some(learner) = map.shards[i].learner.take_if(|it| self.is_short(shard, it.member)) {
+                self.reserve(shard, learner.member, -1);
+            }
+            let Some(backup) = map.shards[i].newest().and_then(|pair| pair.backup) else { continue };
+            if !map.shards[i].lacks_room && !map.shards[i].fully_replicated && self.is_short(shard, backup) {
+                map.shards[i].lacks_room = true;
+                self.reserve(shard, backup, -1);
+            } else if map.shards[i].lacks_room
+                && map.shards[i].learner.is_none()
+                && self.has_room(map, shard, backup)
+            {
+                map.shards[i].lacks_room = false;
+                self.reserve(shard, backup, 1);
+            }
+        }
+    }
+
+    /// Whether `member` is waiting for rows that would take it past its room.
+    fn is_short(&self, shard: ShardId, member: Member) -> bool {
+        planted!(Bug::IgnoresFreeSpace, return false);
+        self.needs_copy(shard, member)
+            && self.left.get(&member.server).is_some_and(|left| left.memory < left.slack / 2 || left.disk < 0)
+    }
+
+    fn needs_copy(&self, shard: ShardId, member: Member) -> bool {
+        self.monitor
+            .replica(member, shard)
+            .is_none_or(|it| it.rows == RowsHeld::Missing || it.tip.index.0 == 0)
+    }
+
+    /// How much more memory `member` will take for `shard`, as its rows arrive or are read from its disk.
+    fn needed(&self, shard: ShardId, member: Member) -> i128 {
+        match self.monitor.replica(member, shard) {
+            Some(replica) if replica.rows == RowsHeld::Ready && replica.tip.index.0 > 0 => 0,
+            replica => (self.size(shard) - replica.map_or(0, |replica| replica.memory_bytes)).into(),
+        }
+    }
+
+    /// Reserves the room for a copy or, if `sign` is -1, gives it back.
+    fn reserve(&mut self, shard: ShardId, member: Member, sign: i128) {
+        let (needed, needs_copy) = (self.needed(shard, member) * sign, self.needs_copy(shard, member));
+        if let Some(left) = self.left.get_mut(&member.server) {
+            left.memory -= needed;
+            left.disk -= if needs_copy { needed } else { 0 };
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! A server dies while the others are short of memory. Copies go only where they fit, and nothing else suffers.
+
+use std::time::Duration;
+
+use embank_planted::Bug;
+use embank_sim::{Fault, Host, Plan, Stop, World};
+
+const SEEDS: u64 = 3;
+
+/// Trains until the tables are full, gives each server a budget of which it uses `percent`, and kills server 0.
+/// For the next 20 s, every worker trains, no server fills, and no shard changes that server 0 did not hold.
+fn lose_a_server(seed: u64, servers: usize, shards: u32, percent: u64) -> World {
+    let mut world = World::new(Plan { spare_servers: 1, ..Plan::calm(seed, servers as u32, shards) });
+    world.run_for(Duration::from_secs(8));
+    let budget = (0..servers).map(|server| world.memory_bytes(server)).max().unwrap() * 100 / percent;
+    (0..servers).for_each(|server| world.inject(Fault::SetMemoryBudget(server, budget)));
+    let pairs = |world: &World| Vec::from_iter(world.map().shards.iter().map(|placement| placement.newest()));
+    let (before, was_held) =
+        (pairs(&world), Vec::from_iter((0..shards).map(|it| world.holders(it).contains(&0))));
+
+    world.take_longest_wait();
+    world.inject(Fault::Stop(0, Stop::Kill));
+    let is_full = |world: &World| (1..servers).any(|server| world.memory_bytes(server) >= budget);
+    assert!(!world.run_until(Duration::from_secs(20), is_full), "a server filled up");
+    assert!(world.take_longest_wait() < Duration::from_secs(3) && world.updates_lost() == (0, 0));
+    for ((old, new), was_held) in before.iter().zip(pairs(&world)).zip(was_held) {
+        let changes = new.unwrap().epoch.0 - old.unwrap().epoch.0;
+        let members = |pair: embank_placement::Pair| std::collections::BTreeSet::from_iter(pair.members());
+        // Once all is whole again, a primary may swap with its backup to even out the load.
+        let allowed = u64::from(was_held) + if world.is_fully_replicated() { 2 } else { 0 };
+        assert!(changes <= allowed, "{changes} changes of pair");
+        assert!(was_held || members(old.unwrap()) == members(new.unwrap()), "a healthy pair was broken up");
+    }
+    world
+}
+
+#[test]
+fn one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent() {
+    for seed in 0..SEEDS {
+        let world = lose_a_server(seed, 12, 48, 80);
+        assert!(world.is_fully_replicated(), "{}", world.describe());
+        world.finish();
+    }
+}
+
+#[test]
+fn a_copy_that_fits_nowhere_waits_for_a_new_server_or_for_more_memory() {
+    for (seed, remedy) in (0..SEEDS).flat_map(|seed| [(seed, "server"), (seed, "memory")]) {
+        let mut world = lose_a_server(seed, 6, 6, 77);
+        assert_eq!(world.map().shards.iter().filter(|placement| placement.lacks_room).count(), 2);
+        match remedy {
+            "server" => world.inject(Fault::Start(Host::Server(6))),
+            _ => (1..6).for_each(|server| world.inject(Fault::SetMemoryBudget(server, u64::MAX))),
+        }
+        assert!(world.run_until(Duration::from_secs(60), World::is_fully_replicated), "{}", world.describe());
+        world.finish();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a server filled up")]
+fn copying_without_asking_for_room_is_caught() {
+    embank_planted::with(Bug::IgnoresFreeSpace, || lose_a_server(0, 6, 6, 77));
+}

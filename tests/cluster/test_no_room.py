@@ -1,0 +1,74 @@
+"""A server dies while the others are short of memory: copies go only where they fit, and the status says so."""
+
+import signal
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+import embank
+from harness import Cluster, Load, wait_until
+
+
+def fill_to(cluster: Cluster, percent: int) -> None:
+    """Load a table, and restart the servers with budgets of which the fullest uses `percent`."""
+    with embank.connect(cluster.address) as client:
+        client.import_table("bulk", np.ones((400_000, 64), np.float32), optimizer=embank.Sgd(lr=1.0))
+    with Load(cluster.address, rows=2000) as load:
+        load.advance(200)
+    # Its counts must start from nothing in the next load, which takes the same room.
+    used = max(server["usage"]["memory_bytes"] for server in cluster.status()["servers"])
+    cluster.run("tables drop", "oracle")
+    for node in cluster.coordinators + cluster.servers:
+        node.stop(signal.SIGINT)
+    for server in cluster.servers:
+        server.args += ["--memory", str(used * 100 // percent)]
+    cluster.start_all()
+
+
+def assert_no_server_filled(cluster: Cluster) -> None:
+    assert not any("budget is spent" in server.log.read_text() for server in cluster.servers)
+
+
+def untouched_by(victim: int, before: dict[str, Any], status: dict[str, Any], field: str) -> list[Any]:
+    shards = zip(before["shards"], status["shards"], strict=True)
+    return [shard[field] for old, shard in shards if victim not in old["in_sync"]]
+
+
+def test_a_copy_that_fits_nowhere_is_reported_and_made_once_there_is_room(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=4, shards=4) as cluster:
+        fill_to(cluster, 77)
+        with Load(cluster.address, rows=2000) as load:
+            load.advance_for(seconds=4.0)
+            before, victim = cluster.wait_until_redundant(), cluster.id_of(cluster.servers[0])
+            cluster.servers[0].destroy()
+
+            def states() -> list[str]:
+                return sorted(shard["state"] for shard in cluster.status()["shards"])
+
+            wait_until(
+                lambda: states() == ["degraded", "degraded", "healthy", "healthy"], "the status says so"
+            )
+            epochs = [shard["epoch"] for shard in cluster.status()["shards"]]
+            load.advance_for(seconds=5.0)
+            after = cluster.status()
+            assert [shard["epoch"] for shard in after["shards"]] == epochs
+            assert untouched_by(victim, before, after, "epoch") == untouched_by(
+                victim, before, before, "epoch"
+            )
+            assert "No server has room" in cluster.run("status")
+
+            cluster.servers[0].start()
+            assert cluster.wait_until_redundant()["warnings"] == []
+        assert_no_server_filled(cluster)
+
+
+def test_a_drain_that_finds_no_room_says_so_and_moves_nothing(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=4, shards=4) as cluster:
+        fill_to(cluster, 77)
+        cluster.run("drain", cluster.id_of(cluster.servers[0]), "--no-wait")
+        with Load(cluster.address, rows=2000) as load:
+            load.advance_for(seconds=4.0)
+        assert "No server has room" in cluster.run("status")
+        assert {shard["state"] for shard in cluster.status()["shards"]} == {"healthy"}
+        assert_no_server_filled(cluster)
