@@ -80,6 +80,11 @@ impl Operator {
         self.control.call(Call::Drain { server, drained }).map(drop)
     }
 
+    /// Stops waiting for a dead `server` that will never return. Its partners' disks are then taken as they are.
+    pub fn forget(&self, server: ServerId) -> Result<()> {
+        self.control.call(Call::Forget { server }).map(drop)
+    }
+
     /// Restarts a lost shard from its best remaining copy, in a new history.
     pub fn accept_loss(&self, shard: ShardId) -> Result<AcceptedLoss> {
         match self.control.call(Call::AcceptLoss { shard })? {

@@ -10,7 +10,9 @@ use crate::print_line;
 /// Restart a lost shard from its best remaining copy, giving up acknowledged updates
 ///
 /// A shard is lost when no running server can prove that it holds every acknowledged update. It stays down
-/// until one that can comes back, or until this command. If no copy remains, the shard starts empty.
+/// until one that can comes back, or until this command. If one of its two servers is back with a sound disk,
+/// use `embank forget` on the other instead: that needs no new history.
+/// If no copy remains, the shard starts empty.
 ///
 /// This begins a new history: every running worker gets an error and has to be started again. If you have
 /// a checkpoint, restore it afterwards, so that all shards are from the same moment.

@@ -12,6 +12,7 @@ mod coordinator;
 mod drain;
 mod export;
 mod flags;
+mod forget;
 mod import;
 mod logs;
 mod restore;
@@ -82,6 +83,7 @@ enum Command {
     Export(export::Args),
     Import(import::Args),
     Drain(drain::Args),
+    Forget(forget::Args),
     AcceptLoss(accept_loss::Args),
     RewriteMap(rewrite_map::Args),
     Bench(bench::Args),
@@ -110,6 +112,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Export(args) => export::run(args),
         Command::Import(args) => import::run(args),
         Command::Drain(args) => drain::run(args),
+        Command::Forget(args) => forget::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::RewriteMap(args) => rewrite_map::run(args),
         Command::Bench(args) => bench::run(args, respawn, logs),

@@ -89,7 +89,7 @@ fn advice(status: &Status, address: &str) -> Vec<String> {
         if *state == ServerCondition::Dead {
             lines.push(format!("Server {id} on {machine} is dead."));
             lines.push(format!("  To bring it back:  embank server --data {data} --coordinator {address}"));
-            lines.push(format!("  To forget it:      embank drain {address} {id}"));
+            lines.push(format!("  If it never will:  embank forget {address} {id}"));
         } else if usage.is_some_and(|usage| usage.full) {
             lines.push(format!(
                 "Server {id} is full and refuses writes: add servers, free disk, or drop a table."
@@ -98,7 +98,7 @@ fn advice(status: &Status, address: &str) -> Vec<String> {
     }
     for ShardStatus { id, .. } in status.shards.iter().filter(|shard| shard.state == ShardCondition::Lost) {
         lines.push(format!(
-            "No running server is known to hold all of shard {id}. Bring its servers back if you can."
+            "No running server is known to hold all of shard {id}. Bring its servers back, or forget one that is gone."
         ));
         lines.push(format!("  To go on without what they held:  embank accept-loss {address} {id}"));
     }

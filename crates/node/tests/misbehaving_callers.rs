@@ -48,6 +48,7 @@ async fn a_worker_that_makes_an_operators_call_is_denied() {
     for call in [
         Call::DropTable { table: TableId(1) },
         Call::Drain { server: ServerId(1), drained: true },
+        Call::Forget { server: ServerId(1) },
         Call::AcceptLoss { shard: ShardId(0) },
     ] {
         link.sender.send(&call).await.unwrap();

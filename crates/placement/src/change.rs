@@ -22,6 +22,8 @@ pub enum Change {
     ReplaceCatalog(Catalog),
     /// Moves every shard off a server, or with `drained: false` puts it back into service.
     Drain { server: ServerId, drained: bool },
+    /// Stops waiting for a dead server, and takes it out of the map once no shard names it.
+    Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history.
     AcceptLoss { shard: ShardId },
 }
@@ -40,6 +42,7 @@ pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) ->
         }
         Change::ReplaceCatalog(catalog) => replace_catalog(&mut map.catalog, catalog),
         Change::Drain { server, drained } => drain(map, *server, *drained),
+        Change::Forget { server } => forget(map, *server),
         Change::AcceptLoss { shard } => accept_loss(map, monitor, *shard),
     }
 }
@@ -127,7 +130,17 @@ fn drain(map: &mut ClusterMap, server: ServerId, drained: bool) -> Result<(), Ca
     ensure(has_room || !drained || entry.drained, || {
         format!("draining server {server} would leave fewer than two machines: add a server first")
     })?;
-    entry.drained = drained;
+    (entry.drained, entry.forgotten) = (drained, entry.forgotten && drained);
+    Ok(())
+}
+
+fn forget(map: &mut ClusterMap, server: ServerId) -> Result<(), Cause> {
+    let Some(entry) = map.servers.get_mut(&server) else {
+        let is_gone = map.retired.iter().any(|retired| retired.server == server);
+        return ensure(is_gone, || format!("there is no server {server}"));
+    };
+    ensure(entry.state == ServerState::Dead, || format!("server {server} is not dead: drain it instead"))?;
+    (entry.drained, entry.forgotten) = (true, true);
     Ok(())
 }
 

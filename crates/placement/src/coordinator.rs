@@ -28,6 +28,9 @@ const MINORITY_TIMEOUTS: u32 = 10;
 /// A rewritten map skips this many revisions, since workers may have seen a few that no server has.
 const REVISIONS_SKIPPED: u64 = 1000;
 
+/// How many failure timeouts may pass before the map's record of what is committed is brought up to date.
+const COMMITTED_TIMEOUTS: u32 = 60;
+
 /// Turns servers' reports and operators' changes into the next map.
 #[derive(Debug)]
 pub struct Coordinator {
@@ -35,6 +38,8 @@ pub struct Coordinator {
     map: Arc<ClusterMap>,
     store_reached: Time,
     monitor: Monitor,
+    /// When that record is next worth a change of the map by itself.
+    committed_due: Time,
     /// Enough servers have reported, none with a newer map, that ours is taken for the newest.
     is_confirmed: bool,
     /// Since when every server that we hear has found the leader silent.
@@ -47,6 +52,7 @@ impl Coordinator {
         Self {
             id,
             monitor: Monitor::new(map.settings.failure_timeout, now),
+            committed_due: now + map.settings.failure_timeout * COMMITTED_TIMEOUTS,
             map,
             store_reached: now,
             is_confirmed: false,
@@ -115,6 +121,7 @@ impl Coordinator {
         if self.confirm(&next) {
             repair::repair(&mut next, &self.monitor);
             balance::balance(&mut next, &self.monitor);
+            self.record_committed(now, &mut next);
         }
         self.propose(next)
     }
@@ -192,7 +199,7 @@ impl Coordinator {
         let placement = next.placement(shard);
         let primary = placement.newest().filter(|_| !placement.from_scratch).map(|pair| pair.primary);
         let copy = primary.and_then(|it| Some((it.server, self.monitor.replica(it, shard)?.tip.index)));
-        let known_committed = self.monitor.known_committed(shard).index;
+        let known_committed = self.monitor.known_committed(next, shard).index;
         AcceptedLoss { copy: copy.filter(|(_, last)| last.0 > 0), known_committed }
     }
 
@@ -214,6 +221,14 @@ impl Coordinator {
     /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.
     pub fn is_lost(&self, shard: ShardId) -> bool {
         !self.is_behind() && change::is_lost(&self.map, &self.monitor, shard)
+    }
+
+    fn record_committed(&mut self, now: Time, next: &mut ClusterMap) {
+        if now >= self.committed_due || *next != *self.map {
+            self.committed_due = now + next.settings.failure_timeout * COMMITTED_TIMEOUTS;
+            next.committed =
+                next.placements().map(|(shard, _)| self.monitor.known_committed(next, shard)).collect();
+        }
     }
 
     fn check_not_behind(&self) -> Result<(), Error> {

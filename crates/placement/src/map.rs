@@ -28,6 +28,9 @@ pub struct ClusterMap {
     pub retired: Vec<Member>,
     /// Indexed by shard id.
     pub shards: Vec<Placement>,
+    /// For each shard, a position that was committed. It is up to a minute old, and outlasts the coordinators, so
+    /// that disks which are older than that are noticed even if no peer is left to compare them with.
+    pub committed: Vec<Position>,
     /// The tables, and the number of the history.
     pub catalog: Catalog,
 }
@@ -95,6 +98,8 @@ pub struct ServerEntry {
     pub state: ServerState,
     /// An operator has asked that it hold no shards.
     pub drained: bool,
+    /// An operator has said that it will never return, so no shard waits for it.
+    pub forgotten: bool,
 }
 
 /// Where a server is.
@@ -196,6 +201,7 @@ impl ClusterMap {
             servers: BTreeMap::new(),
             retired: Vec::new(),
             shards: vec![Placement::default(); settings.shards as usize],
+            committed: vec![Position::default(); settings.shards as usize],
             catalog: Catalog::default(),
         }
     }

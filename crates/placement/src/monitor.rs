@@ -7,7 +7,7 @@ use embank_rows::ShardId;
 use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
-use crate::map::{ClusterMap, Member, Pair, Position, ServerEntry, ServerState};
+use crate::map::{ClusterMap, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
 use crate::report::{FollowerStatus, ReplicaReport, Report};
 
 const MAX_RETIRED: usize = 256;
@@ -122,7 +122,10 @@ impl Monitor {
                 || map.retired.contains(&report.member);
             map.retired.retain(|retired| retired.server != report.member.server);
             let (incarnation, contact) = (report.member.incarnation, report.contact.clone());
-            map.servers.insert(report.member.server, ServerEntry { incarnation, contact, state, drained });
+            map.servers.insert(
+                report.member.server,
+                ServerEntry { incarnation, contact, state, drained, forgotten: false },
+            );
         }
 
         let expected = || map.servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
@@ -168,8 +171,9 @@ impl Monitor {
     }
 
     /// The latest position of `shard` that is known to be committed.
-    pub fn known_committed(&self, shard: ShardId) -> Position {
-        self.known_committed.get(&shard).copied().unwrap_or_default()
+    pub fn known_committed(&self, map: &ClusterMap, shard: ShardId) -> Position {
+        let stored = map.committed[shard.0 as usize];
+        self.known_committed.get(&shard).map_or(stored, |&heard| heard.max(stored))
     }
 
     /// The servers that may be the next primary of `shard`.
@@ -180,8 +184,20 @@ impl Monitor {
             clean_start: report.clean_start,
             has_seen_map: report.revision >= map.revision,
         };
-        let candidates: Vec<Candidate> = self.reports().map(candidate).collect();
-        let known_committed = self.known_committed(shard);
+        // A holder that will never return counts as one that has come back with an empty disk.
+        let holders = map.placement(shard).active.into_iter().flat_map(|pair| pair.members());
+        let forgotten =
+            holders.filter(|holder| map.servers[&holder.server].forgotten).map(|holder| Candidate {
+                member: Member { incarnation: Incarnation(!holder.incarnation.0), ..holder },
+                tip: Position::default(),
+                clean_start: false,
+                has_seen_map: true,
+            });
+        let is_silent =
+            |it: &Candidate| self.reports().all(|report| report.member.server != it.member.server);
+        let candidates: Vec<Candidate> =
+            self.reports().map(candidate).chain(forgotten.filter(is_silent)).collect();
+        let known_committed = self.known_committed(map, shard);
         eligibility::eligible(map.placement(shard), map.settings.durability, known_committed, &candidates)
     }
 

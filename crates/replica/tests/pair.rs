@@ -72,8 +72,16 @@ impl Pair {
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {
             let contact = Contact { machine: machines[server.0 as usize].into(), ..Contact::default() };
-            map.servers
-                .insert(server, ServerEntry { incarnation, contact, state: ServerState::Up, drained: false });
+            map.servers.insert(
+                server,
+                ServerEntry {
+                    incarnation,
+                    contact,
+                    state: ServerState::Up,
+                    drained: false,
+                    forgotten: false,
+                },
+            );
         }
         map.shards[0].form(member(0), Some(member(1)));
         pair.obey(&map);

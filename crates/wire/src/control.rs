@@ -31,6 +31,8 @@ pub enum Call {
     DropTable { table: TableId },
     /// Starts moving all shards off a server or, if not `drained`, lets it hold shards again.
     Drain { server: ServerId, drained: bool },
+    /// Stops waiting for a dead server that will never return.
+    Forget { server: ServerId },
     /// Restarts a shard that has no eligible primary from its best remaining copy, in a new history:
     /// [`Answer::LossAccepted`].
     AcceptLoss { shard: ShardId },

@@ -297,6 +297,51 @@ fn two_old_disks_keep_the_shard_down_until_the_loss_is_accepted() {
     assert_eq!(counters["losses accepted"], SEEDS);
 }
 
+/// Cuts all power, and starts all but `gone` again.
+fn cut_power_and_lose(world: &mut World, gone: usize) {
+    (0..3).for_each(|server| world.inject(Fault::Stop(server, Stop::PowerCut)));
+    world.inject(Fault::Kill(Coordinator(0)));
+    world.inject(Fault::Start(Coordinator(0)));
+    (0..3).filter(|&server| server != gone).for_each(|server| world.inject(Fault::Start(Server(server))));
+    assert!(!trains(world, 8.0) && world.is_lost(0));
+}
+
+#[test]
+fn a_holder_that_never_returns_from_a_power_cut_is_forgotten_with_no_new_history() {
+    for loses_primary in [true, false] {
+        let counters = stage(3, as_is, |world, primary, backup| {
+            let gone = if loses_primary { primary } else { backup };
+            let server = world.id(gone);
+            cut_power_and_lose(world, gone);
+            world.inject(Fault::Change(Change::Forget { server }));
+            assert!(trains(world, 3.0) && world.updates_lost() == (0, 0));
+            wait(world, |world| world.is_fully_replicated() && !world.map().servers.contains_key(&server));
+        });
+        assert!(!counters.contains_key("losses accepted"));
+    }
+}
+
+#[test]
+fn disks_that_are_a_minute_old_are_noticed_by_a_new_coordinator_even_if_the_partner_is_forgotten() {
+    stage(
+        3,
+        |plan| plan.think *= 4,
+        |world, primary, backup| {
+            [primary, backup].into_iter().for_each(|server| world.inject(Fault::CopyDisk(server)));
+            world.run_for(seconds(61.0));
+            [primary, backup]
+                .into_iter()
+                .for_each(|server| world.inject(Fault::Harm(server, DiskFault::RollBack)));
+            cut_power_and_lose(world, primary);
+            world.inject(Fault::Change(Change::Forget { server: world.id(primary) }));
+            assert!(!trains(world, 3.0) && world.is_lost(0));
+            world.inject(Fault::Start(Server(primary)));
+            assert!(!trains(world, 3.0) && world.is_lost(0));
+            world.expect_loss();
+        },
+    );
+}
+
 #[test]
 fn a_loss_can_be_accepted_whatever_is_left_of_the_only_copy() {
     for damage_disk in [DiskFault::Wipe, DiskFault::CorruptRows] {

@@ -111,6 +111,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
             Some(Change::DropTable { name: table.name.clone() })
         }
         Call::Drain { server, drained } => Some(Change::Drain { server, drained }),
+        Call::Forget { server } => Some(Change::Forget { server }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
         Call::Catalog
         | Call::Watch
