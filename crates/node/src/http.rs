@@ -5,17 +5,24 @@
 //! authenticated, so each gets one short request, and the oldest is dropped when too many wait.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::ready;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use hyper::body::Incoming;
+use hyper::header::{ALLOW, CONTENT_TYPE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
 use crate::metrics::{Observable, scrape};
 
 const MAX_CALLERS: usize = 64;
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
+const MAX_REQUEST_BYTES: usize = 8 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
@@ -56,26 +63,56 @@ async fn serve(listener: TcpListener, node: Endpoints) {
     }
 }
 
-async fn answer(mut stream: TcpStream, node: Endpoints) -> std::io::Result<()> {
-    let mut lines = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
-    let request = lines.next_line().await?.unwrap_or_default();
-    // Closing a socket with unread headers in it would reset the connection under the reply.
-    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-
-    let (status, kind, body) = page(&request, node.0.get().cloned());
-    let length = body.len();
-    let head = format!("HTTP/1.1 {status}\r\nContent-Type: {kind}\r\nContent-Length: {length}\r\n");
-    stream.write_all(format!("{head}Connection: close\r\n\r\n{body}").as_bytes()).await
+async fn answer(stream: TcpStream, node: Endpoints) -> hyper::Result<()> {
+    let service = service_fn(|request| ready(Ok::<_, Infallible>(page(&request, node.0.get().cloned()))));
+    let mut http = http1::Builder::new();
+    http.keep_alive(false).half_close(true).max_buf_size(MAX_REQUEST_BYTES);
+    http.serve_connection(TokioIo::new(stream), service).await
 }
 
-fn page(request: &str, node: Option<Arc<dyn Observable>>) -> (&'static str, &'static str, String) {
-    match request.strip_prefix("GET ").and_then(|target| target.split([' ', '?']).next()) {
-        Some("/metrics") => ("200 OK", OPEN_METRICS, scrape(node)),
-        Some("/healthz") => ("200 OK", PLAIN, "alive\n".into()),
-        Some("/readyz") => match node.map_or(Err("starting".into()), |node| node.readiness()) {
-            Ok(()) => ("200 OK", PLAIN, "ready\n".into()),
-            Err(reason) => ("503 Service Unavailable", PLAIN, reason + "\n"),
+fn page(request: &Request<Incoming>, node: Option<Arc<dyn Observable>>) -> Response<String> {
+    let (status, kind, body) = match request.uri().path() {
+        _ if !matches!(*request.method(), Method::GET | Method::HEAD) => {
+            (StatusCode::METHOD_NOT_ALLOWED, PLAIN, "use GET\n".into())
+        }
+        "/metrics" => (StatusCode::OK, OPEN_METRICS, scrape(node)),
+        "/healthz" => (StatusCode::OK, PLAIN, "alive\n".into()),
+        "/readyz" => match node.map_or(Err("starting".into()), |node| node.readiness()) {
+            Ok(()) => (StatusCode::OK, PLAIN, "ready\n".into()),
+            Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, PLAIN, reason + "\n"),
         },
-        _ => ("404 Not Found", PLAIN, "try /metrics, /healthz or /readyz\n".into()),
+        _ => (StatusCode::NOT_FOUND, PLAIN, "try /metrics, /healthz or /readyz\n".into()),
+    };
+    let response = Response::builder().status(status).header(CONTENT_TYPE, kind).header(ALLOW, "GET, HEAD");
+    response.body(body).expect("the headers are constants")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn probes_are_answered_as_http_says_while_idle_callers_take_every_place() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        start(listener).unwrap();
+        let mut idle = Vec::new();
+        for _ in 0..MAX_CALLERS {
+            idle.push(TcpStream::connect(address).await.unwrap());
+        }
+        for (request, status, ending) in [
+            ("GET /healthz?verbose HTTP/1.1", "200", "alive\n"),
+            ("HEAD /healthz HTTP/1.1", "200", "\r\n\r\n"),
+            ("GET http://proxied/readyz HTTP/1.0", "503", "starting\n"),
+            ("POST /metrics HTTP/1.1", "405", "GET\n"),
+            ("GET /metrics", "400", "\r\n\r\n"),
+        ] {
+            let (mut stream, mut response) = (TcpStream::connect(address).await.unwrap(), String::new());
+            stream.write_all(format!("{request}\r\n\r\n").as_bytes()).await.unwrap();
+            stream.read_to_string(&mut response).await.unwrap();
+            assert!(response.split(' ').nth(1) == Some(status) && response.ends_with(ending), "{response}");
+        }
     }
 }
