@@ -17,7 +17,7 @@ use crate::shutdown::{ShutdownArgs, print_ready};
 #[command(after_help = "\
 Examples:
   embank coordinator --data ./map --listen 127.0.0.1:7400 --servers 3 --shards 12
-  embank coordinator --etcd https://etcd:2379 --etcd-ca etcd.pem --servers 120 --shards 240 \\
+  embank coordinator --etcd https://etcd:2379 --etcd-ca etcd.pem --servers 120 --shards 480 \\
       --listen 0.0.0.0:7400 --token-file token --tls-ca ca.pem --tls-cert node.pem --tls-key node.key")]
 pub(crate) struct Args {
     /// Keep the map in this folder, for a cluster with one coordinator and no etcd

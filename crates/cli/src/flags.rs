@@ -59,7 +59,7 @@ pub(crate) struct NewClusterArgs {
     #[arg(long, env = "EMBANK_SERVERS", default_value_t = 2, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=2048))]
     pub servers: u32,
-    /// How many shards, for good. Each uses about one core at most [default: two for each server]
+    /// How many shards, for good. Each uses about one core at most [default: four for each server]
     #[arg(long, env = "EMBANK_SHARDS", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4096))]
     pub shards: Option<u32>,
     /// Acknowledge once both copies are on `disk`, or in `memory`. With `memory`, a shard whose two servers

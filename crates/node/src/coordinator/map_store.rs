@@ -21,6 +21,9 @@ const MAGIC: &[u8] = b"embank map 1\n";
 const MAX_BYTES: usize = 1 << 20;
 /// No register gets this far, so with it no swap succeeds before a read has.
 const UNKNOWN: Revision = i64::MAX as Revision;
+/// A copy is then an eighth of a server's rows, so one fits on a server that is at 80% of its memory.
+const SHARDS_PER_SERVER: u32 = 4;
+const MAX_DEFAULT_SHARDS: u32 = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
@@ -161,7 +164,8 @@ fn load_or_create(
         );
         return Ok(Some((revision, stored)));
     }
-    let settings = new_cluster.over(ClusterSettings::new(2 * new_cluster.servers, new_cluster.servers));
+    let shards = (SHARDS_PER_SERVER * new_cluster.servers).min(MAX_DEFAULT_SHARDS);
+    let settings = new_cluster.over(ClusterSettings::new(shards, new_cluster.servers));
     // Few enough bits to survive every reader of JSON.
     let map = Arc::new(ClusterMap::new(ClusterId(rand::random_range(1..1 << 53)), settings));
     let stored = Stored { map, last_server: ServerId(0) };
@@ -279,10 +283,10 @@ mod tests {
     #[test]
     fn a_cluster_keeps_the_shards_that_it_was_created_with() {
         let register = Memory::default();
-        assert_eq!(open(&register).map().settings.shards, 4);
+        assert_eq!(open(&register).map().settings.shards, 8);
         let refusal =
             MapStore::open(Box::new(register), NewClusterConfig { shards: Some(5), ..NEW_CLUSTER }).err();
-        assert!(refusal.unwrap().to_string().contains("--shards 4"));
+        assert!(refusal.unwrap().to_string().contains("--shards 8"));
     }
 
     #[test]

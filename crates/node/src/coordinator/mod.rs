@@ -56,7 +56,7 @@ pub enum MapLocation {
 pub struct NewClusterConfig {
     /// How many servers to wait for before placing the shards. An existing cluster ignores it.
     pub servers: u32,
-    /// By default, two for each of those servers.
+    /// By default, four for each of those servers.
     pub shards: Option<u32>,
     /// What an acknowledgement waits for.
     pub durability: Option<Durability>,
