@@ -1,4 +1,4 @@
-"""A server dies while the others are short of memory: copies go only where they fit, and the status says so."""
+"""A server dies while the others are short of memory: copies go only where they fit."""
 
 import signal
 from pathlib import Path
@@ -16,8 +16,8 @@ def fill_to(cluster: Cluster, percent: int) -> None:
         client.import_table("bulk", np.ones((400_000, 64), np.float32), optimizer=embank.Sgd(lr=1.0))
     with Load(cluster.address, rows=2000) as load:
         load.advance(200)
-    # Its counts must start from nothing in the next load, which takes the same room.
     used = max(server["usage"]["memory_bytes"] for server in cluster.status()["servers"])
+    # The next load needs its counts to start from nothing, and takes the same room.
     cluster.run("tables drop", "oracle")
     for node in cluster.coordinators + cluster.servers:
         node.stop(signal.SIGINT)

@@ -13,7 +13,7 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_every_setting_in_the_manifests_and_guides_exists():
-    commands = ["server", "coordinator", "restore"]
+    commands = ["server", "coordinator", "restore", "rewrite-map"]
     known = "".join(run_embank(command, "--help").stdout for command in commands)
     texts = [path.read_text() for path in (ROOT / "deploy").rglob("*") if path.is_file()]
     texts += [(ROOT / f"docs/{page}.md").read_text() for page in ["deployment", "runbook", "security"]]
