@@ -34,7 +34,7 @@ test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
 
-# For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=on TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
+# For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=off TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
 SEEDS ?= 0-999
 twin: setup .venv/test.installed ## Train beside plain PyTorch through 1,000 random jobs, and compare weights
 	TWIN_SEEDS=$(SEEDS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/twin -k 'not planted' $(ARGS)
@@ -45,6 +45,8 @@ model: ## Check every interleaving of failover, within wider bounds than `make t
 lint: .venv/test.installed ## Check formatting, lints and types
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
+	@# The fuzzers are a workspace of their own. Naming a libFuzzer saves compiling one.
+	CUSTOM_LIBFUZZER_PATH=unused/libfuzzer.a cargo check --quiet --manifest-path testing/fuzz/Cargo.toml
 	$(PY) -m ruff format --check
 	$(PY) -m ruff check
 	$(PY) -m mypy

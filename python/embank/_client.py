@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
-from typing import Any
+from typing import Any, SupportsFloat
 
 from numpy.typing import ArrayLike
 
@@ -244,9 +244,13 @@ class Client:
         return [(output.values, output.versions) for output in outputs]
 
     def update_many(
-        self, updates: Sequence[tuple[Table, Ids, ArrayLike]], *, lr: Sequence[float | None] | None = None
+        self,
+        updates: Sequence[tuple[Table, Ids, ArrayLike]],
+        *,
+        lr: Sequence[float | None] | None = None,
+        loss: SupportsFloat | None = None,
     ) -> None:
-        """Do `table.update(ids, gradients, lr)` for each triple: for all of them or, if this raises, none.
+        """Do `table.update(ids, gradients, lr, loss=loss)` for each triple: for all or, if this raises, none.
 
         The tables must be different ones of one client. Their pushes share frames, but each shard
         applies each table's push on its own.
@@ -254,7 +258,7 @@ class Client:
         rates, prepared = [None] * len(updates) if lr is None else lr, []
         for (table, ids, gradients), rate in zip(updates, rates, strict=True):
             prepared.append(table._prepare_update(ids, gradients, rate))
-        _native.update(prepared)
+        _native.update(prepared, None if loss is None else float(loss))
 
     def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]]) -> None:
         """Do `table.prefetch(ids)` for each pair, in one exchange with each server."""

@@ -87,8 +87,12 @@ class Staleness:
         write_bound: The most updates of one row that a worker may hold unacknowledged.
         adaptive: Whether new and very hot rows are held to tighter limits, which protects the model's
             quality. If false, the two bounds alone apply.
-        staleness_scale: Multiplies those tighter limits: a larger value saves traffic and costs
-            quality. By default it follows from the optimizer and its learning rate.
+        max_cost: The share of the loss that staleness may cost, over all of a job's tables: 0.001 is
+            0.1%. The tighter limits start small, and are steered until the measured cost is this. That
+            needs the loss: pass it to `Optimizer.step` or `Table.update`.
+        warmup_rounds: A new table's learning rate rises evenly to its full value over this many steps.
+        staleness_scale: A fixed factor for the tighter limits, in place of steering by `max_cost`. A
+            larger value saves traffic and costs quality.
         window_rows: Gradients that were computed from the same version of a row are merged into one
             optimizer step, if they arrive before the shard has been pushed this many more rows.
             0 turns merging off.
@@ -101,6 +105,8 @@ class Staleness:
     adaptive: bool = DEFAULTS["adaptive"]
     staleness_scale: float | None = DEFAULTS["staleness_scale"]
     window_rows: int = DEFAULTS["window_rows"]
+    max_cost: float = DEFAULTS["max_cost"]
+    warmup_rounds: int = DEFAULTS["warmup_rounds"]
     tuning: Mapping[str, float] = field(default_factory=dict, hash=False)
 
 

@@ -4,7 +4,13 @@ from dataclasses import field, make_dataclass
 
 from embank import _native
 
-_TYPES = {"u64": "int", "f64": "float", "Vec<u64>": "list[int]", "Histogram": "Histogram"}
+_TYPES = {
+    "u64": "int",
+    "Option<f64>": "float | None",
+    "f64": "float",
+    "Vec<u64>": "list[int]",
+    "Histogram": "Histogram",
+}
 
 FIELDS = [(name, _TYPES[rust_type], description) for name, rust_type, description in _native.counters()]
 

@@ -28,6 +28,8 @@ class Counters:
     """Pulled rows that had never been updated, and so needed no payload."""
     rows_checked: int
     """Requested rows whose cached copy the shard found still valid."""
+    probes: int
+    """Pulled rows that were read only to measure what staleness costs."""
     ids_announced: int
     """Ids received on the shards' feeds of invalidations."""
     feed_lapses: int
@@ -41,7 +43,7 @@ class Counters:
     updates_unknown: int
     """Accepted updates whose outcome will never be known."""
     rows_pushed: int
-    """Gradients sent, each the sum of one or more updates. Retries do not count."""
+    """Rows sent, each with one or more updates. Retries do not count."""
     pushed_uncached: int
     """Gradients sent at once, because the row is not cached."""
     pushed_at_bound: int
@@ -51,7 +53,12 @@ class Counters:
     pushed_evicted: int
     """Gradients sent because the row was evicted."""
     pushed_flushed: int
-    """Gradients sent by a flush, or before a large change of learning rate."""
+    """Gradients sent by a flush, or because another worker joined."""
+    staleness_cost: float | None
+    """The share by which stale copies have lately raised the job's loss, over all its tables: 0.001 is 0.1%.
+    It is missing unless the loss is passed with the updates. Budgets then stay at their tight start."""
+    staleness_scale: float | None
+    """The factor by which the rows' staleness budgets are scaled now, once a shard has said."""
     oscillation_steps: int
     """Steps after which the oscillation of the hottest rows was measured."""
     oscillation_hundredths: int

@@ -2,7 +2,7 @@
 
 import warnings
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, Literal, overload
+from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -98,7 +98,9 @@ class Table:
         _native.lookup([output.for_native()])
         return (output.values, output.versions) if versions else output.values
 
-    def update(self, ids: Ids, gradients: ArrayLike, lr: float | None = None) -> None:
+    def update(
+        self, ids: Ids, gradients: ArrayLike, lr: float | None = None, *, loss: SupportsFloat | None = None
+    ) -> None:
         """Accept one step's gradients: all of them or, if this raises, none.
 
         The gradients of equal ids are summed into one update. Each update reaches its shard exactly
@@ -112,12 +114,14 @@ class Table:
             ids: The rows to update.
             gradients: Finite floats of shape `shape + (dim,)`.
             lr: The rate for these updates, if not the table's own.
+            loss: The loss whose gradients these are. With it, the cache measures what staleness costs and
+                saves as much traffic as `Staleness.max_cost` allows. Without it, it stays cautious.
 
         Raises:
             Unavailable: There was no room within the timeout.
             UpdatesLost: Earlier updates were refused. This call's were not accepted.
         """
-        self._client.update_many([(self, ids, gradients)], lr=[lr])
+        self._client.update_many([(self, ids, gradients)], lr=[lr], loss=loss)
 
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by two machines.

@@ -53,11 +53,11 @@ def test_the_first_round_on_a_new_row_is_one_step(workers):
     assert tables[0].read([7])[0].item() == pytest.approx(-1.0)
 
 
-@pytest.mark.parametrize(("count", "adaptive", "share"), [(16, True, 1), (64, True, 2 / 24), (64, False, 1)])
-def test_a_large_crowd_starts_with_short_steps(workers, count, adaptive, share):
-    table, *_ = workers(count, optimizer=ADAGRAD, adaptive=adaptive)
+@pytest.mark.parametrize(("count", "warmup_rounds", "share"), [(64, 0, 1), (64, 24, 2 / 24), (1, 4, 2 / 4)])
+def test_only_a_warm_up_that_was_asked_for_shortens_the_first_steps(workers, count, warmup_rounds, share):
+    table, *_ = workers(count, optimizer=ADAGRAD, warmup_rounds=warmup_rounds)
     push(table, [7], 1.0)
-    assert table.read([7])[0].item() == pytest.approx(-share, rel=0.02)
+    assert table.read([7])[0].item() == pytest.approx(-share)
 
 
 def test_a_worker_does_not_run_far_ahead_of_a_hot_young_row(client, workers):

@@ -30,9 +30,12 @@ def test_a_table_that_is_missing_or_unlike_the_one_asked_for(
 def test_a_dropped_table_is_named_and_is_the_reason_for_its_lost_updates(
     client: embank.Client, new_table: NewTable, name: str
 ) -> None:
-    with embank.connect(client.address) as worker:
-        table = new_table(worker)
+    with embank.connect(client.address) as worker, embank.connect(client.address) as other:
+        table, watcher = new_table(worker), new_table(other)
         client.drop_table(name)
+        with pytest.raises(embank.TableDropped):
+            while True:  # Until the row's shard has heard of it.
+                watcher.read([1])
         with pytest.raises(embank.TableDropped) as dropped:
             table.update([1], ONES)
             table.flush()

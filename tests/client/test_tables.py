@@ -152,7 +152,7 @@ def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table
 
 
 def test_a_changed_constant_stays_with_the_table(client, new_table, name):
-    staleness = embank.Staleness(tuning={"adam_scale": 0.7})
+    staleness = embank.Staleness(tuning={"constant_lr_scale": 0.7})
     new_table(staleness=staleness)
     assert client.table(name).info.staleness == staleness
 

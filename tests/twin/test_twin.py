@@ -12,8 +12,8 @@ from twin.plan import OPTIMIZERS
 from twin.session import Session, Switches
 
 SWITCHES = Switches(
-    caching=os.environ.get("TWIN_CACHING", "off") == "on",
-    prefetch=os.environ.get("TWIN_PREFETCH", "off") == "on",
+    caching=os.environ.get("TWIN_CACHING", "on") == "on",
+    prefetch=os.environ.get("TWIN_PREFETCH", "on") == "on",
     optimizers=os.environ.get("TWIN_OPTIMIZERS", ",".join(OPTIMIZERS)).split(","),
 )
 ACTIONS_IN_A_RUN = 60

@@ -182,7 +182,13 @@ pub(crate) struct TableArgs {
     /// S: how many of a worker's updates to a row may be unacknowledged
     #[arg(long, value_name = "S", default_value_t = Staleness::default().write_bound)]
     pub write_bound: u32,
-    /// Scales the staleness that rows earn [default: from the optimizer and its rate]
+    /// The share of the loss that staleness may cost
+    #[arg(long, value_name = "X", default_value_t = Staleness::default().max_cost)]
+    pub max_cost: f32,
+    /// Raise the learning rate evenly over so many first steps
+    #[arg(long, value_name = "N", default_value_t = Staleness::default().warmup_rounds)]
+    pub warmup_rounds: u32,
+    /// A fixed scale for the staleness that rows earn [default: steered by --max-cost]
     #[arg(long, value_name = "X")]
     pub staleness_scale: Option<f32>,
     /// Give every row R and S from the start
@@ -228,6 +234,7 @@ impl TableArgs {
         let mut staleness = Staleness::default();
         (staleness.read_bound, staleness.write_bound) = (self.read_bound, self.write_bound);
         (staleness.adaptive, staleness.staleness_scale) = (!self.no_adaptive, self.staleness_scale);
+        (staleness.max_cost, staleness.warmup_rounds) = (self.max_cost, self.warmup_rounds);
         if self.no_windows {
             staleness.window_rows = 0;
         }

@@ -80,8 +80,9 @@ impl Store for EmbankStore {
         Ok(&self.values)
     }
 
-    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], _loss: Option<f64>) -> Result<()> {
-        Ok(self.table.update(batch, gradients, None)?)
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], loss: Option<f64>) -> Result<()> {
+        let update = embank_client::Update { table: &self.table, batch, gradients, lr: None };
+        Ok(embank_client::update_many(&[update], loss.map(|loss| loss as f32))?)
     }
 
     fn flush(&mut self) -> Result<()> {

@@ -33,10 +33,11 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
     std::thread::scope(|scope| {
         let (sender, rounds) = mpsc::sync_channel(1);
         let drawing = scope.spawn(|| draw_rounds(job, sender));
-        for (samples, batch) in rounds {
+        for (round, (samples, batch)) in (1..).zip(rounds) {
             let Samples { labels, width, .. } = &samples;
             let input = Input { values: &table.read(&batch), inverse: batch.inverse(), width: *width };
             let (loss, gradients) = model.gradients(input, labels);
+            table.lr_share = (round as f32 / job.table.warmup_rounds.max(1) as f32).min(1.0);
             table.step(&batch, gradients);
 
             let distinct = batch.distinct().len() as u64;

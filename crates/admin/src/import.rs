@@ -149,10 +149,7 @@ impl Transfers {
             row[..spec.dim].copy_from_slice(values);
             let shard = id.shard(self.shards);
             let block = &mut blocks[shard.0 as usize];
-            block.add(
-                &RowHeader { id, version: Version(1), samples: 1, ..RowHeader::default() },
-                row.as_bytes(),
-            );
+            block.add(&RowHeader { id, version: Version(1), ..RowHeader::default() }, row.as_bytes());
             if block.bytes() >= LOAD_BYTES {
                 self.load(shard, table, std::mem::take(block).finish())?;
             }

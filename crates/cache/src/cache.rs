@@ -1,24 +1,25 @@
-//! The state that all calls share, and its side towards the network and the clock.
+//! A cache's parts, and its side towards the network and the clock.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::{Invalid, RowId, ShardId, TableSpec, mix};
-use embank_staleness::{CachePolicy, Staleness};
-use embank_wire::{
-    Error, Lost, PushedRowsBuilder, Refusal, ReplyBody, RequestBody, Subject, TableInfo, Time,
-};
+use embank_rows::{Batch, Invalid, ShardId, mix};
+use embank_staleness::{CachePolicy, CacheReport, ShardReport};
+use embank_wire::{Error, Refusal, ReplyBody, RequestBody, Rows, Subject, TableInfo, Time};
 
 use crate::config::CacheConfig;
-use crate::entry::{Entries, Slot};
+use crate::core::Core;
+use crate::directory::{AHEAD, Directory};
 use crate::eviction::Eviction;
-use crate::flush_timer::FlushTimer;
+use crate::meter::{Meter, Readings};
 use crate::oscillation::Oscillation;
-use crate::reader::{CallId, Gathered, ReadOptions, ReadStream};
+use crate::read::{self, ExactReads, Purpose, ReadOptions, ReadPath};
 use crate::stats::{PushCause, Stats};
-use crate::steps::Steps;
-use crate::writer::PushStream;
+use crate::steps::{Step, Steps};
+use crate::values::Values;
+use crate::write::WritePath;
 
 /// How many of the largest batch may be in flight, and the fewest rows that may be.
 const BATCHES_IN_FLIGHT: usize = 8;
@@ -31,58 +32,32 @@ const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
 /// Shards start out connected. After every call, send what [`Self::poll_request`] yields, and then
 /// arrange for [`Self::handle_timer`] to be called at [`Self::next_timer`].
 pub struct Cache {
-    table_name: String,
-    pub(crate) spec: TableSpec,
-    pub(crate) staleness: Staleness,
-    pub(crate) config: CacheConfig,
-    pub(crate) policy: CachePolicy,
-    pub(crate) seed: u64,
-    read_options: ReadOptions,
-    pub(crate) max_pushed_rows: usize,
-    /// How many slots fit in `bytes`.
-    pub(crate) capacity: usize,
-    /// The most workers that a shard has lately counted.
-    pub(crate) workers: u32,
-
-    pub(crate) entries: Entries,
-    pub(crate) eviction: Eviction,
+    pub(crate) core: Core,
     pub(crate) steps: Steps,
-    pub(crate) exact_reads: BTreeMap<CallId, Gathered>,
-    pub(crate) flush_timer: FlushTimer,
+    pub(crate) reads: ReadPath,
+    pub(crate) exact_reads: ExactReads,
+    pub(crate) writes: WritePath,
+    pub(crate) eviction: Eviction,
+    pub(crate) meter: Meter,
     pub(crate) oscillation: Oscillation,
-    /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
-    pub(crate) had_late_rows: bool,
-    /// The rate at which gradients are pushed.
-    pub(crate) lr: f32,
+    pub(crate) is_closing: bool,
 
-    pub(crate) shards: Vec<ShardStreams>,
-    /// The shards that may have something to send.
-    pub(crate) ready_shards: BTreeSet<ShardId>,
+    table_name: String,
+    shards: Vec<ShardContact>,
     retry_at: Option<Time>,
     full_timeout: Duration,
     now: Time,
-    last_call: CallId,
-
-    pub(crate) is_closing: bool,
     /// Why the cache is of no more use, or of none for reading.
     failure: Option<Error>,
     read_failure: Option<Error>,
-    /// What has not been reported yet.
-    pub(crate) lost: Option<Lost>,
-    pub(crate) stats: Stats,
 }
 
-/// The worker's dealings with one shard.
-#[derive(Default)]
-pub(crate) struct ShardStreams {
-    pub reader: ReadStream,
-    pub writer: PushStream,
-    /// Rows whose buffered gradients go as soon as there is room in flight. Each is pinned.
-    pub due: VecDeque<(Slot, PushCause)>,
-    /// How many rows have left `due`.
-    pub dequeued: u64,
-    pub workers: u32,
+/// What the cache and one shard have told each other.
+#[derive(Clone, Default)]
+struct ShardContact {
     is_disconnected: bool,
+    report: Option<ShardReport>,
+    readings_sent: Readings,
 }
 
 impl Cache {
@@ -91,45 +66,41 @@ impl Cache {
         let TableInfo { spec, staleness, revision, .. } = *table;
         spec.check()?;
         staleness.check()?;
-        config.check(spec.dim)?;
+        config.check(&spec)?;
         if shards == 0 {
             return Err(Invalid("a cluster has at least one shard".into()));
         }
-        let (capacity, seed) = (config.rows(spec.dim), mix(seed));
-        Ok(Self {
-            table_name: table.name.clone(),
+        let (capacity, seed) = (config.rows(&spec), mix(seed));
+        let core = Core {
             spec,
-            staleness,
             config,
-            policy: CachePolicy::new(&spec, &staleness, 1),
+            policy: CachePolicy::new(staleness),
             seed,
-            read_options: ReadOptions {
-                revision,
-                follows_feed: config.feed && capacity > 0,
-                confirms: config.max_read_delay.is_zero(),
-            },
-            max_pushed_rows: PushedRowsBuilder::max_rows(config.wire, spec.dim),
+            shards,
             capacity,
-            workers: 1,
-            entries: Entries::new(spec.dim, capacity, seed),
-            eviction: Eviction::new(capacity, seed),
-            steps: Steps::default(),
-            exact_reads: BTreeMap::new(),
-            oscillation: Oscillation::new(table.spec.optimizer.is_linear(), config.wire, staleness.tuning),
-            had_late_rows: false,
-            flush_timer: FlushTimer::new(config.flush_interval),
-            lr: if spec.optimizer.is_linear() { 1.0 } else { spec.optimizer.lr() },
-            shards: (0..shards).map(|_| ShardStreams::default()).collect(),
+            directory: Directory::new(capacity, seed),
+            values: Values::new(&spec, capacity),
             ready_shards: BTreeSet::new(),
+            stats: Stats { rows_moved: vec![0; shards as usize], ..Stats::default() },
+        };
+        let (follows_feed, confirms) = (config.feed && capacity > 0, config.max_read_delay.is_zero());
+        Ok(Self {
+            steps: Steps::default(),
+            reads: ReadPath::new(shards, ReadOptions { revision, follows_feed, confirms }),
+            exact_reads: ExactReads::default(),
+            writes: WritePath::new(&core),
+            eviction: Eviction::new(capacity, seed),
+            meter: Meter::default(),
+            oscillation: Oscillation::new(spec.optimizer.is_linear(), config.wire, staleness.tuning),
+            core,
+            is_closing: false,
+            table_name: table.name.clone(),
+            shards: vec![ShardContact::default(); shards as usize],
             retry_at: None,
             full_timeout: Duration::from_secs(1),
             now: Time(0),
-            last_call: CallId(0),
-            is_closing: false,
             failure: None,
             read_failure: None,
-            lost: None,
-            stats: Stats { rows_moved: vec![0; shards as usize], ..Stats::default() },
         })
     }
 
@@ -141,51 +112,53 @@ impl Cache {
 
     /// The next request to send. Requests for one shard must be sent in the order yielded.
     pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, RequestBody)> {
-        while let Some(&id) = self.ready_shards.first() {
-            if let Some(ask) = self.poll_shard(now, id) {
-                self.stats.requests += 1;
-                return Some((id, ask));
+        while let Some(&shard) = self.core.ready_shards.first() {
+            if let Some(request) = self.poll_shard(now, shard) {
+                self.core.stats.requests += 1;
+                return Some((shard, request));
             }
-            self.ready_shards.pop_first();
+            self.core.ready_shards.pop_first();
         }
         None
     }
 
     /// Takes an answer from a shard's primary. Answers may be late, repeated or out of order.
-    pub fn handle_reply(&mut self, now: Time, shard: ShardId, answer: ReplyBody) {
+    pub fn handle_reply(&mut self, now: Time, shard: ShardId, reply: ReplyBody) {
         let now = self.tick(now);
-        let Some(ShardStreams { writer, .. }) = self.shards.get_mut(shard.0 as usize) else { return };
-        match answer {
-            ReplyBody::Opened { id, writer: opened } => writer.handle_opened(now, id, opened),
-            ReplyBody::Acknowledged { writer: id, applied } => writer.handle_applied(now, id, applied),
-            ReplyBody::Closed { writer: id, applied } => writer.handle_closed(now, id, applied),
+        if shard.0 >= self.core.shards {
+            return;
+        }
+        let pushes = self.writes.stream_mut(shard);
+        match reply {
+            ReplyBody::Opened { id, writer } => pushes.handle_opened(now, id, writer),
+            ReplyBody::Acknowledged { writer, applied } => pushes.handle_applied(now, writer, applied),
+            ReplyBody::Closed { writer, applied } => pushes.handle_closed(now, writer, applied),
             ReplyBody::Rows(rows) => self.handle_rows(now, shard, &rows),
             ReplyBody::Refused { subject, refusal } => self.handle_refusal(now, shard, subject, refusal),
         }
-        self.settle_pushes(shard);
-        self.ready_shards.insert(shard);
+        self.writes.settle(&mut self.core, shard);
+        self.core.ready_shards.insert(shard);
     }
 
     /// Whatever was sent to this shard may be lost. Nothing is sent until [`Self::handle_connected`].
     pub fn handle_reset(&mut self, shard: ShardId) {
-        planted!(Bug::FailoverForgetsCopies, crate::planted_bugs::forget_copies(&mut self.entries));
-        let shard = &mut self.shards[shard.0 as usize];
-        shard.is_disconnected = true;
-        shard.reader.handle_reset();
-        shard.writer.handle_reset();
+        planted!(Bug::FailoverForgetsCopies, crate::planted_bugs::forget_copies(&mut self.core.directory));
+        self.shards[shard.0 as usize].is_disconnected = true;
+        self.reads.stream_mut(shard).handle_reset();
+        self.writes.stream_mut(shard).handle_reset();
     }
 
     /// The shard can be reached again. Everything unanswered is sent anew.
     pub fn handle_connected(&mut self, shard: ShardId) {
         self.shards[shard.0 as usize].is_disconnected = false;
-        self.ready_shards.insert(shard);
+        self.core.ready_shards.insert(shard);
     }
 
     /// Ends the cache's use because its table was dropped or its history is over. Every later call
     /// fails, and [`Self::abandon`] says what was lost.
     pub fn fail(&mut self, refusal: Refusal) {
         let error = refusal.into_error(Some(&self.table_name));
-        self.give_up(&error);
+        self.writes.give_up(&mut self.core, &error);
         self.failure.get_or_insert(error);
     }
 
@@ -196,37 +169,47 @@ impl Cache {
 
     /// When [`Self::handle_timer`] is due. Calling it early or often does no harm.
     pub fn next_timer(&self) -> Option<Time> {
-        let flush_timer = (self.entries.dirty_rows() > 0).then(|| self.flush_timer.deadline());
-        flush_timer.into_iter().chain(self.retry_at).min()
+        let flush = (self.core.directory.dirty_rows() > 0).then(|| self.writes.deadline());
+        flush.into_iter().chain(self.retry_at).min()
     }
 
-    /// Queues the gradients that have waited long enough, and the retries that are due.
+    /// Queues the buffers that have waited long enough, and the retries that are due.
     pub fn handle_timer(&mut self, now: Time) {
         let now = self.tick(now);
-        if self.flush_timer.deadline() <= now {
-            self.queue_aged(now);
+        if self.writes.deadline() <= now {
+            self.writes.queue_aged(&mut self.core, now);
         }
         if self.retry_at.take_if(|at| *at <= now).is_some() {
-            self.ready_shards.extend(self.shard_ids());
+            self.core.ready_shards.extend(self.core.shard_ids());
         }
     }
 
     /// The shards that have yet to answer something: the ones to blame when a call stays pending.
     pub fn awaited_shards(&self) -> impl Iterator<Item = ShardId> {
-        let is_awaited = |ShardStreams { reader, writer, .. }: &ShardStreams| {
-            writer.rows() > 0 || !reader.is_done_with(reader.last_ticket())
-        };
-        self.shard_ids().zip(&self.shards).filter(move |(_, shard)| is_awaited(shard)).map(|(id, _)| id)
+        let is_awaited =
+            |&shard: &_| self.writes.stream(shard).rows() > 0 || !self.reads.stream(shard).is_idle();
+        self.core.shard_ids().filter(is_awaited)
     }
 
     /// What the cache has done so far.
     pub fn stats(&self) -> Stats {
-        let in_flight: usize = self.shards.iter().map(|shard| shard.writer.bytes()).sum();
+        let Core { directory, values, stats, .. } = &self.core;
+        let in_flight: usize = self.writes.streams().map(|stream| stream.bytes()).sum();
+        let mean = |figure: fn(ShardReport) -> Option<f32>| {
+            let figures = self.shards.iter().filter_map(|shard| figure(shard.report?));
+            let (sum, count) =
+                figures.fold((0.0, 0.0), |(sum, count), it| (sum + f64::from(it), count + 1.0));
+            (count > 0.0).then(|| sum / count)
+        };
+        // A lone cache is exact, and one that keeps nothing has no stale copies.
+        let measured = if self.meter.is_on(&self.core) { mean(|report| report.cost) } else { None };
         Stats {
             cached_rows: self.eviction.cached_rows() as u64,
-            dirty_rows: self.entries.dirty_rows() as u64,
-            bytes: (self.entries.bytes() + self.eviction.bytes() + in_flight) as u64,
-            ..self.stats.clone()
+            dirty_rows: directory.dirty_rows() as u64,
+            bytes: (directory.bytes() + values.bytes() + self.eviction.bytes() + in_flight) as u64,
+            staleness_cost: self.meter.has_loss().then(|| measured.unwrap_or(0.0)),
+            staleness_scale: mean(|report| Some(report.scale)),
+            ..stats.clone()
         }
     }
 
@@ -234,34 +217,6 @@ impl Cache {
     pub(crate) fn tick(&mut self, now: Time) -> Time {
         self.now = now.max(Time(self.now.0 + 32));
         self.now
-    }
-
-    pub(crate) fn next_call(&mut self) -> CallId {
-        self.last_call = self.last_call.next();
-        self.last_call
-    }
-
-    #[inline]
-    pub(crate) fn shard_of(&self, id: RowId) -> ShardId {
-        id.shard(self.shards.len() as u32)
-    }
-
-    pub(crate) fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.len() as u32).map(ShardId)
-    }
-
-    pub(crate) fn follows_feed(&self) -> bool {
-        self.read_options.follows_feed
-    }
-
-    /// How many rows may be cached, next to those that are only passing through.
-    pub(crate) fn target_rows(&self) -> usize {
-        self.capacity - (BATCHES_RESERVED * self.steps.largest).min(self.capacity / 2)
-    }
-
-    /// How many unacknowledged rows one shard may have before updates to it wait.
-    pub(crate) fn window(&self) -> usize {
-        (BATCHES_IN_FLIGHT * self.steps.largest).max(MIN_ROWS_IN_FLIGHT).div_ceil(self.shards.len())
     }
 
     pub(crate) fn check_usable(&self) -> Result<(), Error> {
@@ -281,43 +236,134 @@ impl Cache {
         self.failure.as_ref()
     }
 
-    fn poll_shard(&mut self, now: Time, id: ShardId) -> Option<RequestBody> {
-        if self.shards[id.0 as usize].is_disconnected || self.failure.is_some() {
+    /// Pins the batch's rows.
+    pub(crate) fn begin_step(&mut self, batch: &Arc<Batch>) -> Step {
+        self.steps.note_size(batch);
+        let rows_in_flight = (BATCHES_IN_FLIGHT * self.steps.largest).max(MIN_ROWS_IN_FLIGHT);
+        self.writes.window = rows_in_flight.div_ceil(self.shards.len());
+        Step::new(self.steps.next_call(), batch.clone(), self.core.pin_all(batch.distinct()))
+    }
+
+    pub(crate) fn release_abandoned(&mut self) {
+        while let Some(step) = self.steps.take_abandoned() {
+            self.reads.release(&mut self.core, step);
+        }
+    }
+
+    /// Counts the step's use of its rows, which decides which of them stay.
+    pub(crate) fn record_uses(&mut self, step: &Step) {
+        let core = &mut self.core;
+        if core.capacity == 0 {
+            return;
+        }
+        // The rest is for the rows that only pass through.
+        let target_rows = core.capacity - (BATCHES_RESERVED * self.steps.largest).min(core.capacity / 2);
+        for (i, &slot) in step.slots.iter().enumerate() {
+            if let Some(&later) = step.slots.get(i + 2 * AHEAD)
+                && !core.directory[later].is_cached()
+            {
+                self.eviction.prefetch(core.directory[later].id);
+            }
+            let admit_at_once = core.policy.caches_on_first_use(core.directory[slot].terms());
+            self.eviction.record_use(&mut core.directory, slot, admit_at_once, target_rows);
+        }
+        while let Some(slot) = self.eviction.evict(&mut core.directory, target_rows) {
+            core.stats.evictions += 1;
+            self.writes.make_due(core, slot, PushCause::Evicted);
+            core.directory.free_if_idle(slot);
+        }
+    }
+
+    fn poll_shard(&mut self, now: Time, shard: ShardId) -> Option<RequestBody> {
+        if self.shards[shard.0 as usize].is_disconnected || self.failure.is_some() {
             return None;
         }
         let now = self.tick(now);
-        self.push_due(now, id);
-        let ShardStreams { reader, writer, .. } = &mut self.shards[id.0 as usize];
+        self.writes.push_due(&mut self.core, now, shard);
+        let (reads, pushes) = (self.reads.stream_mut(shard), self.writes.stream_mut(shard));
         if self.is_closing {
-            writer.retire();
+            pushes.retire();
         }
-        let mut ask = writer.poll(now, &mut self.stats);
-        let mut deadlines = [self.retry_at, writer.deadline(), None];
-        if ask.is_none() && self.read_failure.is_none() {
-            ask = reader.poll(now, self.read_options, writer, &mut self.stats).map(RequestBody::Read);
-            deadlines[2] = reader.deadline();
+        let readings_sent = &mut self.shards[shard.0 as usize].readings_sent;
+        let report = || CacheReport {
+            reading: readings_sent.advance_to(self.meter.readings()),
+            ..self.core.policy.report()
+        };
+        let mut request = pushes.poll(now, report, &mut self.core.stats);
+        let mut deadlines = [self.retry_at, pushes.deadline(), None];
+        if request.is_none() && self.read_failure.is_none() {
+            request = reads.poll(now, pushes, &mut self.core.stats).map(RequestBody::Read);
+            deadlines[2] = reads.deadline();
         }
         self.retry_at = deadlines.into_iter().flatten().min();
-        ask
+        request
+    }
+
+    fn handle_rows(&mut self, now: Time, shard: ShardId, rows: &Rows) {
+        let (core, pushes) = (&mut self.core, self.writes.stream_mut(shard));
+        let answered =
+            self.reads.stream_mut(shard).handle_rows(now, rows, pushes, &mut core.directory, &mut core.stats);
+        let Some((read, as_of)) = answered else { return };
+        // What is applied is also saved, so the answer doubles as an acknowledgement.
+        if let Some(writer) = pushes.id() {
+            pushes.handle_applied(now, writer, rows.applied);
+            self.writes.settle(core, shard);
+        }
+        self.handle_report(shard, rows.report);
+
+        let (core, pushes, ids) = (&mut self.core, self.writes.stream(shard), read.rows.ids());
+        let found = rows.rows.iter(read.rows.format(), &core.spec);
+        let taken = match read.purpose {
+            Purpose::Copies { ref slots, .. } => read::refresh(core, pushes, shard, slots, found, as_of),
+            Purpose::Exact { ref positions } => {
+                self.exact_reads.gather(core, read.call, positions, ids.clone().zip(found))
+            }
+            Purpose::Probes { step, next_row } => {
+                let probes = self.meter.handle_rows(core, pushes, (step, next_row), ids.clone().zip(found));
+                core.stats.probes += probes as u64;
+                core.stats.rows_pulled += probes as u64;
+                core.stats.rows_moved[shard.0 as usize] += probes as u64;
+                probes
+            }
+        };
+        if taken < ids.len() {
+            self.fail_reads(Refusal::Invalid(format!("shard {shard} sent a malformed answer")));
+        }
+    }
+
+    fn handle_report(&mut self, shard: ShardId, report: ShardReport) {
+        let was_alone = self.core.policy.is_alone();
+        let before = self.shards[shard.0 as usize].report.replace(report);
+        let caches = match before.is_some_and(|before| before.caches == report.caches) {
+            true => self.core.policy.caches(),
+            false => {
+                self.shards.iter().filter_map(|shard| shard.report).fold(0, |most, it| most.max(it.caches))
+            }
+        };
+        self.core.policy.hear(caches, report.rounds);
+        if was_alone && caches > 1 {
+            // It has held back far more than a shared table allows.
+            self.writes.begin_flush(&mut self.core);
+        }
     }
 
     fn handle_refusal(&mut self, now: Time, shard: ShardId, subject: Subject, refusal: Refusal) {
-        let ShardStreams { reader, writer, .. } = &mut self.shards[shard.0 as usize];
+        let pushes = self.writes.stream_mut(shard);
         match (subject, &refusal) {
             (_, Refusal::Dropped | Refusal::HistoryChanged) => self.fail(refusal),
             // What is buffered can still be flushed.
             (Subject::Read(_), Refusal::BoundsChanged | Refusal::Invalid(_)) => self.fail_reads(refusal),
             (Subject::Read(id), _) => {
-                let asked_under = reader.handle_refusal(now, id);
-                if refusal == Refusal::UnknownWriter && asked_under == Some(writer.incarnation()) {
-                    writer.handle_forgotten(&refusal);
+                let asked_under = self.reads.stream_mut(shard).handle_refusal(now, id);
+                if refusal == Refusal::UnknownWriter && asked_under == Some(pushes.incarnation()) {
+                    pushes.handle_forgotten(&refusal);
                 }
             }
-            _ => writer.handle_refusal(now, subject, &refusal, self.full_timeout),
+            _ => pushes.handle_refusal(now, subject, &refusal, self.full_timeout),
         }
     }
 
-    pub(crate) fn fail_reads(&mut self, refusal: Refusal) {
+    fn fail_reads(&mut self, refusal: Refusal) {
         self.read_failure.get_or_insert(refusal.into_error(Some(&self.table_name)));
     }
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use embank_rows::{Format, Invalid};
+use embank_rows::{Format, Invalid, TableSpec};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Entries;
+use crate::directory::Directory;
 use crate::eviction;
+use crate::values::Values;
 
 /// Buffered gradients are sent by a timer, which cannot be trusted with less.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
@@ -43,12 +44,12 @@ impl Default for CacheConfig {
 }
 
 impl CacheConfig {
-    /// Refuses settings that could not be kept on a table with rows of `dim`.
-    pub fn check(&self, dim: usize) -> Result<(), Invalid> {
-        let row_bytes = bytes_per_row(dim);
+    /// Refuses settings that could not be kept on such a table.
+    pub fn check(&self, spec: &TableSpec) -> Result<(), Invalid> {
+        let row_bytes = bytes_per_row(spec);
         if (1..row_bytes).contains(&self.bytes) {
             return Err(Invalid(format!(
-                "a cache with bytes={} cannot hold one row, which takes {row_bytes} bytes with its gradient \
+                "a cache with bytes={} cannot hold one row, which takes {row_bytes} bytes with its buffer \
                  and bookkeeping; 0 turns the cache off",
                 self.bytes
             )));
@@ -63,13 +64,13 @@ impl CacheConfig {
         Ok(())
     }
 
-    /// How many rows of `dim` fit.
-    pub fn rows(&self, dim: usize) -> usize {
-        (self.bytes / bytes_per_row(dim)).min(1 << 30) as usize
+    /// How many of such a table's rows fit.
+    pub fn rows(&self, spec: &TableSpec) -> usize {
+        (self.bytes / bytes_per_row(spec)).min(1 << 30) as usize
     }
 }
 
 /// The most memory that one cached row costs, wherever it is spent.
-fn bytes_per_row(dim: usize) -> u64 {
-    (Entries::bytes_per_row(dim) + eviction::BYTES_PER_ROW) as u64
+fn bytes_per_row(spec: &TableSpec) -> u64 {
+    (Directory::BYTES_PER_ROW + Values::bytes_per_row(spec) + eviction::BYTES_PER_ROW) as u64
 }

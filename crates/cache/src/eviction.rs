@@ -2,12 +2,12 @@
 //!
 //! Once the cache is full, a row gets in only on its second sighting within a short memory of the
 //! rows turned away. A scan shows no row twice, so it displaces nothing. The row to go is found by
-//! a clock hand that wears down each row's count of uses, so a hot set that has moved on is gone
+//! the CLOCK algorithm's hand, which wears down each row's count of uses, so a hot set that has moved on is gone
 //! after a few turns. `journal/cache-eviction.md` has the other policies that were tried.
 
 use embank_rows::{RowId, mix, prefetch};
 
-use crate::entry::{Entries, Slot};
+use crate::directory::{Directory, Slot};
 
 /// What the memory of sightings spends for each row of the cache.
 pub(crate) const BYTES_PER_ROW: usize = size_of::<u16>();
@@ -48,8 +48,14 @@ impl Eviction {
     /// Counts a use of the row, which may admit it. A `admit_at_once` row needs no earlier sighting while
     /// fewer than `target_rows` rows are cached. The caller evicts down to `target_rows` afterwards.
     #[inline]
-    pub fn record_use(&mut self, entries: &mut Entries, slot: Slot, admit_at_once: bool, target_rows: usize) {
-        let entry = &mut entries[slot];
+    pub fn record_use(
+        &mut self,
+        directory: &mut Directory,
+        slot: Slot,
+        admit_at_once: bool,
+        target_rows: usize,
+    ) {
+        let entry = &mut directory[slot];
         if entry.is_cached() {
             entry.uses = MAX_USES.min(entry.uses + 1);
         } else if (admit_at_once && self.cached < target_rows) || self.was_seen(entry.id) {
@@ -59,11 +65,11 @@ impl Eviction {
     }
 
     /// Takes a row out of the cache, if there are more than `target_rows`.
-    pub fn evict(&mut self, entries: &mut Entries, target_rows: usize) -> Option<Slot> {
+    pub fn evict(&mut self, directory: &mut Directory, target_rows: usize) -> Option<Slot> {
         while self.cached > target_rows {
-            self.hand = if self.hand + 1 < entries.slots() { self.hand + 1 } else { 0 };
+            self.hand = if self.hand + 1 < directory.slots() { self.hand + 1 } else { 0 };
             let slot = self.hand as Slot;
-            let entry = &mut entries[slot];
+            let entry = &mut directory[slot];
             if entry.is_cached() {
                 entry.uses -= 1;
                 if !entry.is_cached() {

@@ -1,4 +1,4 @@
-//! One worker's view of one table: its copies of rows, the gradients that it holds back, and its
+//! One worker's view of one table: its copies of rows, the optimizer steps that it holds back, and its
 //! conversation with each shard. `docs/coherence.md` explains the protocol.
 //!
 //! [`Cache`] does no I/O and reads no clock. Its owner makes the calls, sends what
@@ -13,30 +13,28 @@
 mod backoff;
 mod cache;
 mod config;
+mod core;
+mod directory;
 mod entry;
 mod eviction;
-mod exact_read;
-mod flush;
-mod flush_timer;
 mod index;
 mod invariants;
 mod lookup;
+mod meter;
 mod oscillation;
 mod pages;
 mod planted_bugs;
-mod reader;
-mod refresh;
+mod read;
 mod stats;
 mod steps;
 mod update;
-mod writer;
+mod values;
+mod write;
 
 pub use cache::Cache;
 pub use config::CacheConfig;
 pub use embank_wire::Histogram;
 pub use embank_wire::{Error, Lost};
-pub use exact_read::ExactRead;
-pub use flush::Flush;
-pub use lookup::{AwaitedReply, Lookup};
+pub use lookup::{AwaitedReply, ExactRead, Lookup};
 pub use stats::{Counter, Stats};
-pub use update::ReservedUpdate;
+pub use update::{Flush, ReservedUpdate, StepLoss};

@@ -53,8 +53,8 @@ impl Oscillation {
     }
 
     /// Sees a row served with these values.
-    pub fn served(&mut self, entry: &CacheEntry, count: u32, values: &[f32], workers: u32) {
-        let row = &mut self.watched[i(entry.id)];
+    pub fn served(&mut self, entry: &CacheEntry, count: u32, values: &[f32], caches: u32) {
+        let row = &mut self.watched[index_of(entry.id)];
         if row.id != entry.id || row.values.is_empty() {
             if count <= 2 * row.occurrences {
                 return;
@@ -70,8 +70,9 @@ impl Oscillation {
         if entry.version <= row.version {
             // A copy that is never replaced shows no swing. If it lacks more updates than it holds,
             // the worst is the best guess.
-            let lacked = u64::from(entry.previewed) * u64::from(workers - 1);
-            if u32::from(entry.previewed) > UPDATES_REMEMBERED && lacked > entry.version.0 {
+            let own = u64::from(entry.acknowledged) + u64::from(entry.in_flight) + u64::from(entry.buffered);
+            let lacked = own * u64::from(caches - 1);
+            if own > UPDATES_REMEMBERED.into() && lacked > entry.version.0 {
                 self.found = (self.found.0 + lacked as f32, self.found.1 + 1);
             }
             return;
@@ -90,12 +91,12 @@ impl Oscillation {
         row.values.copy_from_slice(values);
     }
 
-    /// Sees a row's gradient.
-    pub fn updated(&mut self, entry: &CacheEntry, gradient: &[f32], lr: f32) {
-        let row = &mut self.watched[i(entry.id)];
-        let squares = if self.is_linear { 1.0 } else { entry.squares };
+    /// Sees the gradient of so many `updates` of a row, and the mean `squares` that its optimizer divides by.
+    pub fn updated(&mut self, entry: &CacheEntry, squares: f32, gradient: &[f32], updates: u32, lr: f32) {
+        let row = &mut self.watched[index_of(entry.id)];
+        let squares = if self.is_linear { 1.0 } else { squares };
         if row.id == entry.id && entry.version > Version(0) && squares > 0.0 {
-            let squared = gradient.iter().map(|g| g * g).sum::<f32>() * lr * lr / squares;
+            let squared = gradient.iter().map(|g| g * g).sum::<f32>() * lr * lr / squares / updates as f32;
             row.updates = UPDATES_REMEMBERED.min(row.updates + 1);
             row.step_squared += (squared - row.step_squared) / row.updates as f32;
         }
@@ -118,6 +119,6 @@ impl Oscillation {
     }
 }
 
-fn i(id: RowId) -> usize {
+fn index_of(id: RowId) -> usize {
     mix(id.0) as usize % WATCHED_ROWS
 }

@@ -1,7 +1,8 @@
 //! The planted bugs that need more than one line.
 
-use crate::entry::{CopyState, Entries};
+use crate::directory::Directory;
+use crate::entry::CopyState;
 
-pub(crate) fn forget_copies(entries: &mut Entries) {
-    (0..entries.slots()).for_each(|slot| entries[slot as _].copy = CopyState::Missing);
+pub(crate) fn forget_copies(directory: &mut Directory) {
+    (0..directory.slots()).for_each(|slot| directory[slot as _].copy = CopyState::Missing);
 }

@@ -29,7 +29,7 @@ macro_rules! counters {
         }
     ) => {
         $(#[$attribute])*
-        #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
         pub struct $struct {
             $($(#[doc = $doc])+ pub $name: $type,)*
         }
@@ -88,6 +88,8 @@ counters! {
         rows_unwritten: u64,
         /// Requested rows whose cached copy the shard found still valid.
         rows_checked: u64,
+        /// Pulled rows that were read only to measure what staleness costs.
+        probes: u64,
         /// Ids received on the shards' feeds of invalidations.
         ids_announced: u64,
         /// How often a feed could not resume from where this worker had stopped reading it.
@@ -102,7 +104,7 @@ counters! {
         /// Accepted updates whose outcome will never be known.
         updates_unknown: u64 => updates_lost,
 
-        /// Gradients sent, each the sum of one or more updates. Retries do not count.
+        /// Rows sent, each with one or more updates. Retries do not count.
         rows_pushed: u64 => rows_pushed,
         /// Gradients sent at once, because the row is not cached.
         pushed_uncached: u64,
@@ -112,8 +114,14 @@ counters! {
         pushed_aged: u64,
         /// Gradients sent because the row was evicted.
         pushed_evicted: u64,
-        /// Gradients sent by a flush, or before a large change of learning rate.
+        /// Gradients sent by a flush, or because another worker joined.
         pushed_flushed: u64,
+
+        /// The share by which stale copies have lately raised the job's loss, over all its tables: 0.001 is 0.1%.
+        /// It is missing unless the loss is passed with the updates. Budgets then stay at their tight start.
+        staleness_cost: Option<f64>,
+        /// The factor by which the rows' staleness budgets are scaled now, once a shard has said.
+        staleness_scale: Option<f64>,
 
         /// Steps after which the oscillation of the hottest rows was measured.
         oscillation_steps: u64,

@@ -6,10 +6,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embank_rows::{Batch, ShardId};
+use embank_rows::{Batch, ShardId, number};
 
-use crate::entry::Slot;
-use crate::reader::{CallId, Ticket};
+use crate::directory::Slot;
+
+number! {
+    /// The call on whose behalf a read is made.
+    CallId(u64)
+}
+
+number! {
+    /// A read's place among those for its shard. It stays the same through retries.
+    Ticket(u64)
+}
 
 /// The most steps that wait for their lookup, and the most that wait for their update.
 const MAX_WAITING: usize = 64;
@@ -28,6 +37,14 @@ pub(crate) struct Step {
     pub late_reads: Vec<(ShardId, Ticket)>,
     /// How many rows needed no read.
     pub hits: usize,
+    /// Whether its rows have been asked for.
+    pub is_requested: bool,
+}
+
+impl Step {
+    pub fn new(id: CallId, batch: Arc<Batch>, slots: Vec<Slot>) -> Self {
+        Self { id, batch, slots, awaited: Vec::new(), late_reads: Vec::new(), hits: 0, is_requested: false }
+    }
 }
 
 /// The steps that no call is working on, oldest first.
@@ -39,9 +56,17 @@ pub(crate) struct Steps {
     pub largest: usize,
     /// How many batches the current period has had, and the largest of them.
     period: (usize, usize),
+    /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
+    pub had_late_rows: bool,
+    last_call: CallId,
 }
 
 impl Steps {
+    pub fn next_call(&mut self) -> CallId {
+        self.last_call = self.last_call.next();
+        self.last_call
+    }
+
     /// One huge batch, such as an evaluation's, is forgotten after a while. Small changes are not
     /// followed: each time that the cache's room grew and shrank, it would let a scan in.
     pub fn note_size(&mut self, batch: &Batch) {

@@ -64,7 +64,7 @@ impl Client {
         config: CacheConfig,
     ) -> Result<Table> {
         spec.check()?;
-        config.check(spec.dim)?;
+        config.check(&spec)?;
         let (description, routes) = self.control.open_table(name, spec, staleness)?;
         let mut state = self.shared.state.lock();
         let handle = state.open(&description, &routes, config)?;

@@ -38,6 +38,7 @@ pub(crate) struct ClientState {
     open: BTreeMap<Handle, Open>,
     /// What is remembered of tables that were closed.
     closed: BTreeMap<Handle, Stats>,
+    closed_cost: f64,
     /// Nothing is sent before this, unless a caller needs an answer.
     lingering_until: Option<Time>,
     is_closing: bool,
@@ -70,6 +71,7 @@ impl ClientState {
             link: vec![ShardLink::Not("not dialled yet".into()); routes.primaries.len()],
             open: BTreeMap::new(),
             closed: BTreeMap::new(),
+            closed_cost: 0.0,
             lingering_until: None,
             is_closing: false,
             closing_writers: BTreeSet::new(),
@@ -124,6 +126,7 @@ impl ClientState {
     pub fn abandon(&mut self, handle: Handle) -> Result<(), Lost> {
         let Some(Open { mut cache, .. }) = self.open.remove(&handle) else { return Ok(()) };
         let lost = cache.abandon();
+        self.closed_cost += cache.metered_cost();
         self.closed.insert(handle, Stats { cached_rows: 0, dirty_rows: 0, bytes: 0, ..cache.stats() });
         lost
     }
@@ -139,6 +142,11 @@ impl ClientState {
 
     pub fn stats(&self, handle: Handle) -> Stats {
         self.open.get(&handle).map_or_else(|| self.closed[&handle].clone(), |open| open.cache.stats())
+    }
+
+    /// What staleness has added to the loss, over every table that was ever opened.
+    pub fn metered_cost(&self) -> f64 {
+        self.closed_cost + self.open.values().map(|open| open.cache.metered_cost()).sum::<f64>()
     }
 
     /// The counts of every table that was ever opened.

@@ -7,7 +7,7 @@ use std::iter;
 use std::sync::Arc;
 use std::task::Poll;
 
-use embank_cache::{ReservedUpdate, Stats};
+use embank_cache::{ReservedUpdate, Stats, StepLoss};
 use embank_rows::{Batch, Version};
 use embank_wire::Time;
 
@@ -48,7 +48,7 @@ impl Table {
 
     /// Accepts all of the gradients or, if it fails, none. `lr` overrides the table's.
     pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<()> {
-        update_many(&[Update { table: self, batch, gradients, lr }])
+        update_many(&[Update { table: self, batch, gradients, lr }], None)
     }
 
     /// Returns once every update accepted so far is acknowledged.
@@ -132,7 +132,9 @@ pub fn flush_many(tables: &[&Table]) -> Result<()> {
 }
 
 /// Accepts the gradients of all the tables or, if it fails, of none. They must be of one client.
-pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
+///
+/// `loss` is what the gradients are the derivative of. Without it, staleness budgets stay at their tight start.
+pub fn update_many(updates: &[Update<'_>], loss: Option<f32>) -> Result<()> {
     let Some(Update { table: first, .. }) = updates.first() else { return Ok(()) };
     let mut handles = BTreeSet::new();
     if !updates.iter().all(|it| it.table.shares_client_with(first) && handles.insert(it.table.handle)) {
@@ -143,10 +145,11 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
     shared.wait(&mut state, shared.options.timeout, |state, now| {
         let mut reserved = Vec::with_capacity(updates.len());
         let verdict = reserve_all(state, now, updates, &mut reserved);
+        let loss = loss.map(|loss| StepLoss { loss, job_cost: state.metered_cost() });
         for (update, reserved) in reserved {
             let cache = state.cache(update.table.handle)?;
             match verdict {
-                Poll::Ready(Ok(())) => cache.accept_reserved(now, reserved, update.gradients),
+                Poll::Ready(Ok(())) => cache.accept_reserved(now, reserved, update.gradients, loss),
                 _ => cache.cancel_reserved(reserved),
             }
         }

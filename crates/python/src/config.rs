@@ -59,6 +59,8 @@ fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
         read_bound: bound("read_bound")?,
         write_bound: bound("write_bound")?,
         adaptive: field(it, "adaptive")?,
+        max_cost: field(it, "max_cost")?,
+        warmup_rounds: field(it, "warmup_rounds")?,
         staleness_scale: field(it, "staleness_scale")?,
         window_rows: field(it, "window_rows")?,
         tuning,
@@ -66,11 +68,22 @@ fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
 }
 
 fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, PyDict>> {
-    let Staleness { read_bound, write_bound, adaptive, staleness_scale, window_rows, tuning } = staleness;
+    let Staleness {
+        read_bound,
+        write_bound,
+        adaptive,
+        max_cost,
+        warmup_rounds,
+        staleness_scale,
+        window_rows,
+        tuning,
+    } = staleness;
     let fields = PyDict::new(py);
     fields.set_item("read_bound", read_bound)?;
     fields.set_item("write_bound", write_bound)?;
     fields.set_item("adaptive", adaptive)?;
+    fields.set_item("max_cost", wide(max_cost))?;
+    fields.set_item("warmup_rounds", warmup_rounds)?;
     fields.set_item("staleness_scale", staleness_scale.map(wide))?;
     fields.set_item("window_rows", window_rows)?;
     let changed = tuning.values().zip(Tuning::default().values()).filter(|(value, default)| value != default);

@@ -68,7 +68,7 @@ pub(crate) fn read(py: Python<'_>, wanted: Vec<Wanted<'_>>) -> PyResult<()> {
 }
 
 #[pyfunction]
-pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()> {
+pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>, loss: Option<f32>) -> PyResult<()> {
     let given = updates.iter().map(|(table, batch, gradients, per_id, lr)| {
         let (table, batch, gradients) = (table.get().0.get()?, &batch.get().0, gradients.as_slice()?);
         Ok((Update { table, batch, gradients, lr: *lr }, *per_id && has_duplicates(batch)))
@@ -81,7 +81,7 @@ pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()
             gradients: sum.as_deref().unwrap_or(update.gradients),
             ..update
         });
-        embank_client::update_many(&summed.collect::<Vec<_>>())
+        embank_client::update_many(&summed.collect::<Vec<_>>(), loss)
     })
 }
 

@@ -119,7 +119,7 @@ mod tests {
         let push = Push {
             writer: WriterId(writer),
             sequence: Sequence(sequence),
-            lr: 1.0,
+            report: Default::default(),
             rows: Default::default(),
         };
         let entry = LogEntry::Push { table: TableId(1), push };

@@ -150,7 +150,7 @@ impl Pair {
     }
 
     fn push(&mut self, writer: WriterId, sequence: u64, gradient: f32) -> Option<ReplyBody> {
-        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 2);
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 2);
         for id in [0, 1 + sequence % 50] {
             rows.add(
                 PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(0) },
@@ -161,7 +161,7 @@ impl Pair {
         self.ask(RequestBody::Push(Push {
             writer,
             sequence: Sequence(sequence),
-            lr: 1.0,
+            report: Default::default(),
             rows: rows.finish(),
         }))
     }

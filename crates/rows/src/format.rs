@@ -71,6 +71,50 @@ impl Format {
         }
     }
 
+    /// Bytes in so many `floats` of optimizer state.
+    #[inline]
+    pub fn state_bytes(self, floats: usize) -> usize {
+        floats * if self.is_lossy(floats) { 2 } else { 4 }
+    }
+
+    /// Appends a row's optimizer `state` to `out`. Sums of squares span too many magnitudes for one scale,
+    /// so a lossy format keeps the upper half of each float.
+    #[inline]
+    pub fn encode_state(self, state: &[f32], out: &mut Vec<u8>) {
+        if self.is_lossy(state.len()) {
+            let upper_half = |x: &f32| ((x.clamp(-1e38, 1e38).to_bits() + 0x8000) >> 16) as u16;
+            out.extend(state.iter().flat_map(|x| upper_half(x).to_le_bytes()));
+        } else {
+            out.extend_from_slice(state.as_bytes());
+        }
+    }
+
+    /// Reads [`Self::state_bytes`] into `state`.
+    #[inline]
+    pub fn decode_state(self, bytes: &[u8], state: &mut [f32]) {
+        if self.is_lossy(state.len()) {
+            state
+                .iter_mut()
+                .zip(bytes.as_chunks().0)
+                .for_each(|(x, &half)| *x = widen(u16::from_le_bytes(half)));
+        } else {
+            state.as_mut_bytes().copy_from_slice(bytes);
+        }
+    }
+
+    /// Whether every float is finite in whole `states` of so many `floats`.
+    pub fn is_state_finite(self, states: &[u8], floats: usize) -> bool {
+        let width = self.state_bytes(floats) / floats.max(1);
+        let upper_half = |float: &[u8]| widen(u16::from_le_bytes([float[width - 2], float[width - 1]]));
+        floats == 0 || states.chunks_exact(width).all(|float| upper_half(float).is_finite())
+    }
+
+    /// A single sum of squares is always exact: two more bytes are not worth a rounding.
+    #[inline]
+    fn is_lossy(self, state_floats: usize) -> bool {
+        self != Self::F32 && state_floats > 1
+    }
+
     /// Whether every float in whole `rows` of `dim` is sure to be finite and within `limit`.
     pub fn is_within(self, rows: &[u8], dim: usize, limit: f32) -> bool {
         match self {

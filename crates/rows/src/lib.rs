@@ -10,6 +10,7 @@ mod format;
 mod ids;
 mod init;
 mod invalid;
+mod local_steps;
 mod optimizer;
 mod simd;
 mod table;
@@ -19,8 +20,9 @@ pub use format::Format;
 pub use ids::{RowId, ShardId, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;
+pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
-    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer, add_squares, check_gradients, check_lr,
+    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
 pub use simd::{accumulate, largest_magnitude, prefetch};
 pub use table::{MAX_DIM, TableSpec};

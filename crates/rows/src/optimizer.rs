@@ -1,4 +1,4 @@
-//! The optimizers, as the shard steps them and as a worker previews them.
+//! The optimizers, which shards run on their rows and caches on their copies.
 //!
 //! No row can overflow. Gradients and rates are capped on the way in, squares and their sums saturate, and
 //! any other sum of `f32` stops growing at 2^25 times its largest term, which the caps keep far below `f32::MAX`.
@@ -16,7 +16,8 @@ pub const MAX_PUSHED_GRADIENT: f32 = 1e20;
 /// The largest learning rate allowed.
 pub const MAX_LR: f32 = 1e6;
 
-const MAX_SQUARE: f32 = 1e30;
+/// The most that one update adds to a sum of squares.
+pub const MAX_SQUARE: f32 = 1e30;
 const MAX_SUM: f32 = 1e37;
 const MIN_EPS: f32 = 1e-20;
 
@@ -95,9 +96,14 @@ impl Optimizer {
         lr
     }
 
-    /// Whether two steps equal one step on their sum. If so, windows are moot and previews exact.
+    /// Whether two steps equal one step on their sum. If so, windows are moot.
     pub fn is_linear(&self) -> bool {
         matches!(self, Self::Sgd { .. })
+    }
+
+    /// Whether the state is a sum of squared gradients.
+    pub fn is_adagrad(&self) -> bool {
+        matches!(self, Self::Adagrad { .. } | Self::RowwiseAdagrad { .. })
     }
 
     /// Floats of state that follow a row's `dim` values.
@@ -150,8 +156,7 @@ impl Optimizer {
         }
     }
 
-    /// The one number about a row's `state` that a worker needs for [`Self::preview`]: the mean
-    /// square that the optimizer divides by.
+    /// The mean square that the optimizer divides by, in a row with this `state`.
     #[inline]
     pub fn squares(&self, state: &[f32]) -> f32 {
         let mean = |squares| vectorised!({ mean_of(squares, |x| x.min(MAX_SQUARE)) });
@@ -163,8 +168,7 @@ impl Optimizer {
         }
     }
 
-    /// [`Self::squares`] of a row that was never written.
-    pub fn first_squares(&self) -> f32 {
+    fn first_squares(&self) -> f32 {
         match *self {
             Self::Adagrad { initial_accumulator, .. } | Self::RowwiseAdagrad { initial_accumulator, .. } => {
                 initial_accumulator
@@ -173,29 +177,17 @@ impl Optimizer {
         }
     }
 
-    /// Moves a copy's `values` about as the shard will when it gets `gradient`.
-    ///
-    /// Exact under SGD. Otherwise the gradient's own square joins `squares` in the divisor, which
-    /// keeps the move within about `lr` even on a new row.
-    #[inline]
-    pub fn preview(&self, values: &mut [f32], squares: f32, gradient: &[f32], lr: f32) {
-        let mut each_value = |lr: f32, eps: f32| {
-            vectorised!({
-                for (value, &g) in values.iter_mut().zip(gradient) {
-                    *value -= lr * (g / ((squares + square(g)).sqrt() + eps));
-                }
-            })
-        };
-        match *self {
-            Self::Sgd { .. } => accumulate(values, gradient, -lr),
-            Self::Adagrad { eps, .. } => each_value(lr, eps),
-            Self::RowwiseAdagrad { eps, .. } => {
-                let squares = squares + vectorised!({ mean_of(gradient, square) });
-                accumulate(values, gradient, -lr / (squares.sqrt() + eps));
+    /// Under Adam: moves `values` as a step at `lr` does that leaves `state` behind.
+    #[inline(always)]
+    pub(crate) fn adam_move(&self, values: &mut [f32], state: &[f32], lr: f32) {
+        let Self::Adam { eps, .. } = *self else { unreachable!("only Adam has moments") };
+        let scale = lr * state[1].sqrt() / state[0];
+        let (means, squares) = state[2..].split_at(values.len());
+        vectorised!({
+            for ((value, mean), squares) in values.iter_mut().zip(means).zip(squares) {
+                *value -= scale * (mean / (squares.sqrt() + eps)).clamp(-MAX_LR, MAX_LR);
             }
-            // Momentum lets only this share of a gradient into the next step.
-            Self::Adam { beta1, eps, .. } => each_value(lr * (1.0 - beta1), eps),
-        }
+        })
     }
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
@@ -225,7 +217,7 @@ impl Optimizer {
 /// arguments, so that all replicas agree. `salt` is any of the row's values: without it, a gradient that
 /// repeats to the bit would be rounded down for ever.
 #[inline(always)]
-pub fn add_squares(sum: f32, squares: f32, salt: f32) -> f32 {
+pub(crate) fn add_squares(sum: f32, squares: f32, salt: f32) -> f32 {
     /// Larger terms are added as PyTorch adds them, and lose at most 2^-12 of themselves.
     const SMALL_TERM: f32 = 1.0 / 4096.0;
     let hash = (squares.to_bits() ^ salt.to_bits().rotate_left(16)).wrapping_mul(0x9e37_79b1);
@@ -245,18 +237,18 @@ fn next_correction(correction: f32, beta: f32) -> f32 {
 }
 
 #[inline(always)]
-fn square(x: f32) -> f32 {
+pub(crate) fn square(x: f32) -> f32 {
     let square = x * x;
     if square < MAX_SQUARE { square } else { MAX_SQUARE }
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use proptest::prelude::*;
 
     use super::*;
 
-    const ALL: [Optimizer; 4] = [
+    pub(crate) const ALL: [Optimizer; 4] = [
         Optimizer::Sgd { lr: 0.1 },
         Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
         Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
@@ -352,15 +344,6 @@ mod tests {
         let mut row = [0.0; 5];
         (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
         assert_eq!(row[1..3], [1.0, 1.0]);
-    }
-
-    #[test]
-    fn a_preview_on_a_new_row_is_bounded() {
-        for optimizer in &ALL[1..] {
-            let mut values = [0.0; 4];
-            optimizer.preview(&mut values, 0.0, &[1e9, 0.0, 1e-9, -3.0], 0.1);
-            assert!(largest_magnitude(&values) <= 0.201, "{optimizer:?}: {values:?}");
-        }
     }
 
     #[test]

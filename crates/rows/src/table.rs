@@ -32,7 +32,12 @@ impl TableSpec {
 
     /// Floats in a row: its values, then its optimizer's state.
     pub fn row_floats(&self) -> usize {
-        self.dim + self.optimizer.state_floats(self.dim)
+        self.dim + self.state_floats()
+    }
+
+    /// Floats in a row's optimizer state.
+    pub fn state_floats(&self) -> usize {
+        self.optimizer.state_floats(self.dim)
     }
 
     /// Writes a row as it is before its first update.

@@ -8,9 +8,10 @@ use std::time::Instant;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
 use embank_shard::{Loader, LogEntry, Shard, ShardConfig};
+use embank_staleness::HeldCopy;
 use embank_staleness::Staleness;
 use embank_wire::{
-    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, RequestId, Sequence, TableInfo,
+    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, RequestId, Sequence, TableInfo, WantedRow,
     WantedRowsBuilder, WriterId,
 };
 
@@ -74,12 +75,12 @@ fn pushes(
     let gradient: Vec<_> = (0..DIM).map(|lane| (lane as f32).sin()).collect();
     let mut spent = [0.0; 4];
     for _ in 0..batches {
-        let mut rows = PushedRowsBuilder::new(format, DIM, BATCH as usize);
+        let mut rows = PushedRowsBuilder::new(format, DIM, 0.05, BATCH as usize);
         let sequence = Sequence(shard.applied().0 - 1);
         for n in (sequence.0 - 1) * BATCH..sequence.0 * BATCH {
             rows.add(PushedRow { id: RowId(mix(row(n))), updates: 1, samples: 1, read_at }, &gradient, n);
         }
-        let push = Push { writer: WriterId(2), sequence, lr: 0.05, rows: rows.finish() };
+        let push = Push { writer: WriterId(2), sequence, report: Default::default(), rows: rows.finish() };
         let entry = LogEntry::Push { table: TABLE, push };
         timed(&mut spent[0], || shard.check(&entry)).expect("the push is sound");
         let payload = timed(&mut spent[1], || entry.encode());
@@ -93,7 +94,9 @@ fn reads(name: &str, shard: &Shard, format: Format, held: Option<Version>, row: 
     let mut spent = 0.0;
     for batch in 0..BATCHES {
         let mut rows = WantedRowsBuilder::new(BATCH as usize);
-        (batch * BATCH..(batch + 1) * BATCH).for_each(|n| rows.add(RowId(mix(row(n))), held));
+        let held = held.map(|version| HeldCopy { version, own_updates: 0 });
+        (batch * BATCH..(batch + 1) * BATCH)
+            .for_each(|n| rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false }));
         let (id, after, rows) = (RequestId(batch), Sequence(0), rows.finish(format));
         let read = Read { id, revision: 1, writer: None, after, cursor: None, confirm: false, rows };
         timed(&mut spent, || shard.read(TABLE, &read)).expect("the read is sound");

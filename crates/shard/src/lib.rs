@@ -12,6 +12,7 @@ mod config;
 mod copy_on_write;
 mod entry;
 mod feed;
+mod planted_bugs;
 mod scan;
 mod shard;
 mod sizes;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{Format, RowId, TableId, Version, check_lr, mix};
+use embank_rows::{Format, RowId, TableId, Version, mix};
 use embank_store::{RowStore, Slot};
 use embank_wire::{
     Catalog, Feed, Full, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence,
@@ -92,8 +92,13 @@ impl Shard {
     /// The size of a table, if the shard has it.
     pub fn table_stats(&self, table: TableId) -> Option<TableStats> {
         let table = self.tables.get(&table)?;
-        let (rows, workers) = (table.rows.count().into(), table.push_stats.worker_stats.workers);
+        let (rows, workers) = (table.rows.count().into(), table.push_stats.training.trainers());
         Some(TableStats { rows, versions: table.versions, bytes: table.bytes(), workers })
+    }
+
+    /// A row's version, and how many of other caches' updates a copy of it may lack now. For checkers.
+    pub fn budget_of(&self, table: TableId, id: RowId) -> Option<(Version, u32)> {
+        Some(self.tables.get(&table)?.budget_of(id))
     }
 
     /// About how large a segment would be.
@@ -187,7 +192,7 @@ impl Shard {
         if read.revision != listed.revision {
             return Err(if read.revision < listed.revision { Refusal::BoundsChanged } else { Refusal::Busy });
         }
-        read.rows.check(table.spec.dim).map_err(invalid)?;
+        read.rows.check(&table.spec).map_err(invalid)?;
         let applied = match read.writer.map(|writer| (writer, self.writer(writer))) {
             None => Sequence(0),
             Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
@@ -198,7 +203,7 @@ impl Shard {
             id: read.id,
             position: self.applied,
             applied,
-            workers: table.push_stats.worker_stats.workers,
+            report: table.report(),
             feed: cursor.map_or(Feed::Lapsed, |cursor| table.feed.since(cursor)),
             rows: table.read(&read.rows, mix(self.applied.0 ^ mix(read.id.0))),
         })
@@ -266,8 +271,7 @@ impl Shard {
         if self.snapshots.are_behind() {
             return Err(Refusal::Busy);
         }
-        check_lr(push.lr).map_err(invalid)?;
-        push.rows.check(table.spec.dim).map_err(invalid)?;
+        push.rows.check(&table.spec).map_err(invalid)?;
         self.check_ids(table, push.rows.ids())
     }
 
@@ -303,13 +307,16 @@ impl Shard {
         if is_repeated_push(push.sequence, writer.applied) != Ok(false) {
             return;
         }
-        table.push_stats.worker_stats.pushes += 1;
-        (writer.applied, writer.last_push) =
-            (writer.applied.max(push.sequence), table.push_stats.worker_stats.pushes);
-        let applied = writer.applied;
-        if applied == Sequence(1) || table.push_stats.worker_stats.pushes.is_multiple_of(RECOUNT_EVERY) {
-            self.writers.count(id, table.staleness.tuning.idle_rounds, &mut table.push_stats.worker_stats);
-        }
+        let pushes = table.push_stats.training.pushes + 1;
+        (writer.applied, writer.last_push) = (writer.applied.max(push.sequence), pushes);
+        let is_count_due = writer.applied == Sequence(1) || pushes.is_multiple_of(RECOUNT_EVERY);
+        table.change_training(at.index, |training, staleness| {
+            training.pushes = pushes;
+            if is_count_due {
+                self.writers.count(id, &staleness.tuning, training);
+            }
+            training.record(staleness, &push.report);
+        });
         self.snapshots.guard(id, |guard| table.push(at, push, |slot, row| guard.before_change(slot, row)));
     }
 
@@ -317,11 +324,9 @@ impl Shard {
         if let Some(writer) = self.writers.close(id, self.config.tombstones)
             && let Some(table) = self.tables.get_mut(&writer.table)
         {
-            self.writers.count(
-                writer.table,
-                table.staleness.tuning.idle_rounds,
-                &mut table.push_stats.worker_stats,
-            );
+            table.change_training(self.applied, |training, staleness| {
+                self.writers.count(writer.table, &staleness.tuning, training)
+            });
         }
     }
 

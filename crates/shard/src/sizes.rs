@@ -18,7 +18,7 @@ impl Shard {
     /// The most that the reply to `read` can take.
     pub fn max_reply_bytes(&self, table: TableId, read: &Read) -> usize {
         let Some(table) = self.tables.get(&table) else { return 0 };
-        let row_bytes = MAX_ROWS_BYTES.div_ceil(WantedRows::max_rows(read.rows.format(), table.spec.dim));
+        let row_bytes = MAX_ROWS_BYTES.div_ceil(WantedRows::max_rows(read.rows.format(), &table.spec));
         let feed_bytes = read.cursor.map_or(0, |cursor| table.feed.bytes_since(cursor));
         (read.rows.ids().len() * row_bytes).min(MAX_ROWS_BYTES) + feed_bytes
     }

@@ -3,10 +3,14 @@
 use std::ops::Range;
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableSpec, Version, mix};
-use embank_staleness::{Budgets, Overlap, Staleness, WorkerStats, join_window, open_window, window_floats};
+use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
+use embank_staleness::{
+    Budgets, Overlap, ShardReport, Staleness, Training, join_window, open_window, window_floats,
+};
 use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
-use embank_wire::{FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRows, frame};
+use embank_wire::{
+    FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRow, WantedRows, frame,
+};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -20,7 +24,7 @@ const WINDOWS_AHEAD: usize = 4;
 /// What the log has brought a table, apart from its rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PushStats {
-    pub worker_stats: WorkerStats,
+    pub training: Training,
     /// The rows in all pushes: the clock by which windows lapse.
     pub rows_pushed: u64,
 }
@@ -62,7 +66,24 @@ impl ShardTable {
     }
 
     pub fn budgets(&self) -> Budgets {
-        Budgets::new(&self.spec, &self.staleness, &self.push_stats.worker_stats)
+        Budgets::new(&self.spec, &self.staleness, &self.push_stats.training)
+    }
+
+    /// What a reader is told of the table's training.
+    pub fn report(&self) -> ShardReport {
+        let Training { caches, rounds, steering, .. } = self.push_stats.training;
+        ShardReport { caches, rounds, scale: self.budgets().scale(), cost: steering.cost() }
+    }
+
+    /// Changes what the budgets follow from, at entry `index`. If that lowers any, the feed lapses, so that
+    /// caches check the copies that they got under the old ones.
+    pub fn change_training(&mut self, index: LogIndex, change: impl FnOnce(&mut Training, &Staleness)) {
+        let before = self.budgets();
+        change(&mut self.push_stats.training, &self.staleness);
+        planted!(Bug::CopyOutlivesBudget, return);
+        if self.budgets().are_tighter_than(&before) {
+            self.feed.lapse(index);
+        }
     }
 
     /// Applies a push, showing each row to `before_change` first.
@@ -73,13 +94,11 @@ impl ShardTable {
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
         let probe = self.rows.probe(push.rows.ids());
         let done = self.already_applied(at, &probe, push.rows.ids());
-        let mut gradient = vec![0.0; self.spec.dim];
+        let mut scratch = vec![0.0; self.spec.row_floats()];
         let mut marked = Vec::new();
-        let warms_up = self.staleness.adaptive && !self.spec.optimizer.is_linear();
-        let lr_scale =
-            if warms_up { self.push_stats.worker_stats.lr_scale(&self.staleness.tuning) } else { 1.0 };
+        let writer_hash = mix(push.writer.0) as u8;
 
-        for (i, (pushed, encoded)) in push.rows.iter(self.spec.dim).enumerate() {
+        for (i, (pushed, update_at)) in push.rows.iter(&self.spec).enumerate() {
             self.push_stats.rows_pushed += 1;
             if done.get(i) == Some(&true) {
                 continue;
@@ -89,20 +108,19 @@ impl ShardTable {
                 self.windows.prefetch(self.rows.row(ahead).header.window);
             }
             before_change(slot, self.rows.row(slot));
-            push.rows.format().decode(encoded, &mut gradient);
-            planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), gradient.fill(0.0));
-            let (from, header) = self.step(at.index, slot, pushed, &gradient, push.lr, lr_scale);
-            self.push_stats.worker_stats.observe_row(
-                &self.staleness.tuning,
-                header.version,
-                header.samples as f32,
-            );
-            if has_feed {
-                let budget = budgets.of_row(header.version, header.samples as f32);
-                if budgets.passed_mark(pushed.id, from, header.version, budget) {
-                    marked.push(pushed.id);
-                }
+            let update = push.rows.decode(update_at, self.spec.dim, &mut scratch);
+            planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
+            self.step(slot, pushed, update);
+
+            let header = self.rows.row_mut(slot).header;
+            let (from, to) =
+                (header.version, Version(header.version.0.saturating_add(pushed.updates.into())));
+            (header.version, header.changed_at) = (to, at.index);
+            header.usage.record_push(&self.staleness.tuning, writer_hash, pushed.updates, pushed.samples, to);
+            if budgets.passes_mark(pushed.id, from, to, &mut header.usage) {
+                marked.push(pushed.id);
             }
+            self.versions = self.versions.wrapping_add(to.0 - from.0);
         }
 
         if has_feed {
@@ -117,19 +135,20 @@ impl ShardTable {
         let budgets = self.budgets();
         let probe = self.rows.probe(wanted.ids());
         let mut found = FoundRowsBuilder::new(wanted.format(), self.spec.dim, wanted.ids().len());
-        for (i, (id, held)) in wanted.iter().enumerate() {
+        for (i, WantedRow { id, held, with_state }) in wanted.iter().enumerate() {
             let Some(slot) = self.rows.find(&probe, i, id) else {
                 found.unwritten();
                 continue;
             };
             let Row { header, floats } = self.rows.row(slot);
-            let version = header.version;
-            let budget = budgets.of_row(version, header.samples as f32);
-            if held.is_some_and(|held| budgets.is_within_budget(id, held, version, budget)) {
-                found.still_good(version, budget);
+            let RowHeader { version, usage, .. } = *header;
+            if let Some(terms) = held.and_then(|held| budgets.renew(id, held, version, usage)) {
+                found.still_good(version, terms);
             } else {
                 let (values, state) = floats.split_at(self.spec.dim);
-                found.row(version, budget, self.spec.optimizer.squares(state), values, mix(noise ^ id.0));
+                // One float of state is cheaper to send than to ask for.
+                let state = (with_state || state.len() <= 1).then_some(state);
+                found.row(version, budgets.terms(version, usage), values, state, mix(noise ^ id.0));
             }
         }
         found.finish()
@@ -141,6 +160,12 @@ impl ShardTable {
         let ids = rows.clone().map(|row| row.header.id);
         if rows.clone().any(|row| Version(0) == { row.header.version }) {
             return Err(Malformed::Content("a stored row has version 0"));
+        }
+        if at.is_some() {
+            // A restored table is not young again: its hottest row had an update in every round.
+            let oldest = rows.clone().map(|row| row.header.version.0).max().unwrap_or(0);
+            self.push_stats.training.rounds =
+                self.push_stats.training.rounds.max(oldest.min(u32::MAX.into()) as u32);
         }
         let probe = self.rows.probe(ids.clone());
         let done = at.map(|at| self.already_applied(at, &probe, ids)).unwrap_or_default();
@@ -154,7 +179,8 @@ impl ShardTable {
             self.versions =
                 self.versions.wrapping_sub(row.header.version.0).wrapping_add(given.header.version.0);
             let changed_at = at.map_or(given.header.changed_at, |at| at.index);
-            *row.header = RowHeader { changed_at, window: WindowSlot::NONE, ..*given.header };
+            let usage = if at.is_some() { given.header.usage.restored() } else { given.header.usage };
+            *row.header = RowHeader { changed_at, usage, window: WindowSlot::NONE, ..*given.header };
             row.floats.as_mut_bytes().copy_from_slice(given.floats);
             if at.is_none() && WindowSlot::IN_BLOCK == { given.header.window } {
                 let (header, floats) =
@@ -194,10 +220,19 @@ impl ShardTable {
             let window = self.window(slot).map_or([0; 2], |(header, floats)| {
                 [header.as_bytes(), floats.as_bytes()].map(frame::checksum)
             });
-            let counts = [header.id.0, header.version.0, header.samples, header.changed_at.0];
+            let counts =
+                [header.id.0, header.version.0, zerocopy::transmute!(header.usage), header.changed_at.0];
             let checksums = [frame::checksum(floats.as_bytes()), window[0], window[1]].map(u64::from);
             sum.wrapping_add(counts.into_iter().chain(checksums).fold(0, |hash, part| mix(hash ^ part)))
         })
+    }
+
+    /// A row's version, and how many of other caches' updates a copy of it may lack now.
+    pub fn budget_of(&self, id: RowId) -> (Version, u32) {
+        let slot = self.rows.find(&self.rows.probe([id].into_iter()), 0, id);
+        let RowHeader { version, usage, .. } =
+            slot.map_or(RowHeader::default(), |slot| *self.rows.row(slot).header);
+        (version, self.budgets().of_row(id, version, usage))
     }
 
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
@@ -213,68 +248,51 @@ impl ShardTable {
         self.feed.check_invariants(newest);
     }
 
-    /// Applies one gradient. Returns the row's version before, and its header after.
+    /// Changes a row's floats by one update, alone or in a window.
     #[inline]
-    fn step(
-        &mut self,
-        index: LogIndex,
-        slot: Slot,
-        pushed: PushedRow,
-        gradient: &[f32],
-        lr: f32,
-        lr_scale: f32,
-    ) -> (Version, RowHeader) {
-        let has_windows = !self.spec.optimizer.is_linear() && self.staleness.window_rows > 0;
-        let Self { spec, windows, .. } = self;
+    fn step(&mut self, slot: Slot, pushed: PushedRow, update: RowUpdate<'_>) {
+        let Self { spec, windows, staleness, push_stats: PushStats { training, rows_pushed }, .. } = self;
         let row = self.rows.row_mut(slot);
-        let (from, rows_pushed) = (row.header.version, self.push_stats.rows_pushed);
+        let from = row.header.version;
         if from == Version(0) {
             spec.create(pushed.id, row.floats);
         }
-        let open = windows.get(row.header.window, slot, rows_pushed);
-        let overlap = if pushed.read_at == from
-            && self.push_stats.worker_stats.expects_overlap(&self.staleness.tuning, from, pushed.samples)
-        {
-            Overlap::Opens
-        } else {
-            Overlap::of(&self.staleness.tuning, pushed.read_at, lr, from, open.map(Into::into))
+        let open = windows.get(row.header.window, slot, *rows_pushed);
+        // Adam's local steps are a finished move, which cannot be redone on a larger sum.
+        let can_merge = staleness.window_rows > 0
+            && !spec.optimizer.is_linear()
+            && (update.state.is_empty() || spec.optimizer.is_adagrad());
+        let overlap = match () {
+            () if !can_merge => Overlap::Alone,
+            () if pushed.read_at == from
+                && training.expects_overlap(&staleness.tuning, from, pushed.samples) =>
+            {
+                Overlap::Opens
+            }
+            () => Overlap::of(&staleness.tuning, pushed.read_at, update.lr, from, open.map(Into::into)),
         };
         match (overlap, open) {
-            (Overlap::Joins, Some(open)) if has_windows => {
+            (Overlap::Joins, Some(open)) => {
                 join_window(
                     &spec.optimizer,
                     row.floats,
                     windows.floats_mut(row.header.window),
-                    gradient,
-                    lr_scale * open.lr,
+                    update,
+                    open.lr,
                 );
             }
-            (Overlap::Opens, _) if has_windows => {
-                let header = WindowHeader {
-                    opened: from,
-                    lapses_at: rows_pushed + u64::from(self.staleness.window_rows),
-                    lr,
-                };
-                row.header.window = windows.open(row.header.window, slot, header, rows_pushed);
-                open_window(
-                    &spec.optimizer,
-                    row.floats,
-                    windows.floats_mut(row.header.window),
-                    gradient,
-                    lr_scale * lr,
-                );
+            (Overlap::Opens, _) => {
+                let lapses_at = *rows_pushed + u64::from(staleness.window_rows);
+                let header = WindowHeader { opened: from, lapses_at, lr: update.lr };
+                row.header.window = windows.open(row.header.window, slot, header, *rows_pushed);
+                open_window(&spec.optimizer, row.floats, windows.floats_mut(row.header.window), update);
             }
             _ => {
                 windows.close(row.header.window, slot);
                 row.header.window = WindowSlot::NONE;
-                spec.optimizer.step(row.floats, gradient, lr_scale * lr);
+                spec.optimizer.apply(row.floats, update);
             }
         }
-        row.header.version = Version(from.0.saturating_add(pushed.updates.into()));
-        row.header.samples = row.header.samples.saturating_add(pushed.samples.into());
-        row.header.changed_at = index;
-        self.versions = self.versions.wrapping_add(pushed.updates.into());
-        (from, *row.header)
     }
 
     /// During a replay, whether each row has the entry `at` in it already. Otherwise empty.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_staleness::WorkerStats;
+use embank_staleness::{Training, Tuning};
 use embank_wire::{Full, LogIndex, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
@@ -134,13 +134,13 @@ impl Writers {
     }
 
     /// Counts the writers of `table` anew, and those of them that have pushed lately.
-    pub fn count(&self, table: TableId, idle_rounds: u32, worker_stats: &mut WorkerStats) {
+    pub fn count(&self, table: TableId, tuning: &Tuning, training: &mut Training) {
         let writers = || self.open.values().filter(|writer| writer.table == table);
-        worker_stats.writers = writers().count() as u32;
-        let lately = worker_stats
+        training.writers = writers().count() as u32;
+        let lately = training
             .pushes
-            .saturating_sub(u64::from(idle_rounds) * u64::from(worker_stats.writers))
+            .saturating_sub(u64::from(tuning.idle_rounds) * u64::from(training.writers))
             .max(1);
-        worker_stats.workers = writers().filter(|writer| writer.last_push >= lately).count() as u32;
+        training.caches = writers().filter(|writer| writer.last_push >= lately).count() as u32;
     }
 }

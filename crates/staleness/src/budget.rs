@@ -1,73 +1,103 @@
-//! How stale a copy of a row may be: the row's budget, and its marks.
+//! How stale a copy of a row may be, and when a shard tells the caches that their copies are spent.
 //!
-//! A *mark* is a version whose passing ends the life of all older copies. Marks are a function of
-//! the row's id and counts alone, so they need no state and every replica finds the same ones.
-//! Every row has one each `read_bound + 1` versions, which is what keeps the read bound. A row whose
-//! budget is worth announcing has closer ones too, which is what keeps the model's quality.
+//! A row's *budget* is how many of other caches' updates a copy of it may lack. A *mark* is an update that
+//! ends the life of all older copies: the shard announces the row on its feed. There are two kinds.
+//!
+//! - Every row has a mark each `read_bound + 1` versions. Those keep the read bound.
+//! - A row whose budget is worth announcing is *watched*. It has a mark as soon as the updates since its
+//!   last one exceed its present budget, and when it stops being watched. Those keep the model's quality.
+//!
+//! A copy of a row that is not watched is checked with the shard at each use. So no copy outlives its
+//! row's present budget, however that changes.
 
 use embank_rows::{Optimizer, RowId, TableSpec, Version};
 
 use crate::config::Staleness;
+use crate::training::Training;
 use crate::tuning::Tuning;
-use crate::worker_stats::WorkerStats;
+use crate::usage::RowUsage;
 
 const MARK_SALT: u64 = 0x6d61_726b;
+/// The most updates that [`RowUsage`] can count since a mark.
+const MAX_EARNED: u32 = u16::MAX as u32 - 1;
 
-/// What a shard tells a worker about how long a copy of one row lasts.
+/// What a shard tells a cache about its copy of one row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct RowBudget {
-    /// The staleness that the row has earned, in updates by all workers. At most the read bound.
-    pub updates: u32,
-    /// Whether the feed will say when the budget is spent. If not, the worker has to ask.
+pub struct CopyTerms {
+    /// How many updates the cache may hold back before it pushes them.
+    pub hold: u16,
+    /// Whether the feed will say when the copy is spent. If not, the cache has to ask at each use.
     pub watched: bool,
     /// Whether the row moves so fast that even a prefetch is too stale: read it just before use.
     pub late: bool,
 }
 
-/// The budgets of one table's rows while a given number of workers train it.
-#[derive(Clone, Copy, Debug)]
-pub struct Budgets {
-    read_bound: u32,
-    rule: BudgetRule,
-    workers: u32,
-    prefetch_delay: u32,
-    tuning: Tuning,
+/// What a cache says of a copy when it asks whether that is still good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeldCopy {
+    /// The version that was read.
+    pub version: Version,
+    /// How many of the row's later updates are surely this cache's own, and so in the copy.
+    pub own_updates: u32,
 }
 
-/// How a row's counts turn into a budget.
-///
-/// Training is stable while rate x curvature x delay stays small, and a row's curvature per update is
-/// in proportion to how often it occurs in a batch.
+/// The budgets of one table's rows, at one point of its training.
 #[derive(Clone, Copy, Debug)]
-enum BudgetRule {
-    /// Every row has the read bound from the start.
-    Fixed,
-    /// The rate falls as 1 / sqrt(samples), so budgets grow. Hot rows share their samples and so their
-    /// errors, which add up; a row that occurs once in a batch gets `cold` times as much.
-    WithAge { scale: f32, cold: f32 },
-    /// The rate is constant. If the hottest row bears a round of delay, a rarer one bears more.
-    WithRarity { of_rarest: f32 },
+pub struct Budgets {
+    tuning: Tuning,
+    read_bound: u32,
+    is_adaptive: bool,
+    scale: f32,
+    late_read_scale: f32,
+    rare_row_share: f32,
+    /// The version at which a budget stops growing.
+    max_age: f32,
+    caches: u32,
+    /// The updates that a row gets in a round if every trainer uses it.
+    round: u32,
 }
 
 impl Budgets {
-    /// The budgets of a table whose workers `worker_stats` describes.
-    pub fn new(spec: &TableSpec, staleness: &Staleness, worker_stats: &WorkerStats) -> Self {
-        let (workers, tuning) = (worker_stats.workers.max(1), staleness.tuning);
-        let scale = staleness.staleness_scale.unwrap_or_else(|| default_scale(spec, &tuning));
-        let rule = match spec.optimizer {
-            _ if !staleness.adaptive => BudgetRule::Fixed,
-            Optimizer::Sgd { .. } => {
-                BudgetRule::WithRarity { of_rarest: scale * worker_stats.hottest * workers as f32 }
+    /// The budgets of a table whose training has come as far as `training` says.
+    pub fn new(spec: &TableSpec, staleness: &Staleness, training: &Training) -> Self {
+        let (tuning, caches, round) = (staleness.tuning, training.caches.max(1), training.trainers().max(1));
+        let (first_scale, late_read_scale, max_age) = match spec.optimizer {
+            Optimizer::Adagrad { lr, .. } | Optimizer::RowwiseAdagrad { lr, .. } => {
+                // A first step has the length lr x sqrt(dim).
+                let scale =
+                    (tuning.adagrad_scale / (lr * (spec.dim as f32).sqrt())).min(tuning.adagrad_max_scale);
+                (scale, scale * tuning.adagrad_late_read_factor, f32::INFINITY)
             }
-            _ => BudgetRule::WithAge { scale, cold: libm::powf(workers as f32, tuning.rare_row_exponent) },
+            Optimizer::Adam { .. } | Optimizer::Sgd { .. } => {
+                let max_age = tuning.constant_lr_max_rounds as f32 * round.next_power_of_two() as f32;
+                (tuning.constant_lr_scale, tuning.constant_lr_late_read_scale, max_age)
+            }
         };
         Self {
-            read_bound: staleness.read_bound,
-            rule,
-            workers,
-            prefetch_delay: worker_stats.prefetch_delay(&tuning),
             tuning,
+            read_bound: staleness.read_bound,
+            is_adaptive: staleness.adaptive,
+            scale: staleness.staleness_scale.unwrap_or(first_scale * training.steering.gain()),
+            late_read_scale,
+            // In powers of two, so that a worker which comes and goes does not change every budget.
+            rare_row_share: libm::powf(caches.next_power_of_two() as f32, tuning.rare_row_exponent),
+            max_age,
+            caches,
+            round,
         }
+    }
+
+    /// The factor by which all budgets are scaled now.
+    pub fn scale(&self) -> f32 {
+        self.scale
+    }
+
+    /// Whether some row has a smaller budget now than `before`, though nothing was pushed to it.
+    pub fn are_tighter_than(&self, before: &Self) -> bool {
+        self.is_adaptive
+            && (self.scale < before.scale
+                || self.rare_row_share < before.rare_row_share
+                || self.max_age < before.max_age)
     }
 
     /// Whether the table has a feed at all. Under a tight read bound it would cost more than asking.
@@ -75,72 +105,99 @@ impl Budgets {
         self.is_worth_announcing(self.read_bound)
     }
 
-    /// The budget of a row that has had `version` updates from `samples` occurrences.
+    /// How many of other caches' updates a copy of the row may lack.
     #[inline]
-    pub fn of_row(&self, version: Version, samples: f32) -> RowBudget {
-        let updates = version.0 as f32;
-        let rarity = updates / samples.max(1.0);
-        // What the row could bear if its errors were its own alone, and the share of that which it gets.
-        let (bearable, share) = match self.rule {
-            BudgetRule::Fixed => (f32::INFINITY, 1.0),
-            BudgetRule::WithAge { scale, cold } => {
-                (scale * (updates * rarity).sqrt(), (cold * rarity.sqrt()).max(self.tuning.hot_row_share))
-            }
-            BudgetRule::WithRarity { of_rarest } => ((of_rarest * rarity).min(updates), 1.0),
-        };
-        let budget = ((bearable * share) as u32).min(self.read_bound);
-        RowBudget {
-            updates: budget,
-            watched: self.is_worth_announcing(budget),
-            late: bearable < self.prefetch_delay as f32
-                && samples > self.tuning.late_read_occurrences * updates,
+    pub fn of_row(&self, id: RowId, version: Version, usage: RowUsage) -> u32 {
+        if !self.is_adaptive {
+            return self.read_bound;
+        }
+        // From a half to all of it, so that rows with equal traffic do not expire in the same step.
+        let share = 0.5 + f32::from(id.salted(MARK_SALT) as u16) / (1 << 17) as f32;
+        ((self.earned(version, usage) * share) as u32).min(self.read_bound).min(MAX_EARNED)
+    }
+
+    /// The terms of a copy that is read now.
+    #[inline]
+    pub fn terms(&self, version: Version, usage: RowUsage) -> CopyTerms {
+        if !self.is_adaptive {
+            return CopyTerms::fixed(self.read_bound, self.caches, self.has_feed());
+        }
+        // What the other users of the row hold back adds up to about one budget.
+        let others = usage.sharing() * (self.caches.max(2) - 1) as f32;
+        let earned = self.earned(version, usage).min(self.read_bound as f32);
+        let rounds = if self.caches > self.tuning.few_caches { self.tuning.late_read_rounds } else { 1 };
+        let bearable = self.late_read_scale * (version.0 as f32 / usage.occurrences()).sqrt();
+        CopyTerms {
+            hold: (earned / others + 0.5) as u16,
+            watched: usage.since_mark().is_some(),
+            late: usage.occurrences() > self.tuning.late_read_occurrences
+                && bearable < rounds as f32 * self.round as f32,
         }
     }
 
-    /// Whether row `id` passed a mark on its way `from` one version `to` another.
+    /// The verdict of a conditional read: the terms on which the copy may still be used, if it may.
     #[inline]
-    pub fn passed_mark(&self, id: RowId, from: Version, to: Version, budget: RowBudget) -> bool {
-        // The offset keeps rows with equal traffic from expiring in the same step.
-        let hash = id.salted(MARK_SALT);
-        let before = from.0.wrapping_add(hash >> 32);
-        let moved = to.0.saturating_sub(from.0);
-        let passed = |spacing: u64| moved >= spacing - before % spacing;
-        let has_own_marks = budget.watched && budget.updates < self.read_bound;
-        passed(u64::from(self.read_bound) + 1) || (has_own_marks && passed(spacing(budget.updates, hash)))
+    pub fn renew(&self, id: RowId, copy: HeldCopy, version: Version, usage: RowUsage) -> Option<CopyTerms> {
+        let lag = version.0.checked_sub(copy.version.0.checked_add(copy.own_updates.into())?)?;
+        // The next mark would come too late for a copy of a watched row that is older than the last one.
+        let since_mark = usage.since_mark().unwrap_or(u32::MAX);
+        let is_good = lag == 0
+            || (lag <= self.of_row(id, version, usage).min(since_mark).into()
+                && !self.passed_bound_mark(id, copy.version, version));
+        is_good.then(|| self.terms(version, usage))
     }
 
-    /// The verdict of a conditional read: whether a copy `held` is as good as one read at `version`.
+    /// Takes note that a push took a row `from` one version `to` another, and says whether it passed a mark.
     #[inline]
-    pub fn is_within_budget(&self, id: RowId, held: Version, version: Version, budget: RowBudget) -> bool {
-        version.0.checked_sub(held.0).is_some_and(|lag| lag <= u64::from(budget.updates))
-            && !self.passed_mark(id, held, version, budget)
+    pub fn passes_mark(&self, id: RowId, from: Version, to: Version, usage: &mut RowUsage) -> bool {
+        let passed_bound_mark = self.passed_bound_mark(id, from, to);
+        if !self.is_adaptive {
+            usage.set_since_mark(None);
+            return passed_bound_mark;
+        }
+        let budget = self.of_row(id, to, *usage);
+        let is_watched = self.is_worth_announcing(budget);
+        let since_mark = usage.since_mark().map(|updates| u64::from(updates) + (to.0 - from.0));
+        let passes =
+            passed_bound_mark || since_mark.is_some_and(|updates| !is_watched || updates > budget.into());
+        usage.set_since_mark(is_watched.then(|| since_mark.filter(|_| !passes).unwrap_or(0) as u16));
+        passes
+    }
+
+    /// Training is stable while rate x curvature x delay stays small. Adagrad's rate falls with the root of a
+    /// row's age, and a row's curvature in each update grows with how often it occurs in a batch. Hot rows
+    /// also share their samples and so their errors, which add up: they get a smaller share.
+    #[inline]
+    fn earned(&self, version: Version, usage: RowUsage) -> f32 {
+        let root_rarity = usage.occurrences().recip().sqrt();
+        let share = (self.rare_row_share * root_rarity).max(self.tuning.hot_row_share);
+        self.scale * (version.0 as f32).min(self.max_age).sqrt() * root_rarity * share
+    }
+
+    #[inline]
+    fn passed_bound_mark(&self, id: RowId, from: Version, to: Version) -> bool {
+        // The offset keeps rows with equal traffic from expiring in the same step.
+        let before = from.0.wrapping_add(id.salted(MARK_SALT) >> 32);
+        let spacing = u64::from(self.read_bound) + 1;
+        to.0.saturating_sub(from.0) >= spacing - before % spacing
     }
 
     #[inline]
     fn is_worth_announcing(&self, budget: u32) -> bool {
-        u64::from(budget) >= u64::from(self.tuning.announce_rounds) * u64::from(self.workers)
+        is_worth_announcing(&self.tuning, budget, self.round)
     }
 }
 
-fn default_scale(spec: &TableSpec, tuning: &Tuning) -> f32 {
-    match spec.optimizer {
-        // A first step has the length lr x sqrt(dim).
-        Optimizer::Adagrad { lr, .. } | Optimizer::RowwiseAdagrad { lr, .. } => {
-            (tuning.adagrad_scale / (lr * (spec.dim as f32).sqrt())).min(tuning.adagrad_max_scale)
-        }
-        Optimizer::Adam { .. } => tuning.adam_scale,
-        Optimizer::Sgd { .. } => tuning.sgd_scale,
+impl CopyTerms {
+    /// The terms of every row of a table whose budgets are the read bound.
+    pub(crate) fn fixed(read_bound: u32, caches: u32, watched: bool) -> Self {
+        Self { hold: (read_bound / caches.max(1)).try_into().unwrap_or(u16::MAX), watched, late: false }
     }
 }
 
-/// How far apart a row's own marks are: over half its `budget`, and no more than all of it.
-///
-/// The spacing only ever doubles or halves, so a changing budget thins out one series of marks. If it
-/// drew a new series instead, a row could miss mark after mark and its copies outlive many budgets.
 #[inline]
-fn spacing(budget: u32, hash: u64) -> u64 {
-    let unit = if budget < 8 { 1 } else { 4 + (hash & 3) as u32 };
-    u64::from(unit) << (budget / unit).checked_ilog2().unwrap_or(0)
+pub(crate) fn is_worth_announcing(tuning: &Tuning, budget: u32, round: u32) -> bool {
+    u64::from(budget) >= u64::from(tuning.announce_rounds) * u64::from(round.max(1))
 }
 
 #[cfg(test)]
@@ -155,78 +212,92 @@ mod tests {
         init: embank_rows::Init::Zeros,
     };
 
-    fn worker_stats(workers: u32) -> WorkerStats {
-        WorkerStats { workers, ..WorkerStats::default() }
+    fn budgets(spec: &TableSpec, staleness: Staleness, caches: u32) -> Budgets {
+        Budgets::new(spec, &staleness, &Training { caches, ..Training::default() })
+    }
+
+    fn scaled(scale: f32) -> Staleness {
+        Staleness { staleness_scale: Some(scale), ..Staleness::default() }
+    }
+
+    /// The usage of a row that `writers` have pushed in turn, each with so many `occurrences`.
+    fn used(occurrences: u32, writers: u64) -> RowUsage {
+        let mut usage = RowUsage::default();
+        for version in 1..100 {
+            usage.record_push(
+                &Tuning::default(),
+                (version % writers) as u8,
+                1,
+                occurrences,
+                Version(version),
+            );
+        }
+        usage
     }
 
     proptest! {
         #[test]
-        fn a_copy_never_outlives_the_read_bound_unannounced(
+        fn a_watched_copy_outlives_neither_the_read_bound_nor_the_present_budget_unannounced(
             id: u64,
-            read_bound in 0..300u32,
+            read_bound in prop_oneof![0..300u32, Just(32_000)],
             adaptive: bool,
-            pushes in prop::collection::vec((1..40u64, 1..20u32), 1..200),
+            pushes in prop::collection::vec((1..40u32, prop_oneof![Just(1), 1..500u32], 1..20u32), 1..200),
         ) {
-            let staleness = Staleness { read_bound, adaptive, ..Staleness::default() };
-            let (id, mut copy, mut version) = (RowId(id), Version(0), Version(0));
-            for (updates, workers) in pushes {
-                let budgets = Budgets::new(&ADAGRAD, &staleness, &worker_stats(workers));
-                let before = version.0;
-                version = Version(before + updates);
-                if budgets.passed_mark(id, Version(before), version, budgets.of_row(version, 1.0)) {
-                    copy = version;
+            let staleness = Staleness { read_bound, adaptive, ..scaled(7.0) };
+            let (id, mut usage, mut version) = (RowId(id), RowUsage::default(), Version(0));
+            let (mut copy, mut is_watched) = (version, false);
+            for (updates, occurrences, caches) in pushes {
+                let budgets = budgets(&ADAGRAD, staleness, caches);
+                let from = version;
+                version.0 += u64::from(updates);
+                usage.record_push(&staleness.tuning, 0, updates, updates * occurrences, version);
+                if budgets.passes_mark(id, from, version, &mut usage) || !is_watched {
+                    let renewed = budgets.renew(id, HeldCopy { version: copy, own_updates: 0 }, version, usage);
+                    copy = if renewed.is_some() { copy } else { version };
+                    is_watched = renewed.unwrap_or(budgets.terms(version, usage)).watched;
                 }
-                prop_assert!(version.0 - copy.0 <= u64::from(read_bound));
+                prop_assert!(version.0 - copy.0 <= budgets.of_row(id, version, usage).min(read_bound).into());
             }
         }
     }
 
     #[test]
     fn rows_with_equal_traffic_pass_their_marks_at_different_times() {
-        let budgets = Budgets::new(
-            &ADAGRAD,
-            &Staleness { read_bound: 99, adaptive: false, ..Staleness::default() },
-            &worker_stats(4),
-        );
+        let budgets =
+            budgets(&ADAGRAD, Staleness { read_bound: 99, adaptive: false, ..Staleness::default() }, 4);
         for version in (0..100).map(Version) {
-            let budget = budgets.of_row(version, 1.0);
-            let passes = |&id: &u64| budgets.passed_mark(RowId(id), version, version.next(), budget);
+            let passes =
+                |&id: &u64| budgets.passes_mark(RowId(id), version, version.next(), &mut RowUsage::default());
             assert!((850..1150).contains(&(0..100_000).filter(passes).count()));
         }
     }
 
     #[test]
-    fn a_copy_of_a_row_whose_budget_grows_never_lags_by_more_than_that_budget() {
-        let budgets = Budgets::new(&ADAGRAD, &Staleness::default(), &worker_stats(2));
-        for id in (0..1000).map(RowId) {
-            let mut copy = 0;
-            for version in 1..3000 {
-                let budget = budgets.of_row(Version(version), version as f32);
-                if budgets.passed_mark(id, Version(version - 1), Version(version), budget) {
-                    copy = version;
-                }
-                assert!(version - copy <= budget.updates.into(), "row {id}: {copy} at {version}");
-            }
-        }
-    }
-
-    #[test]
     fn young_rows_and_very_hot_rows_earn_little() {
-        let budgets = Budgets::new(&ADAGRAD, &Staleness::default(), &worker_stats(100));
-        assert_eq!(budgets.of_row(Version(0), 0.0), RowBudget::default());
-        assert!(budgets.of_row(Version(10_000), 10_000.0).watched);
-        assert!(!budgets.of_row(Version(10_000), 1_000_000.0).watched);
-        assert!(budgets.of_row(Version(10_000), 1_000_000.0).late);
-        assert!(!budgets.of_row(Version(10), 10.0).late);
+        let budgets = budgets(&ADAGRAD, scaled(7.0), 100);
+        let budget = |version, occurrences| budgets.of_row(RowId(1), Version(version), used(occurrences, 9));
+        assert_eq!(budget(0, 1), 0);
+        assert!(budget(10_000, 1) > 700 && budget(10_000, 100) < 40);
+        assert!(budgets.terms(Version(10_000), used(100, 9)).late);
+        assert!(!budgets.terms(Version(10), used(1, 9)).late);
     }
 
     #[test]
-    fn under_sgd_a_budget_follows_from_rarity_and_stops_growing() {
-        let spec = TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..ADAGRAD };
+    fn at_a_constant_rate_a_budget_stops_growing() {
         let budgets =
-            Budgets::new(&spec, &Staleness::default(), &WorkerStats { hottest: 80.0, ..worker_stats(10) });
-        let budget = |version, samples| budgets.of_row(Version(version), samples).updates;
-        assert_eq!([budget(8, 8.0), budget(1000, 1e3), budget(1 << 20, 1048576.0)], [8, 100, 100]);
-        assert_eq!(budget(1000, 8e4), 1);
+            budgets(&TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..ADAGRAD }, Staleness::default(), 8);
+        let budget = |version| budgets.of_row(RowId(1), Version(version), used(1, 9));
+        assert!(budget(100) < budget(1 << 20) && budget(1 << 20) == budget(1 << 30));
+    }
+
+    #[test]
+    fn a_caches_own_updates_neither_age_its_copy_nor_hurry_its_pushes() {
+        let budgets = budgets(&ADAGRAD, Staleness { read_bound: 50, ..Staleness::default() }, 8);
+        let renew = |own_updates| {
+            budgets.renew(RowId(1), HeldCopy { version: Version(1), own_updates }, Version(99), used(1, 1))
+        };
+        assert!(renew(50).is_none());
+        assert_eq!(renew(98).unwrap().hold, u16::MAX);
+        assert!(budgets.terms(Version(99), used(1, 8)).hold <= 1);
     }
 }

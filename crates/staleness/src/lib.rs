@@ -9,13 +9,17 @@
 mod budget;
 mod cache_policy;
 mod config;
+mod steering;
+mod training;
 mod tuning;
+mod usage;
 mod window;
-mod worker_stats;
 
-pub use budget::{Budgets, RowBudget};
-pub use cache_policy::CachePolicy;
+pub use budget::{Budgets, CopyTerms, HeldCopy};
+pub use cache_policy::{CachePolicy, Merge, ProbePlan};
 pub use config::Staleness;
+pub use steering::{CostReading, Steering};
+pub use training::{CacheReport, ShardReport, Training};
 pub use tuning::Tuning;
+pub use usage::RowUsage;
 pub use window::{Overlap, Window, join_window, open_window, window_floats};
-pub use worker_stats::WorkerStats;

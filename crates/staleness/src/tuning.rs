@@ -46,15 +46,15 @@ macro_rules! tuning {
 }
 
 tuning! {
-    /// Under Adagrad the default scale is this over `lr x sqrt(dim)`, the length of a first step. Fitted on
-    /// `clicks`: a rule that ignored the width cost 0.5% of log loss at 64 floats.
-    adagrad_scale: f32 = 1.1,
-    /// The most that Adagrad's default scale can be. Twice this cost up to 0.05% more on `clicks`.
-    adagrad_max_scale: f32 = 7.0,
-    /// Adam's default scale. On `clicks`, 0.7, 2 and 6 gave log losses of 0.5186, 0.5189 and 0.5204.
-    adam_scale: f32 = 1.5,
-    /// SGD's default scale. 1 diverged on `clicks`, and 0.25 was safe only at half the best rate.
-    sgd_scale: f32 = 0.125,
+    /// Under Adagrad the first scale is this over `lr x sqrt(dim)`, the length of a first step. Twenty times
+    /// this cost 0.03% of log loss on `clicks`, but 0.7% on MovieLens and over 8% on Frappe.
+    adagrad_scale: f32 = 0.055,
+    /// The most that Adagrad's first scale can be. On MovieLens 0.35 cost 0.04%, and 0.7 cost 0.11%.
+    adagrad_max_scale: f32 = 0.35,
+    /// The first scale under Adam and SGD. On MovieLens 0.2 cost them at most 0.05%, and 0.35 up to 0.15%.
+    constant_lr_scale: f32 = 0.2,
+    /// Their steps do not shrink, so their budgets stop growing after this many rounds. Not fitted.
+    constant_lr_max_rounds: u32 = 1000,
     /// The least share of the scale that a row gets, however hot. Giving hot rows the whole scale cost
     /// 0.16% in place of 0.04%, and saved 3% more rows.
     hot_row_share: f32 = 0.5,
@@ -64,21 +64,60 @@ tuning! {
     /// A row's marks are announced only if they are this many rounds apart. Reasoned, not fitted: an
     /// announcement goes to every worker, and below this it costs more than asking at each use.
     announce_rounds: u32 = 2,
+    /// How many updates a row's mean number of occurrences remembers. Not fitted.
+    occurrence_memory: u32 = 256,
+    /// How many pushes the estimate of a row's sharing remembers. A new row counts as shared by all,
+    /// because counting it as private doubled the cost on MovieLens.
+    sharing_memory: u32 = 10,
+    /// A cache believes that it is the only one after this many steps. By then the first pushes of the
+    /// others have been applied. Not fitted.
+    alone_after_steps: u32 = 4,
 
+    /// The share of a cached row's occurrences that the meter measures. Each probe costs as much as a miss.
+    probe_share: f32 = 0.02,
+    /// After n times this many rounds it measures only one step in n, since the steering's memory has grown.
+    probe_rounds: u32 = 1000,
+    /// It always measures at least one step in this many.
+    max_probe_period: u32 = 10,
+    /// About the most probes in one step.
+    max_probes: u32 = 1024,
+    /// The steering remembers the readings of this many rounds...
+    steering_min_memory: u32 = 100,
+    /// ...and of this share of the table's age. A fast loop did worse than a fixed scale.
+    steering_memory_share: f32 = 0.33,
+    /// The age, in rounds, at which that memory stops growing, so that a long run still follows its data.
+    steering_max_age: u32 = 100_000,
+    /// The first scale counts as right with the weight of this many rounds of readings.
+    steering_prior_rounds: u32 = 30,
+    /// The scale rises by at most this share in a round.
+    steering_rise: f32 = 0.01,
+    /// The scale falls by at most this share in a round.
+    steering_fall: f32 = 0.05,
+    /// The scale changes only by more than this share, since each fall makes every cache check its copies.
+    gain_step: f32 = 0.1,
+    /// The scale stays below so many times the first one. Twice that cost up to 0.05% more on `clicks`.
+    max_gain: f32 = 20.0,
+    /// The scale stays above this share of the first one, where the meter still has hits to measure.
+    min_gain: f32 = 0.1,
+
+    /// A shared table is not prefetched in this many first rounds. That took the cost of prefetching from
+    /// 0.10% to 0.03% on MovieLens, and from over 2% to 0.1% on Frappe.
+    rounds_without_prefetch: u32 = 30,
+    /// Under Adagrad, late reads are judged at so many times the first scale. Tightening them with the
+    /// budgets bought nothing on real data, and made a round trip in every step last far longer.
+    adagrad_late_read_factor: f32 = 20.0,
+    /// The scale at which late reads are judged under Adam and SGD. Fitted for Adam on `clicks`.
+    constant_lr_late_read_scale: f32 = 1.5,
     /// A young row is read late if it occurs this often in the batches that have it. From a simulation of
     /// 500 workers, in which late reads took the cost of a prefetch from 1.2% to nothing.
     late_read_occurrences: f32 = 1.5,
-    /// With many workers, a row is read late until it bears a delay of this many rounds. With 1, the
+    /// With more than `few_caches`, a row is read late until it bears a delay of this many rounds. With 1, the
     /// hottest rows of 500 workers began to oscillate.
     late_read_rounds: u32 = 2,
+    /// Up to this many caches correct an overshoot soon enough. Chosen, not fitted.
+    few_caches: u32 = 16,
     /// A row that is seen this often, in one batch or in as many, is hot and not just lucky. Not fitted.
     hot_row_sightings: u32 = 6,
-
-    /// Up to this many workers need no warm-up, and step just as PyTorch would. Chosen, not fitted.
-    few_workers: u32 = 16,
-    /// The longest warm-up of the learning rate. With 500 workers, 20 rounds gave 0.5191 and 60 gave
-    /// 0.5196, where runs without one scattered from 0.5248 to 0.5344.
-    max_warmup_rounds: u32 = 24,
     /// A writer stops counting as a worker after missing this many rounds. Not fitted.
     idle_rounds: u32 = 16,
 
@@ -97,8 +136,6 @@ tuning! {
     /// How many updates of a hot row may be in flight beyond its budget. With no such limit and no late
     /// reads, 500 workers lost 6%.
     extra_in_flight: u32 = 2,
-    /// Buffered gradients are sent first if the learning rate changes by more than this factor. Not fitted.
-    large_lr_change: f32 = 1.5,
 
     /// The oscillation above which a step counts as harmful. Healthy runs stay near 1 or 2, and reach 5
     /// under SGD.

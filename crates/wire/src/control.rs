@@ -54,7 +54,6 @@ impl Call {
 
 /// From a coordinator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "one is sent now and then, and none is stored")]
 pub enum Answer {
     /// Where the shards are served. Servers may hear of the same change a moment later.
     Routes(Routes),

@@ -22,13 +22,13 @@ pub mod zero_copy;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES};
-pub use embank_staleness::{Staleness, Tuning};
+pub use embank_staleness::{CacheReport, Staleness, Tuning};
 pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
-pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRows, WantedRowsBuilder};
-pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder};
+pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRow, WantedRows, WantedRowsBuilder};
+pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt};
 pub use time::Time;
 pub use worker::{
     Feed, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Subject,

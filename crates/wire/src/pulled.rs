@@ -1,26 +1,42 @@
 //! The rows of a read and of its answer, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Format, RowId, Version};
-use embank_staleness::RowBudget;
+use embank_rows::{Format, RowId, TableSpec, Version};
+use embank_staleness::{CopyTerms, HeldCopy};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
 
-/// The rows that a read asks for. A row with a held version is sent only if that is no longer good.
+/// What a read says about one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WantedRow {
+    /// Which row.
+    pub id: RowId,
+    /// The cache's copy. The row is then sent only if that is no longer good.
+    pub held: Option<HeldCopy>,
+    /// Whether the cache needs the optimizer state too, to take steps on its copy.
+    pub with_state: bool,
+}
+
+const WANTS_STATE: u64 = 1;
+const HOLDS_COPY: u64 = 2;
+const WANTED_FLAG_BITS: u32 = 2;
+
+/// The rows that a read asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WantedRows {
     format: Format,
     ids: Bytes,
-    /// One more than the version held, or 0 for none.
-    held: Bytes,
+    /// For each row its copy's own updates and flags; and with a copy, its version.
+    counts: Bytes,
 }
 
 impl WantedRows {
     /// The most rows whose answer is sure to fit in one message.
-    pub fn max_rows(format: Format, dim: usize) -> usize {
-        MAX_ROWS_BYTES / (10 + 5 + 2 + format.row_bytes(dim))
+    pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
+        // A question's id and counts can be longer than an answer's version and terms.
+        MAX_ROWS_BYTES / (8 + 5 + 10 + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
     }
 
     /// How the values are to be encoded.
@@ -30,7 +46,7 @@ impl WantedRows {
 
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.ids.len() + self.held.len()
+        self.ids.len() + self.counts.len()
     }
 
     /// The ids alone, for counting and for probing an index ahead.
@@ -38,16 +54,22 @@ impl WantedRows {
         columns::ids(&self.ids)
     }
 
-    /// Each id, with the version of it that the worker holds.
+    /// Each row. Where the counts are malformed, it is asked for plainly.
     #[inline]
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (RowId, Option<Version>)> {
-        let mut held = &self.held[..];
-        self.ids().map(move |id| (id, columns::take(&mut held).and_then(|n| n.checked_sub(1)).map(Version)))
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = WantedRow> {
+        let mut counts = &self.counts[..];
+        self.ids().map(move |id| {
+            let flags = columns::take(&mut counts).unwrap_or(0);
+            let version = if flags & HOLDS_COPY == 0 { None } else { columns::take(&mut counts) };
+            let own_updates = (flags >> WANTED_FLAG_BITS) as u32;
+            let held = version.map(|version| HeldCopy { version: Version(version), own_updates });
+            WantedRow { id, held, with_state: flags & WANTS_STATE != 0 }
+        })
     }
 
     /// Makes sure that the answer will fit in a frame.
-    pub fn check(&self, dim: usize) -> Result<(), Malformed> {
-        ensure(self.ids().len() <= Self::max_rows(self.format, dim), "the read is too large")
+    pub fn check(&self, spec: &TableSpec) -> Result<(), Malformed> {
+        ensure(self.ids().len() <= Self::max_rows(self.format, spec), "the read is too large")
     }
 }
 
@@ -55,30 +77,34 @@ impl WantedRows {
 #[derive(Debug, Default)]
 pub struct WantedRowsBuilder {
     ids: Vec<u8>,
-    held: Vec<u8>,
+    counts: Vec<u8>,
 }
 
 impl WantedRowsBuilder {
     /// Sets aside room for about `rows` rows.
     pub fn new(rows: usize) -> Self {
-        Self { ids: Vec::with_capacity(rows * 8), held: Vec::with_capacity(rows * 2) }
+        Self { ids: Vec::with_capacity(rows * 8), counts: Vec::with_capacity(rows * 3) }
     }
 
-    /// Adds a row, conditionally if a version is `held`.
+    /// Asks for a row's values, whatever the cache holds.
     #[inline]
-    pub fn add(&mut self, id: RowId, held: Option<Version>) {
-        self.ids.extend_from_slice(&id.0.to_le_bytes());
-        columns::put(&mut self.held, held.map_or(0, |version| version.0.wrapping_add(1)));
+    pub fn add_id(&mut self, id: RowId) {
+        self.add(WantedRow { id, held: None, with_state: false });
     }
 
-    /// How many rows were added.
-    pub fn rows(&self) -> usize {
-        self.ids.len() / 8
+    /// Adds a row.
+    #[inline]
+    pub fn add(&mut self, WantedRow { id, held, with_state }: WantedRow) {
+        self.ids.extend_from_slice(&id.0.to_le_bytes());
+        let flags = WANTS_STATE * u64::from(with_state);
+        let Some(HeldCopy { version, own_updates }) = held else { return self.counts.push(flags as u8) };
+        columns::put(&mut self.counts, (u64::from(own_updates) << WANTED_FLAG_BITS) | HOLDS_COPY | flags);
+        columns::put(&mut self.counts, version.0);
     }
 
     /// The rows, to be answered in `format`.
     pub fn finish(self, format: Format) -> WantedRows {
-        WantedRows { format, ids: self.ids.into(), held: self.held.into() }
+        WantedRows { format, ids: self.ids.into(), counts: self.counts.into() }
     }
 }
 
@@ -88,54 +114,65 @@ impl WantedRowsBuilder {
 pub enum Found<'a> {
     /// The row is at version 0. The worker computes its value from the table's initialiser.
     Unwritten,
-    /// The held copy is as good as a new one, though the row is now at `version`.
-    StillGood { version: Version, budget: RowBudget },
-    /// The row. `values` is for [`Format::decode`], and `squares`, to two digits, for previews.
-    Row { version: Version, budget: RowBudget, squares: f32, values: &'a [u8] },
+    /// The held copy may still be used, though the row is now at `version`.
+    StillGood { version: Version, terms: CopyTerms },
+    /// The row. `values` is for [`Format::decode`], and `state` for [`Format::decode_state`].
+    Row { version: Version, terms: CopyTerms, values: &'a [u8], state: Option<&'a [u8]> },
+}
+
+impl Found<'_> {
+    /// The row's version on its shard.
+    #[inline]
+    pub fn version(&self) -> Version {
+        match *self {
+            Self::Unwritten => Version(0),
+            Self::StillGood { version, .. } | Self::Row { version, .. } => version,
+        }
+    }
 }
 
 const HAS_VALUES: u64 = 1;
-const WATCHED: u64 = 2;
-const LATE: u64 = 4;
-const FLAG_BITS: u32 = 3;
+const HAS_STATE: u64 = 2;
+const WATCHED: u64 = 4;
+const LATE: u64 = 8;
+const FOUND_FLAG_BITS: u32 = 4;
 
 /// The answer to [`WantedRows`], in the same order and without the ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundRows {
-    /// For each row its version; unless that is 0, its budget and flags; with a row, its squares.
+    /// For each row its version; and unless that is 0, its terms and flags.
     counts: Bytes,
+    /// For each row that is sent, its values and perhaps its state.
     #[serde(with = "crate::zero_copy")]
-    values: Bytes,
+    floats: Bytes,
 }
 
 impl FoundRows {
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.counts.len() + self.values.len()
+        self.counts.len() + self.floats.len()
     }
 
     /// Each row. Stops early where malformed, so count them against the rows wanted.
     #[inline]
-    pub fn iter(&self, format: Format, dim: usize) -> impl Iterator<Item = Found<'_>> {
-        let mut counts = &self.counts[..];
-        let mut values = self.values.chunks_exact(format.row_bytes(dim));
+    pub fn iter(&self, format: Format, spec: &TableSpec) -> impl Iterator<Item = Found<'_>> + use<'_> {
+        let (values_bytes, state_bytes) =
+            (format.row_bytes(spec.dim), format.state_bytes(spec.state_floats()));
+        let (mut counts, mut floats) = (&self.counts[..], &self.floats[..]);
         std::iter::from_fn(move || {
             let version = Version(columns::take(&mut counts)?);
             if version == Version(0) {
                 return Some(Found::Unwritten);
             }
             let flags = columns::take(&mut counts)?;
-            let budget = RowBudget {
-                updates: (flags >> FLAG_BITS) as u32,
-                watched: flags & WATCHED != 0,
-                late: flags & LATE != 0,
-            };
+            let hold = (flags >> FOUND_FLAG_BITS) as u16;
+            let terms = CopyTerms { hold, watched: flags & WATCHED != 0, late: flags & LATE != 0 };
             if flags & HAS_VALUES == 0 {
-                return Some(Found::StillGood { version, budget });
+                return Some(Found::StillGood { version, terms });
             }
-            let squares = counts.split_off(..2)?;
-            let squares = f32::from_le_bytes([0, 0, squares[0], squares[1]]);
-            Some(Found::Row { version, budget, squares, values: values.next()? })
+            let values = floats.split_off(..values_bytes)?;
+            let state = if flags & HAS_STATE == 0 { None } else { Some(floats.split_off(..state_bytes)?) };
+            Some(Found::Row { version, terms, values, state })
         })
     }
 }
@@ -145,14 +182,14 @@ impl FoundRows {
 pub struct FoundRowsBuilder {
     format: Format,
     counts: Vec<u8>,
-    values: Vec<u8>,
+    floats: Vec<u8>,
 }
 
 impl FoundRowsBuilder {
-    /// Sets aside room for `rows` rows.
+    /// Sets aside room for `rows` rows, with one float of state each.
     pub fn new(format: Format, dim: usize, rows: usize) -> Self {
-        let values = Vec::with_capacity(rows * format.row_bytes(dim));
-        Self { format, counts: Vec::with_capacity(rows * 7), values }
+        let floats = Vec::with_capacity(rows * (format.row_bytes(dim) + format.state_bytes(1)));
+        Self { format, counts: Vec::with_capacity(rows * 5), floats }
     }
 
     /// Adds a [`Found::Unwritten`].
@@ -163,59 +200,78 @@ impl FoundRowsBuilder {
 
     /// Adds a [`Found::StillGood`].
     #[inline]
-    pub fn still_good(&mut self, version: Version, budget: RowBudget) {
-        self.written(version, budget, 0);
+    pub fn still_good(&mut self, version: Version, terms: CopyTerms) {
+        self.written(version, terms, 0);
     }
 
     /// Adds a [`Found::Row`]. `noise` is as for [`Format::encode`].
     #[inline]
-    pub fn row(&mut self, version: Version, budget: RowBudget, squares: f32, values: &[f32], noise: u64) {
-        self.written(version, budget, HAS_VALUES);
-        self.counts.extend_from_slice(&squares.to_le_bytes()[2..]);
-        self.format.encode(values, noise, &mut self.values);
+    pub fn row(
+        &mut self,
+        version: Version,
+        terms: CopyTerms,
+        values: &[f32],
+        state: Option<&[f32]>,
+        noise: u64,
+    ) {
+        self.written(version, terms, HAS_VALUES | (HAS_STATE * u64::from(state.is_some())));
+        self.format.encode(values, noise, &mut self.floats);
+        self.format.encode_state(state.unwrap_or_default(), &mut self.floats);
     }
 
     /// The rows, ready to send.
     pub fn finish(self) -> FoundRows {
-        FoundRows { counts: self.counts.into(), values: self.values.into() }
+        FoundRows { counts: self.counts.into(), floats: self.floats.into() }
     }
 
     #[inline]
-    fn written(&mut self, version: Version, budget: RowBudget, flags: u64) {
+    fn written(&mut self, version: Version, terms: CopyTerms, flags: u64) {
         assert!(version > Version(0), "a stored row has had an update, or was imported as if by one");
-        let flags = flags | (WATCHED * u64::from(budget.watched)) | (LATE * u64::from(budget.late));
+        let flags = flags | (WATCHED * u64::from(terms.watched)) | (LATE * u64::from(terms.late));
         columns::put(&mut self.counts, version.0);
-        columns::put(&mut self.counts, (u64::from(budget.updates) << FLAG_BITS) | flags);
+        columns::put(&mut self.counts, (u64::from(terms.hold) << FOUND_FLAG_BITS) | flags);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use embank_rows::{Init, Optimizer};
+
     use super::*;
 
     #[test]
     fn wanted_rows_tell_version_zero_from_nothing_held() {
-        let wanted = [(RowId(0), None), (RowId(u64::MAX), Some(Version(0))), (RowId(5), Some(Version(999)))];
+        let held = |version, own_updates| Some(HeldCopy { version: Version(version), own_updates });
+        let wanted = [(0, None, true), (u64::MAX, held(0, 0), false), (5, held(u64::MAX, u32::MAX), true)]
+            .map(|(id, held, with_state)| WantedRow { id: RowId(id), held, with_state });
         let mut builder = WantedRowsBuilder::default();
-        wanted.iter().for_each(|&(id, held)| builder.add(id, held));
+        wanted.iter().for_each(|&row| builder.add(row));
         assert_eq!(builder.finish(Format::F32).iter().collect::<Vec<_>>(), wanted);
     }
 
     #[test]
-    fn only_rows_that_are_sent_cost_a_line() {
-        let (version, budget) = (Version(300), RowBudget { updates: u32::MAX, watched: true, late: true });
+    fn only_the_floats_that_are_sent_take_room() {
+        let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
+        let (version, terms) = (Version(300), CopyTerms { hold: u16::MAX, watched: true, late: true });
         let mut builder = FoundRowsBuilder::new(Format::F32, 1, 3);
         builder.unwritten();
-        builder.row(version, budget, 2.5, &[1.0], 0);
-        builder.still_good(version, budget);
+        builder.row(version, terms, &[1.0], Some(&[2.5]), 0);
+        builder.row(version, terms, &[3.0], None, 0);
+        builder.still_good(version, terms);
         let found = builder.finish();
-        assert_eq!(found.values.len(), 4);
+        assert_eq!(found.floats.len(), 12);
         assert_eq!(
-            found.iter(Format::F32, 1).collect::<Vec<_>>(),
+            found.iter(Format::F32, &TableSpec { dim: 1, optimizer, init: Init::Zeros }).collect::<Vec<_>>(),
             [
                 Found::Unwritten,
-                Found::Row { version, budget, squares: 2.5, values: &1f32.to_le_bytes() },
-                Found::StillGood { version, budget },
+                Found::Row {
+                    version,
+                    terms,
+                    values: &1f32.to_le_bytes(),
+                    state: Some(&2.5f32.to_le_bytes())
+                },
+                Found::Row { version, terms, values: &3f32.to_le_bytes(), state: None },
+                Found::StillGood { version, terms },
             ]
         );
     }

@@ -1,44 +1,59 @@
 //! The rows of a push, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Format, MAX_PUSHED_GRADIENT, RowId, Version};
+use embank_rows::{Format, MAX_LR, MAX_PUSHED_GRADIENT, RowId, RowUpdate, TableSpec, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
 
-/// What a push says about one row, besides its gradient.
+const HAS_LR: u64 = 1;
+const HAS_STATE: u64 = 2;
+const FLAG_BITS: u32 = 2;
+/// The most that a row takes besides its floats: id, updates, samples, version, learning rate and steps.
+const MAX_HEADER_BYTES: usize = 8 + 5 + 5 + 10 + 4 + 3;
+
+/// What a push says about one row, besides its update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PushedRow {
     /// Which row.
     pub id: RowId,
-    /// How many updates the gradient is the sum of. At least 1.
+    /// How many updates it stands for. At least 1.
     pub updates: u32,
     /// How many occurrences of the id those came from.
     pub samples: u32,
-    /// The newest version that they were computed on, the worker's own previewed updates included.
+    /// The newest version that they were computed on, counting the cache's own earlier updates.
     pub read_at: Version,
 }
 
-/// Gradients for distinct rows. Check them with [`Self::check`] before they reach a log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Where one row's update lies in its push, for [`PushedRows::decode`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UpdateAt {
+    lr: f32,
+    gradient_offset: u32,
+    state_offset: u32,
+    /// The local steps behind the state, or 0 if there is no state.
+    steps: u16,
+}
+
+/// Updates of rows, to be applied in order. Check them with [`Self::check`] before they reach a log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PushedRows {
     format: Format,
+    /// The learning rate of the rows that name none of their own.
+    lr: f32,
     ids: Bytes,
     counts: Bytes,
     #[serde(with = "crate::zero_copy")]
     gradients: Bytes,
+    /// For the rows that carry local steps.
+    states: Bytes,
 }
 
 impl PushedRows {
-    /// How the gradients are encoded.
-    pub fn format(&self) -> Format {
-        self.format
-    }
-
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.ids.len() + self.counts.len() + self.gradients.len()
+        self.ids.len() + self.counts.len() + self.gradients.len() + self.states.len()
     }
 
     /// The ids alone, for counting and for probing an index ahead.
@@ -46,37 +61,68 @@ impl PushedRows {
         columns::ids(&self.ids)
     }
 
-    /// Each row with its gradient's row, for [`Format::decode`]. Stops early where malformed.
+    /// Each row, and where its update lies. Stops early where malformed.
     #[inline]
-    pub fn iter(&self, dim: usize) -> impl Iterator<Item = (PushedRow, &[u8])> {
-        let mut counts = &self.counts[..];
-        self.ids().zip(self.gradients.chunks_exact(self.format.row_bytes(dim))).map_while(
-            move |(id, gradient)| {
-                let updates = columns::take(&mut counts)?.try_into().ok().filter(|&updates| updates > 0)?;
-                let samples = columns::take(&mut counts)?.try_into().ok()?;
-                Some((
-                    PushedRow { id, updates, samples, read_at: Version(columns::take(&mut counts)?) },
-                    gradient,
-                ))
-            },
-        )
+    pub fn iter(&self, spec: &TableSpec) -> impl Iterator<Item = (PushedRow, UpdateAt)> + use<'_> {
+        let (gradient_bytes, state_bytes) = widths(self.format, spec);
+        let (mut counts, mut gradients_end, mut states_end) = (&self.counts[..], 0, 0);
+        self.ids().map_while(move |id| {
+            let flags = columns::take(&mut counts)?;
+            let updates = (flags >> FLAG_BITS).try_into().ok().filter(|&updates| updates > 0)?;
+            let samples = columns::take(&mut counts)?.try_into().ok()?;
+            let read_at = Version(columns::take(&mut counts)?);
+            let mut at = UpdateAt {
+                lr: self.lr,
+                gradient_offset: gradients_end as u32,
+                state_offset: states_end as u32,
+                steps: 0,
+            };
+            gradients_end += gradient_bytes;
+            if flags & HAS_LR != 0 {
+                at.lr = f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?);
+            }
+            if flags & HAS_STATE != 0 {
+                at.steps = columns::take(&mut counts)?
+                    .try_into()
+                    .ok()
+                    .filter(|&steps| steps > 0 && state_bytes > 0)?;
+                states_end += state_bytes;
+            }
+            let is_whole = gradients_end <= self.gradients.len() && states_end <= self.states.len();
+            is_whole.then_some((PushedRow { id, updates, samples, read_at }, at))
+        })
     }
 
-    /// The gradient's row of the row at `i`.
+    /// Decodes the update of a row of `dim` values into `scratch`, which is as wide as the row with its state.
     #[inline]
-    pub fn gradient(&self, i: usize, dim: usize) -> &[u8] {
-        let row_bytes = self.format.row_bytes(dim);
-        &self.gradients[i * row_bytes..][..row_bytes]
+    pub fn decode<'a>(&self, at: UpdateAt, dim: usize, scratch: &'a mut [f32]) -> RowUpdate<'a> {
+        let (gradient, state) = scratch.split_at_mut(dim);
+        self.format
+            .decode(&self.gradients[at.gradient_offset as usize..][..self.format.row_bytes(dim)], gradient);
+        if at.steps == 0 {
+            return RowUpdate::plain(gradient, at.lr);
+        }
+        let encoded = &self.states[at.state_offset as usize..][..self.format.state_bytes(state.len())];
+        self.format.decode_state(encoded, state);
+        RowUpdate { lr: at.lr, steps: at.steps, gradient, state }
     }
 
-    /// Makes sure that the rows are whole, `dim` wide, and cannot overflow what they are applied to.
-    pub fn check(&self, dim: usize) -> Result<(), Malformed> {
-        let rows = self.ids().len();
+    /// Makes sure that the rows are whole, fit the table, and cannot overflow what they are applied to.
+    pub fn check(&self, spec: &TableSpec) -> Result<(), Malformed> {
+        let (rows, (gradient_bytes, state_bytes)) = (self.ids().len(), widths(self.format, spec));
         ensure(self.bytes() <= MAX_ROWS_BYTES, "the push is too large")?;
-        ensure(self.gradients.len() == rows * self.format.row_bytes(dim), "gradients of the wrong width")?;
-        ensure(self.ids.len() == rows * 8 && self.iter(dim).count() == rows, "the push is cut short")?;
+        ensure(self.gradients.len() == rows * gradient_bytes, "gradients of the wrong width")?;
+        let (mut whole, mut with_state, mut are_rates_sound) = (0, 0, true);
+        for (_, at) in self.iter(spec) {
+            (whole, with_state) = (whole + 1, with_state + usize::from(at.steps > 0));
+            are_rates_sound &= (0.0..=MAX_LR).contains(&at.lr);
+        }
+        ensure(self.ids.len() == rows * 8 && whole == rows, "the push is cut short")?;
+        ensure(self.states.len() == with_state * state_bytes, "optimizer state of the wrong width")?;
+        ensure(are_rates_sound, "a learning rate is negative, too large or not finite")?;
         ensure(
-            self.format.is_within(&self.gradients, dim, MAX_PUSHED_GRADIENT),
+            self.format.is_within(&self.gradients, spec.dim, MAX_PUSHED_GRADIENT)
+                && self.format.is_state_finite(&self.states, spec.state_floats()),
             "a gradient is too large or not finite",
         )
     }
@@ -86,35 +132,61 @@ impl PushedRows {
 #[derive(Debug, Default)]
 pub struct PushedRowsBuilder {
     format: Format,
+    lr: f32,
     ids: Vec<u8>,
     counts: Vec<u8>,
     gradients: Vec<u8>,
+    states: Vec<u8>,
 }
 
 impl PushedRowsBuilder {
-    /// Sets aside room for about `rows` rows.
-    pub fn new(format: Format, dim: usize, rows: usize) -> Self {
+    /// Sets aside room for about `rows` rows. Those at the learning rate `lr` take four bytes less.
+    pub fn new(format: Format, dim: usize, lr: f32, rows: usize) -> Self {
         Self {
             format,
+            lr,
             ids: Vec::with_capacity(rows * 8),
             counts: Vec::with_capacity(rows * 5),
             gradients: Vec::with_capacity(rows * format.row_bytes(dim)),
+            states: Vec::new(),
         }
     }
 
     /// The most rows that are sure to fit in one push.
-    pub fn max_rows(format: Format, dim: usize) -> usize {
-        MAX_ROWS_BYTES / (8 + 5 + 5 + 10 + format.row_bytes(dim))
+    pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
+        let (gradient_bytes, state_bytes) = widths(format, spec);
+        MAX_ROWS_BYTES / (MAX_HEADER_BYTES + gradient_bytes + state_bytes)
+    }
+
+    /// Adds a row with a plain gradient, at the push's own learning rate.
+    pub fn add(&mut self, row: PushedRow, gradient: &[f32], noise: u64) {
+        self.add_update(row, RowUpdate::plain(gradient, self.lr), noise);
     }
 
     /// Adds a row. `noise` is as for [`Format::encode`].
     #[inline]
-    pub fn add(&mut self, row: PushedRow, gradient: &[f32], noise: u64) {
+    pub fn add_update(&mut self, row: PushedRow, update: RowUpdate<'_>, noise: u64) -> UpdateAt {
+        let (has_lr, has_state) = (update.lr != self.lr, !update.state.is_empty());
+        let at = UpdateAt {
+            lr: update.lr,
+            gradient_offset: self.gradients.len() as u32,
+            state_offset: self.states.len() as u32,
+            steps: if has_state { update.steps } else { 0 },
+        };
         self.ids.extend_from_slice(&row.id.0.to_le_bytes());
-        for count in [row.updates.into(), row.samples.into(), row.read_at.0] {
+        let flags = (HAS_LR * u64::from(has_lr)) | (HAS_STATE * u64::from(has_state));
+        for count in [(u64::from(row.updates) << FLAG_BITS) | flags, row.samples.into(), row.read_at.0] {
             columns::put(&mut self.counts, count);
         }
-        self.format.encode(gradient, noise, &mut self.gradients);
+        if has_lr {
+            self.counts.extend_from_slice(&update.lr.to_le_bytes());
+        }
+        if has_state {
+            columns::put(&mut self.counts, update.steps.into());
+            self.format.encode_state(update.state, &mut self.states);
+        }
+        self.format.encode(update.gradient, noise, &mut self.gradients);
+        at
     }
 
     /// How many rows were added.
@@ -124,40 +196,79 @@ impl PushedRowsBuilder {
 
     /// The rows, ready to send.
     pub fn finish(self) -> PushedRows {
-        let Self { format, ids, counts, gradients } = self;
-        PushedRows { format, ids: ids.into(), counts: counts.into(), gradients: gradients.into() }
+        let Self { format, lr, ids, counts, gradients, states } = self;
+        PushedRows {
+            format,
+            lr,
+            ids: ids.into(),
+            counts: counts.into(),
+            gradients: gradients.into(),
+            states: states.into(),
+        }
     }
+}
+
+/// The bytes of one row's gradient, and of its state.
+fn widths(format: Format, spec: &TableSpec) -> (usize, usize) {
+    (format.row_bytes(spec.dim), format.state_bytes(spec.state_floats()))
 }
 
 #[cfg(test)]
 mod tests {
+    use embank_rows::{Init, Optimizer};
+
     use super::*;
 
     const ROW: PushedRow =
         PushedRow { id: RowId(u64::MAX), updates: 3, samples: 300, read_at: Version(1 << 40) };
 
-    fn push(row: PushedRow, gradient: &[f32]) -> PushedRows {
-        let mut builder = PushedRowsBuilder::new(Format::F32, gradient.len(), 1);
-        builder.add(row, gradient, 0);
+    fn spec(dim: usize) -> TableSpec {
+        let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
+        TableSpec { dim, optimizer, init: Init::Zeros }
+    }
+
+    fn push(row: PushedRow, gradient: &[f32], state: &[f32], lr: f32) -> PushedRows {
+        let mut builder = PushedRowsBuilder::new(Format::F32, gradient.len(), 0.1, 1);
+        builder.add_update(row, RowUpdate { lr, steps: 3, gradient, state }, 0);
         builder.finish()
     }
 
     #[test]
     fn rows_come_back_as_they_were_added() {
-        let rows = push(ROW, &[1.0, -2.0]);
-        rows.check(2).unwrap();
-        let (row, encoded) = rows.iter(2).next().unwrap();
-        let mut gradient = [0.0; 2];
-        rows.format().decode(encoded, &mut gradient);
-        assert_eq!((row, gradient), (ROW, [1.0, -2.0]));
+        let local_steps = RowUpdate { lr: 0.5, steps: 3, gradient: &[3.0, 4.0], state: &[5.0, 6.0] };
+        let updates = [
+            RowUpdate::plain(&[1.0, -2.0], 0.1),
+            local_steps,
+            RowUpdate::plain(&[7.0, 8.0], 0.0),
+            local_steps,
+        ];
+        let mut builder = PushedRowsBuilder::new(Format::F32, 2, 0.1, 1);
+        let added = updates.map(|update| (ROW, builder.add_update(ROW, update, 0)));
+        let rows = builder.finish();
+        rows.check(&spec(2)).unwrap();
+        assert_eq!(rows.iter(&spec(2)).collect::<Vec<_>>(), added);
+        for ((_, at), update) in added.into_iter().zip(updates) {
+            assert_eq!(rows.decode(at, 2, &mut [0.0; 4]), update);
+        }
     }
 
     #[test]
     fn pushes_that_would_harm_a_row_fail_the_check() {
-        assert!(push(ROW, &[1.0, 2.0]).check(1).is_err());
-        assert!(push(ROW, &[f32::NAN]).check(1).is_err());
-        assert!(push(ROW, &[3e38]).check(1).is_err());
-        assert!(push(PushedRow { updates: 0, ..ROW }, &[1.0]).check(1).is_err());
-        assert!(PushedRows { counts: Bytes::new(), ..push(ROW, &[1.0]) }.check(1).is_err());
+        let sound = push(ROW, &[1.0], &[1.0], 0.5);
+        sound.check(&spec(1)).unwrap();
+        assert!(sound.check(&TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..spec(1) }).is_err());
+        for harmful in [
+            push(ROW, &[1.0, 2.0], &[], 0.1),
+            push(ROW, &[f32::NAN], &[], 0.1),
+            push(ROW, &[3e38], &[], 0.1),
+            push(ROW, &[1.0], &[f32::INFINITY], 0.1),
+            push(ROW, &[1.0], &[1.0, 1.0], 0.1),
+            push(ROW, &[1.0], &[], -1.0),
+            push(PushedRow { updates: 0, ..ROW }, &[1.0], &[], 0.1),
+            PushedRows { lr: f32::NAN, ..push(ROW, &[1.0], &[], 0.1) },
+            PushedRows { counts: Bytes::new(), ..sound },
+        ] {
+            assert!(harmful.check(&spec(1)).is_err(), "{harmful:?}");
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! at once; the answers to the others wait for the log, so they may be overtaken.
 
 use embank_rows::{RowId, ShardId, TableId, number};
+use embank_staleness::{CacheReport, ShardReport};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, LogIndex};
@@ -71,9 +72,9 @@ pub struct Push {
     pub writer: WriterId,
     /// Only the writer's next push is applied. An earlier one is acknowledged again.
     pub sequence: Sequence,
-    /// The learning rate.
-    pub lr: f32,
-    /// Each row at most once.
+    /// How far the cache's training has come, and what staleness costs it.
+    pub report: CacheReport,
+    /// The rows and their updates.
     pub rows: PushedRows,
 }
 
@@ -130,8 +131,8 @@ pub struct Rows {
     pub position: LogIndex,
     /// The rows contain the named writer's pushes up to this one. 0 if none was named.
     pub applied: Sequence,
-    /// How many workers have pushed to the table lately.
-    pub workers: u32,
+    /// Who trains the table, for how long, and at what cost.
+    pub report: ShardReport,
     /// The rows that passed a mark after the cursor, up to `position`.
     pub feed: Feed,
     /// In the order asked for.

@@ -63,29 +63,37 @@ class Optimizer(torch.optim.Optimizer):
                 check_that_ranks_share(table.client)
 
     @torch.no_grad()
-    def step(self, closure: Callable[[], Any] | None = None) -> Any:
+    def step(self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None) -> Any:
         """Hands the pending gradients to their tables, which send them in the background.
 
         A gradient is pushed once and then forgotten. If this raises, no table has accepted its gradient,
         and all are kept: call it again, or drop them with :meth:`zero_grad`. After Ctrl-C, drop them:
         it may strike between a gradient's being accepted and forgotten.
+
+        Args:
+            closure: Computes the loss and its gradients, as for any optimizer. That loss is used as ``loss``.
+            loss: This rank's loss, as it was differentiated: summed if gradients were accumulated, and not
+                scaled by a ``GradScaler``. With it, the caches measure what staleness costs and save as much
+                traffic as ``Staleness.max_cost`` allows. Without it, they stay cautious.
         """
-        loss = None
+        result = None
         if closure is not None:
             with torch.enable_grad():
-                loss = closure()
+                result = closure()
+        if loss is None and isinstance(result, Tensor) and result.numel() == 1:
+            loss = result
         # GradScaler sets these two attributes for the length of the call.
         if getattr(self, "found_inf", 0):
             self.zero_grad()
-            return loss
+            return result
         for module in self._table_modules:
             module._gradients.before_use()
             module._gradients.warn_if_left_unscaled()
         grad_scale = getattr(self, "grad_scale", None)
         divisor = self._divisor() * (1.0 if grad_scale is None else float(grad_scale))
         for client in dict.fromkeys(table.client for table in self.tables):
-            self._push(client, divisor)
-        return loss
+            self._push(client, divisor, None if loss is None else float(loss) / self._divisor())
+        return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         """Drops the gradients that have not been pushed."""
@@ -97,7 +105,7 @@ class Optimizer(torch.optim.Optimizer):
         """Returns once every update that this worker has pushed is acknowledged."""
         self.tables[0].client.flush(self.tables)
 
-    def _push(self, client: Client, divisor: float) -> None:
+    def _push(self, client: Client, divisor: float, loss: float | None) -> None:
         due = [
             (it.table, *merged, float(group["lr"]))
             for it, group in zip(self._by_table, self.param_groups, strict=True)
@@ -107,7 +115,7 @@ class Optimizer(torch.optim.Optimizer):
         updates = [
             (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
         ]
-        client.update_many(updates, lr=[lr for *_, lr in due])
+        client.update_many(updates, lr=[lr for *_, lr in due], loss=loss)
         for module in self._table_modules:
             if module.tables[0].client is client:
                 module._gradients.clear()

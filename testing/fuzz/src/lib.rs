@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, ShardConfig, WriterState};
-use embank_wire::{Staleness, Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
+use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Staleness, TableInfo, WriterId};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -60,9 +60,9 @@ pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, l
     let sequence =
         if let WriterState::Open { applied } = shard.writer(writer) { applied.next() } else { Sequence(1) };
     let (id, updates, samples, read_at) = (RowId(u64::from(row.0 % 8)), row.1, row.2, Version(row.3));
-    let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1);
+    let mut rows = PushedRowsBuilder::new(Format::F32, 1, lr, 1);
     rows.add(PushedRow { id, updates, samples, read_at }, &[gradient], 0);
-    LogEntry::Push { table, push: Push { writer, sequence, lr, rows: rows.finish() } }
+    LogEntry::Push { table, push: Push { writer, sequence, report: Default::default(), rows: rows.finish() } }
 }
 
 /// A folder that now holds these files.

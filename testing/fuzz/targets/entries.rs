@@ -39,7 +39,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             Step::Write(entry) => write(&mut shard, &entry),
             Step::Read(table, read) => {
                 if let Ok(rows) = shard.read(table, &read) {
-                    assert_eq!(rows.rows.iter(read.rows.format(), 1).count(), read.rows.ids().len());
+                    let spec = shard.catalog().table(table).expect("it was read").spec;
+                    assert_eq!(rows.rows.iter(read.rows.format(), &spec).count(), read.rows.ids().len());
                 }
             }
         }

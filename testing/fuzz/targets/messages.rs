@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/node/src/messages.rs"]
+#[path = "../../../crates/node/src/messages.rs"]
 mod between_nodes;
 
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};

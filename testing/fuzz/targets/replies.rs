@@ -10,7 +10,7 @@ use embank_rows::{Batch, RowId, ShardId};
 use embank_wire::{ReplyBody, Time};
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let settings = CacheConfig { cache_bytes: 1 << 20, ..CacheConfig::default() };
+    let settings = CacheConfig { bytes: 1 << 20, ..CacheConfig::default() };
     let mut cache = Cache::new(&catalog().tables[0], 1, settings, 0).unwrap();
     let batch = Arc::new(Batch::new(&[RowId(0), RowId(1)]));
     let mut now = Time(0);

@@ -1,7 +1,7 @@
 //! A checkpoint's row file, under a manifest that is right about its length.
 #![no_main]
 
-use embank_admin::{TaskPool, Checkpoint, Location, verify};
+use embank_admin::{Checkpoint, Location, TaskPool, verify};
 use embank_fuzz::folder_with;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -52,6 +52,8 @@ bugs! {
     AcknowledgedButDropped = "acknowledged-but-dropped",
     /// A checkpoint leaves some rows out, and a restore does not notice.
     CheckpointMissesRows = "checkpoint-misses-rows",
+    /// A shard lowers its budgets without telling the caches that hold copies.
+    CopyOutlivesBudget = "copy-outlives-budget",
     /// A lookup that has waited for a while returns a row's initial value.
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// A failover empties the workers' caches, so that they all read everything again.

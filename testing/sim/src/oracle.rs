@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use embank_placement::Position;
-use embank_rows::{RowId, ShardId, TableId, Version};
+use embank_rows::{RowId, ShardId, TableId, TableSpec, Version};
+use embank_shard::Shard;
 use embank_wire::{
     Catalog, Epoch, History, LogIndex, Push, Reply, ReplyBody, Sequence, Target, Time, WriterId,
 };
@@ -22,6 +23,8 @@ pub(crate) struct Oracle {
     /// The epoch of each entry that any replica has called committed.
     committed: BTreeMap<(ShardId, LogIndex), Epoch>,
     digests: BTreeMap<(ShardId, History, LogIndex), u64>,
+    /// The newest entry after which each shard's budgets were noted.
+    budgets_noted: BTreeMap<ShardId, LogIndex>,
     /// A scenario has destroyed every copy of something, so that acknowledgements are void.
     pub expects_loss: bool,
 }
@@ -32,6 +35,8 @@ struct RowUpdates {
     accepted: BTreeMap<usize, u64>,
     /// Each acknowledgement that a shard has sent: when, to which worker, and of how many updates.
     acknowledged: Vec<(Time, usize, u64)>,
+    /// Each change of its version or its budget, from when a serving primary had applied it.
+    budgets: Vec<(Time, (Version, u32))>,
 }
 
 /// One writer's pushes.
@@ -70,7 +75,7 @@ impl Oracle {
     }
 
     /// Notes a push as it leaves its worker.
-    pub fn send(&mut self, worker: usize, target: Target, push: &Push, dim: usize) {
+    pub fn send(&mut self, worker: usize, target: Target, push: &Push, spec: &TableSpec) {
         let pushes = self.writers.entry((target.shard, push.writer)).or_insert_with(|| WriterPushes {
             worker,
             table: target.table,
@@ -83,7 +88,7 @@ impl Oracle {
         }
         assert_eq!(pushes.worker, worker, "writer {} was given to two workers", push.writer);
         if push.sequence > pushes.acknowledged {
-            let rows: Vec<_> = push.rows.iter(dim).map(|(row, _)| (row.id, row.updates.into())).collect();
+            let rows: Vec<_> = push.rows.iter(spec).map(|(row, _)| (row.id, row.updates.into())).collect();
             assert_eq!(*pushes.sent.entry(push.sequence).or_insert(rows.clone()), rows, "a retry changed");
         }
     }
@@ -148,6 +153,30 @@ impl Oracle {
         for (worker, &cell) in cells.iter().enumerate() {
             self.check_count(table, id, Some(worker), cell as u64, asked);
         }
+    }
+
+    /// Notes the budgets of a shard's rows, unless another replica has been further already.
+    pub fn note_budgets(&mut self, now: Time, shard: ShardId, shards: u32, state: &Shard) {
+        let noted = self.budgets_noted.entry(shard).or_default();
+        if state.applied() <= *noted {
+            return;
+        }
+        *noted = state.applied();
+        for (&(table, id), row) in self.rows.iter_mut().filter(|((_, id), _)| id.shard(shards) == shard) {
+            let budget =
+                state.budget_of(table, id).filter(|it| Some(it) != row.budgets.last().map(|it| &it.1));
+            row.budgets.extend(budget.map(|budget| (now, budget)));
+        }
+    }
+
+    /// Whether a copy with so many `updates` in it was within its row's budget at any time since `horizon`.
+    pub fn was_within_budget(&self, table: TableId, id: RowId, updates: u64, horizon: Time) -> bool {
+        let budgets = self.rows.get(&(table, id)).map_or(&[][..], |row| &row.budgets);
+        // Before its first change a row is at version 0, which no copy can lag behind.
+        let Some(first) = budgets.partition_point(|&(at, _)| at < horizon).checked_sub(1) else {
+            return true;
+        };
+        budgets[first..].iter().any(|(_, (version, budget))| version.0 <= updates + u64::from(*budget))
     }
 
     pub fn check_committed(&mut self, shard: ShardId, Position { epoch, index }: Position) {

@@ -134,6 +134,12 @@ impl Plan {
             (plan.workers, plan.think, plan.replica.batch_bytes) = (40, millis(400), 4096);
             plan.replica.window_bytes = plan.replica.window_bytes.max(4096);
         }
+        // Within so short a run, budgets have to start large and move fast if the feed is to watch any row.
+        let (scale, tuning) = (pick(rng, &[0.2, 4.0, 4.0]), &mut plan.staleness.tuning);
+        (tuning.constant_lr_scale, tuning.adagrad_scale, tuning.adagrad_max_scale) = (scale, scale, scale);
+        (tuning.steering_min_memory, tuning.steering_memory_share) = (4, 0.0);
+        (tuning.steering_rise, tuning.steering_fall) = (9.0, 9.0);
+        tuning.rounds_without_prefetch = pick(rng, &[0, 30]);
         plan
     }
 

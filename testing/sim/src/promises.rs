@@ -1,4 +1,4 @@
-//! The read bound, the write bound and rising versions, checked at every call of one cache.
+//! The read bound, the rows' budgets, the write bound and rising versions, checked at every call of one cache.
 
 use std::collections::BTreeMap;
 
@@ -40,7 +40,7 @@ impl Promises {
     pub fn note_push(&mut self, shard: ShardId, push: &Push) {
         let writer_pushes = self.sent.entry((shard, push.writer)).or_default();
         if push.sequence > writer_pushes.heard {
-            let rows = push.rows.iter(self.table.spec.dim).map(|(row, _)| (row.id, row.updates.into()));
+            let rows = push.rows.iter(&self.table.spec).map(|(row, _)| (row.id, row.updates.into()));
             writer_pushes.unacknowledged.insert(push.sequence, rows.collect());
         }
     }
@@ -92,6 +92,8 @@ impl Promises {
                 let others = cells.iter().sum::<f32>() as u64 - own;
                 let fits = (others..=others + own).contains(&version.0);
                 assert!(fits, "wrong row: {cells:?} cannot be version {version} of row {id}");
+                let is_within = env.oracle.was_within_budget(*table, id, others + own, horizon);
+                assert!(is_within, "budget: worker {worker} got {cells:?} of row {id}, which is too stale");
             }
         }
     }

@@ -373,6 +373,10 @@ impl Hosted {
     fn check(&mut self, shard: ShardId, env: &mut Env) {
         assert_eq!(self.replica.stats().digests_mismatched, 0, "diverged: a backup's digest differs");
         let Some(state) = self.replica.shard().filter(|state| state.is_consistent()) else { return };
+        // A backup may apply an entry before anyone can read it.
+        if self.replica.is_serving() {
+            env.oracle.note_budgets(env.now, shard, env.plan.settings.shards, state);
+        }
         let applied = state.applied();
         if std::mem::replace(&mut self.checked, applied) != applied {
             env.oracle.check_committed(shard, self.replica.report().committed);

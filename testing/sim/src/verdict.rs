@@ -185,7 +185,7 @@ impl World {
         let shard = id.shard(self.map.settings.shards);
         let primary = self.map.placement(shard).active.and_then(|pair| self.replica_of(pair.primary, shard));
         let mut wanted = WantedRowsBuilder::new(1);
-        wanted.add(id, None);
+        wanted.add_id(id);
         let (revision, rows) = (table.revision, wanted.finish(Format::F32));
         let read = Read {
             id: RequestId(0),
@@ -200,7 +200,7 @@ impl World {
         let answer = state.read(table.id, &read).expect("the shard has the table");
         let mut cells = vec![0.0; table.spec.dim];
         let Some(Found::Row { version, values: line, .. }) =
-            answer.rows.iter(Format::F32, table.spec.dim).next()
+            answer.rows.iter(Format::F32, &table.spec).next()
         else {
             return (Version(0), cells);
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Cache, Error, ExactRead, Flush, Lookup, Lost};
+use embank_cache::{Cache, Error, ExactRead, Flush, Lookup, Lost, StepLoss};
 use embank_placement::ClusterMap;
 use embank_rows::{Batch, Format, RowId, ShardId, Version, mix};
 use embank_wire::{
@@ -147,7 +147,7 @@ impl Worker {
             let target = Target { shard, table: self.table.id, handle: self.handle };
             match &ask {
                 RequestBody::Push(push) => {
-                    env.oracle.send(self.number, target, push, self.table.spec.dim);
+                    env.oracle.send(self.number, target, push, &self.table.spec);
                     self.promises.note_push(shard, push);
                 }
                 RequestBody::Read(read) => {
@@ -181,11 +181,8 @@ impl Worker {
         }
         let (table, dim) = (self.table.id, self.table.spec.dim);
         env.count("reads checked", 1);
-        for (id, found) in read.rows.ids().zip(rows.rows.iter(read.rows.format(), dim)) {
-            let version = match found {
-                Found::Unwritten => Version(0),
-                Found::StillGood { version, .. } | Found::Row { version, .. } => version,
-            };
+        for (id, found) in read.rows.ids().zip(rows.rows.iter(read.rows.format(), &self.table.spec)) {
+            let version = found.version();
             env.oracle.check_count(table, id, None, version.0, asked);
             if let Found::Row { values: line, .. } = found
                 && self.counts()
@@ -224,7 +221,13 @@ impl Worker {
                     self.promises.check_lookup(&served, self.began, lost, env);
                 })
             }
-            Step::Update(batch, gradients) => self.cache.poll_update(now, batch, gradients, None),
+            Step::Update(batch, gradients) => {
+                self.cache.poll_reserve(now, batch, gradients, None).map_ok(|reserved| {
+                    // A made-up cost, so that the budgets are steered up and down.
+                    let loss = StepLoss { loss: 1.0, job_cost: (mix(now.0) % 100) as f64 / 1e3 };
+                    self.cache.accept_reserved(now, reserved, gradients, Some(loss));
+                })
+            }
             Step::Flush { flush, .. } => self.cache.poll_flush(flush),
             Step::Read(batch, read) => {
                 let (mut values, mut versions) = outputs(batch);

@@ -56,6 +56,11 @@ fn a_skipped_announcement_is_caught() {
 }
 
 #[test]
+fn a_copy_that_outlives_a_lowered_budget_is_caught() {
+    assert_caught(Bug::CopyOutlivesBudget, &["budget:"]);
+}
+
+#[test]
 fn a_copy_that_is_served_on_old_news_is_caught() {
     assert_caught(Bug::StaleAfterReadDelay, &["read bound:"]);
 }

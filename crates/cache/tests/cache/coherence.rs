@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embank_cache::{Cache, CacheConfig, Error};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_staleness::Staleness;
+use embank_staleness::{Staleness, Tuning};
 use embank_wire::{Refusal, RequestBody};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
@@ -13,6 +13,12 @@ const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8, init
 
 fn uncached() -> CacheConfig {
     CacheConfig { bytes: 0, ..CacheConfig::default() }
+}
+
+/// Prefetches from the start, but reads hot rows late for long.
+fn reading_late() -> Staleness {
+    let tuning = Tuning { rounds_without_prefetch: 0, adagrad_late_read_factor: 0.03, ..Tuning::default() };
+    Staleness { staleness_scale: Some(0.01), tuning, ..Staleness::default() }
 }
 
 /// How many ids the workers have sent since this was last called.
@@ -29,7 +35,7 @@ fn ids_sent(rig: &mut Rig) -> usize {
 fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
     let mut rig = Rig::new(
         ADAGRAD,
-        Staleness::default(),
+        Staleness { staleness_scale: Some(7.0), ..Staleness::default() },
         &[CacheConfig { flush_interval: Duration::MAX, ..CacheConfig::default() }; 2],
     );
     let hot = batch(0..100);
@@ -108,11 +114,7 @@ fn a_prefetched_row_is_judged_when_it_is_used() {
 
 #[test]
 fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
-    let mut rig = Rig::new(
-        ADAGRAD,
-        Staleness { staleness_scale: Some(0.1), ..Staleness::default() },
-        &[CacheConfig::default(); 2],
-    );
+    let mut rig = Rig::new(ADAGRAD, reading_late(), &[CacheConfig::default(); 2]);
     let rows = batch([1; 8].into_iter().chain([2]));
     rig.step(1, &rows);
     rig.workers[0].prefetch(rig.now, &rows).unwrap();
@@ -124,8 +126,7 @@ fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
 #[test]
 fn a_late_read_goes_with_the_next_prefetch_and_is_repeated_only_if_answered_before_the_lookup() {
     for (is_lookup_delayed, late_reads) in [(false, 1), (true, 2)] {
-        let staleness = Staleness { staleness_scale: Some(0.01), ..Staleness::default() };
-        let mut rig = Rig::new(ADAGRAD, staleness, &[CacheConfig::default(); 2]);
+        let mut rig = Rig::new(ADAGRAD, reading_late(), &[CacheConfig::default(); 2]);
         let rows = batch([1; 8]);
         (0..6).for_each(|step| drop(rig.step(step % 2, &rows)));
         rig.workers[0].prefetch(rig.now, &rows).unwrap();
@@ -209,27 +210,29 @@ fn a_lookup_never_shows_an_older_version_than_an_exact_read_did() {
 }
 
 #[test]
-fn a_lone_uncached_worker_sees_the_shards_own_steps_and_no_preview() {
+fn a_lone_uncached_worker_sees_the_shards_own_steps_without_waiting_for_its_pushes() {
     let adam = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: 1e-8 };
     let mut rig = Rig::new(adam, Staleness::default(), &[uncached()]);
     let row = batch([7]);
     (0..3).for_each(|_| drop(rig.step(0, &row)));
     rig.holds_pushes = true;
     rig.update(0, &row);
-    assert!(rig.try_lookup(0, &row).is_none());
+    let served = rig.lookup(0, &row);
+    assert_eq!(served.versions, [Version(3)]);
     rig.holds_pushes = false;
-    assert_eq!(rig.lookup(0, &row).values, rig.truth(RowId(7)).0);
+    rig.flush(0);
+    assert_eq!(served.values, rig.truth(RowId(7)).0);
 }
 
 #[test]
-fn a_preview_on_a_new_row_moves_no_further_than_the_shards_step() {
+fn a_local_step_on_a_new_row_is_the_step_that_the_shard_takes() {
     let mut rig = Rig::new(ADAGRAD, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([7]);
     rig.step(0, &row);
-    let previewed = rig.lookup(0, &row);
-    assert_eq!(previewed.versions, [Version(0)]);
+    let served = rig.lookup(0, &row);
+    assert_eq!(served.versions, [Version(0)]);
     rig.flush(0);
-    assert_eq!(previewed.values, rig.truth(RowId(7)).0);
+    assert_eq!(served.values, rig.truth(RowId(7)).0);
 }
 
 #[test]

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Error, ExactRead, Lookup};
+use embank_cache::{CacheConfig, Error, ExactRead, Lookup, StepLoss};
 use embank_planted::Bug;
-use embank_rows::{Batch, RowId, ShardId, Version};
-use embank_staleness::Staleness;
+use embank_rows::{Batch, RowId, ShardId, Version, mix};
+use embank_staleness::{Staleness, Tuning};
 use embank_wire::{Full, Refusal, RequestBody, Time};
 use rand::prelude::*;
 
@@ -19,15 +19,17 @@ use crate::rig::{DIM, Message, Rig, SGD, SHARDS, Served, batch, tally};
 
 const ROWS: usize = 40;
 const EVENTS: usize = 20_000;
+/// From this seed on, the budgets are steered up and down by made-up costs.
+const STEERED_FROM: u64 = 1 << 32;
 
 #[test]
 fn every_call_keeps_the_promises() {
     let seeds = std::env::var("EMBANK_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     let mut lookups = 0;
-    for seed in 0..seeds {
+    for seed in (0..seeds).chain(STEERED_FROM..STEERED_FROM + seeds) {
         lookups += World::new(seed).run().unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
-    assert!(lookups > 100 * seeds, "only {lookups} lookups finished");
+    assert!(lookups > 200 * seeds, "only {lookups} lookups finished");
 }
 
 #[test]
@@ -38,9 +40,11 @@ fn each_planted_bug_breaks_its_promise() {
         (Bug::InFlightUncounted, "write bound"),
         (Bug::OwnGradientTwice, "own updates"),
         (Bug::VersionFalls, "version"),
+        (Bug::CopyOutlivesBudget, "budget"),
     ] {
-        let mut broken =
-            (0..150).filter_map(|seed| embank_planted::with(bug, || World::new(seed).run().err()));
+        let first = if bug == Bug::CopyOutlivesBudget { STEERED_FROM } else { 0 };
+        let mut broken = (first..first + 150)
+            .filter_map(|seed| embank_planted::with(bug, || World::new(seed).run().err()));
         assert!(broken.any(|broken| broken.starts_with(promise)), "{bug:?} was not caught");
     }
 }
@@ -51,6 +55,8 @@ struct World {
     trainers: Vec<Trainer>,
     /// When each row reached each of its versions.
     versions: Vec<Vec<(Time, Version)>>,
+    /// Each change of each row's version or budget.
+    budgets: Vec<Vec<(Time, (Version, u32))>>,
     /// Whether updates can be refused or forgotten, which blurs what a worker's own column must be.
     loses_updates: bool,
     lookups: u64,
@@ -79,7 +85,15 @@ impl World {
             read_bound: *[0, 3, 9, 30, 1000].choose(&mut rng).unwrap(),
             write_bound: *[1, 2, 5, 64].choose(&mut rng).unwrap(),
             adaptive: rng.random(),
-            staleness_scale: Some(4.0),
+            staleness_scale: (seed < STEERED_FROM).then_some(4.0),
+            tuning: Tuning {
+                constant_lr_scale: 4.0,
+                steering_min_memory: 4,
+                steering_memory_share: 0.0,
+                steering_fall: 9.0,
+                steering_rise: 9.0,
+                ..Tuning::default()
+            },
             ..Staleness::default()
         };
         let config = [(); DIM].map(|()| CacheConfig {
@@ -102,6 +116,7 @@ impl World {
             rig: Rig::new(SGD, staleness, &config),
             trainers: config.iter().map(trainer).collect(),
             versions: vec![vec![(Time(0), Version(0))]; ROWS],
+            budgets: vec![vec![(Time(0), (Version(0), 0))]; ROWS],
             loses_updates: rng.random_bool(0.25),
             lookups: 0,
             rng,
@@ -166,6 +181,12 @@ impl World {
         for id in pushed {
             self.versions[id.0 as usize].push((self.rig.now, self.rig.truth(id).1));
         }
+        for (id, budgets) in (0..).map(RowId).zip(&mut self.budgets) {
+            let now = self.rig.budget_of(id);
+            if budgets.last().unwrap().1 != now {
+                budgets.push((self.rig.now, now));
+            }
+        }
     }
 
     /// Starts a call, goes on with one, or gives up on it.
@@ -208,9 +229,18 @@ impl World {
                     }
                 }
             }
-            Call::Update(batch) => match cache.poll_update(now, &batch, &tally(worker, &batch), None) {
+            Call::Update(batch) => match cache.poll_reserve(now, &batch, &tally(worker, &batch), None) {
                 Poll::Pending => (!gives_up).then_some(Call::Update(batch)),
-                Poll::Ready(Ok(())) => return self.check_update(worker, &batch),
+                Poll::Ready(Ok(reserved)) => {
+                    let job_cost = (mix(now.0) % 100) as f64 / 1e3;
+                    cache.accept_reserved(
+                        now,
+                        reserved,
+                        &tally(worker, &batch),
+                        Some(StepLoss { loss: 1.0, job_cost }),
+                    );
+                    return self.check_update(worker, &batch);
+                }
                 Poll::Ready(Err(Error::UpdatesLost(lost))) => {
                     self.trainers[worker].reported += lost.refused + lost.unknown;
                     None
@@ -264,6 +294,14 @@ impl World {
             let others = values.iter().sum::<f32>() as u64 - own;
             if !(others..=others + own).contains(&version.0) {
                 return Err(format!("version {version} of row {id} does not fit its values {values:?}"));
+            }
+            let budgets = &self.budgets[id.0 as usize];
+            let since_horizon = &budgets[budgets.partition_point(|&(at, _)| at <= horizon) - 1..];
+            if !since_horizon.iter().any(|(_, (truth, budget))| truth.0 <= others + own + u64::from(*budget))
+            {
+                return Err(format!(
+                    "budget: worker {worker} got {values:?} of row {id}, which was at {since_horizon:?}"
+                ));
             }
         }
         self.lookups += 1;

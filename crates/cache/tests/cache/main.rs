@@ -2,6 +2,7 @@
 
 mod coherence;
 mod hostile;
+mod local_steps;
 mod memory;
 mod rig;
 mod writing;

@@ -5,13 +5,15 @@ use std::ops::Range;
 use embank_cache::CacheConfig;
 use embank_rows::ShardId;
 
-use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
+use crate::rig::{Rig, SGD, SHARDS, batch, fixed};
 
 const BATCH: u64 = 200;
 
 fn rig() -> (Rig, u64) {
     let config = CacheConfig { bytes: 1 << 20, ..CacheConfig::default() };
-    (Rig::new(SGD, fixed(1_000_000, 64), &[config]), config.rows(DIM) as u64)
+    let rig = Rig::new(SGD, fixed(1_000_000, 64), &[config]);
+    let rows = config.rows(&rig.table.spec) as u64;
+    (rig, rows)
 }
 
 /// Trains on each of these rows once, and returns the share of them that had to be pulled.

@@ -239,10 +239,15 @@ impl Rig {
         writers.into_iter().for_each(|writer| drop(self.commit(shard, LogEntry::Close { writer })));
     }
 
+    /// A row's version, and how many of other workers' updates a copy of it may lack now.
+    pub fn budget_of(&self, id: RowId) -> (Version, u32) {
+        self.shards[id.shard(SHARDS).0 as usize].budget_of(self.table.id, id).unwrap()
+    }
+
     /// A row as its shard has it.
     pub fn truth(&self, id: RowId) -> ([f32; DIM], Version) {
         let mut rows = WantedRowsBuilder::new(1);
-        rows.add(id, None);
+        rows.add_id(id);
         let read = Read {
             id: RequestId(0),
             revision: self.table.revision,
@@ -254,7 +259,9 @@ impl Rig {
         };
         let found = self.shards[id.shard(SHARDS).0 as usize].read(self.table.id, &read).unwrap().rows;
         let mut values = [0.0; DIM];
-        let Some(Found::Row { version, values: encoded, .. }) = found.iter(Format::F32, DIM).next() else {
+        let Some(Found::Row { version, values: encoded, .. }) =
+            found.iter(Format::F32, &self.table.spec).next()
+        else {
             return (values, Version(0));
         };
         Format::F32.decode(encoded, &mut values);

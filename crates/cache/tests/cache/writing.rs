@@ -190,7 +190,7 @@ fn updates_with_no_lookup_between_them_are_steps_of_their_own_however_late_they_
 }
 
 #[test]
-fn a_large_change_of_rate_sends_the_buffers_at_the_old_one() {
+fn a_buffered_step_keeps_its_rate_through_a_large_change() {
     let adagrad = Optimizer::Adagrad { lr: 0.5, eps: 1e-10, initial_accumulator: 0.0 };
     let mut rig = Rig::new(adagrad, fixed(1000, 64), &[CacheConfig::default()]);
     let row = batch([1]);

@@ -138,14 +138,14 @@ impl Table {
         ids: std::ops::Range<u64>,
     ) -> Request {
         let dim = self.info.spec.dim;
-        let (mut rows, gradient) = (PushedRowsBuilder::new(format, dim, 0), vec![1.0; dim]);
+        let (mut rows, gradient) = (PushedRowsBuilder::new(format, dim, 1.0, 0), vec![1.0; dim]);
         for id in ids.map(RowId) {
             rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &gradient, 0);
         }
         self.request(RequestBody::Push(Push {
             writer,
             sequence: Sequence(sequence),
-            lr: 0.1,
+            report: Default::default(),
             rows: rows.finish(),
         }))
     }
@@ -153,7 +153,7 @@ impl Table {
     /// A read of row 0, `times` over, that waits for a writer's push number `after`.
     pub fn read(&self, times: usize, writer: WriterId, after: u64) -> Request {
         let mut rows = WantedRowsBuilder::new(times);
-        (0..times).for_each(|_| rows.add(RowId(0), None));
+        (0..times).for_each(|_| rows.add_id(RowId(0)));
         self.request(RequestBody::Read(Read {
             id: RequestId(0),
             revision: self.info.revision,

@@ -74,13 +74,18 @@ impl Logged {
 
 /// A push at rate 1 of one update to each `(id, version read, gradient)`.
 fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, u64, f32)]) -> LogEntry {
-    let mut builder = PushedRowsBuilder::new(Format::F32, 2, rows.len());
+    let mut builder = PushedRowsBuilder::new(Format::F32, 2, 1.0, rows.len());
     for &(id, read_at, gradient) in rows {
         let row = PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(read_at) };
         builder.add(row, &[gradient, 1.0], 0);
     }
     LogEntry::Push {
         table,
-        push: Push { writer, sequence: Sequence(sequence), lr: 1.0, rows: builder.finish() },
+        push: Push {
+            writer,
+            sequence: Sequence(sequence),
+            report: Default::default(),
+            rows: builder.finish(),
+        },
     }
 }

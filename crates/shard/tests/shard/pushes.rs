@@ -11,7 +11,7 @@ use crate::{ADAGRAD, Logged, SGD, TABLE, config, push};
 
 fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
     let mut rows = WantedRowsBuilder::default();
-    ids.iter().for_each(|&id| rows.add(RowId(id), None));
+    ids.iter().for_each(|&id| rows.add_id(RowId(id)));
     let rows = rows.finish(Format::F32);
     Read { id: RequestId(1), revision: 1, writer: None, after: Sequence(0), cursor, confirm: false, rows }
 }
@@ -19,7 +19,7 @@ fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
 /// A row's version and first value.
 fn row(logged: &Logged, id: u64) -> (u64, f32) {
     let rows = logged.shard.read(TABLE, &read(&[id], None)).unwrap().rows;
-    match rows.iter(Format::F32, 2).next().unwrap() {
+    match rows.iter(Format::F32, &logged.shard.catalog().tables[0].spec).next().unwrap() {
         Found::Row { version, values, .. } => (version.0, f32::from_le_bytes(*values.first_chunk().unwrap())),
         _ => (0, 0.0),
     }

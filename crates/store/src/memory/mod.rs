@@ -10,6 +10,7 @@ mod slab;
 mod windows;
 
 use embank_rows::{RowId, Version, mix, prefetch};
+use embank_staleness::RowUsage;
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -36,8 +37,8 @@ pub struct RowHeader {
     pub id: RowId,
     /// How many updates it has had.
     pub version: Version,
-    /// How many occurrences of the id those came from.
-    pub samples: u64,
+    /// How it is used, from which its staleness budget follows.
+    pub usage: RowUsage,
     /// The log entry that last changed it.
     pub changed_at: LogIndex,
     /// Where its window may be.

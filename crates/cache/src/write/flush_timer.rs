@@ -5,19 +5,19 @@ use std::time::Duration;
 use embank_planted::planted;
 use embank_wire::Time;
 
-/// A hand that passes every slot within `flush_interval`, and sends what is buffered there.
+/// A sweep that passes every slot within `flush_interval`, and sends what is buffered there.
 ///
 /// It moves evenly from the start, so workers that begin together cause no wave when `flush_interval`
 /// first runs out, and no row needs a timer of its own.
 pub(crate) struct FlushTimer {
     tick_nanos: u64,
-    /// The first tick that the hand has not passed.
+    /// The first tick that the sweep has not passed.
     next: u64,
 }
 
 impl FlushTimer {
     pub const TICKS_A_TURN: u64 = 2048;
-    /// Updates move the hand. A timer does so only when there has been none for this many ticks.
+    /// Updates move the sweep. A timer does so only when there has been none for this many ticks.
     const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
 
     pub fn new(flush_interval: Duration) -> Self {
@@ -30,7 +30,7 @@ impl FlushTimer {
         Time((self.next + Self::TICKS_IDLE).saturating_mul(self.tick_nanos))
     }
 
-    /// Moves the hand, and returns the parts of the slots that it passed.
+    /// Moves the sweep, and returns the parts of the slots that it passed.
     pub fn advance(&mut self, now: Time) -> impl Iterator<Item = usize> + use<> {
         let end = now.0 / self.tick_nanos + 1;
         planted!(Bug::FlushesInLockstep, let end = (end - 1) / Self::TICKS_A_TURN * Self::TICKS_A_TURN + 1);

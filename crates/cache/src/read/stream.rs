@@ -6,23 +6,14 @@
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_rows::{Version, number};
 use embank_wire::{LogIndex, Read, RequestId, Rows, Sequence, Time, WantedRows};
 
 use crate::backoff::Backoff;
-use crate::entry::{CacheEntry, CopyState, Entries, Slot};
+use crate::directory::{Directory, Slot};
+use crate::entry::{CacheEntry, CopyState, Flags};
 use crate::stats::Stats;
-use crate::writer::{Incarnation, PushStream};
-
-number! {
-    /// The call on whose behalf a read is made.
-    CallId(u64)
-}
-
-number! {
-    /// A read's place among those for its shard. It stays the same through retries.
-    Ticket(u64)
-}
+use crate::steps::{CallId, Ticket};
+use crate::write::{Incarnation, PushStream};
 
 /// A read, until it is answered.
 pub(crate) struct PendingRead {
@@ -36,17 +27,12 @@ pub(crate) enum Purpose {
     Copies { slots: Vec<Slot>, after_own_pushes: bool },
     /// To fill these places of an exact read.
     Exact { positions: Vec<u32> },
-}
-
-/// The rows of an exact read that have come so far.
-pub(crate) struct Gathered {
-    pub values: Vec<f32>,
-    pub versions: Vec<Version>,
-    pub missing: usize,
+    /// For the meter's probes of one step, which began before the row numbered `next_row` was pushed.
+    Probes { step: u64, next_row: u32 },
 }
 
 /// How every read of a table is made.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct ReadOptions {
     pub revision: u64,
     pub follows_feed: bool,
@@ -55,6 +41,7 @@ pub(crate) struct ReadOptions {
 
 #[derive(Default)]
 pub(crate) struct ReadStream {
+    options: ReadOptions,
     /// In order of ticket.
     pending: VecDeque<Pending>,
     last_ticket: Ticket,
@@ -93,6 +80,14 @@ struct Heard {
 }
 
 impl ReadStream {
+    pub fn new(options: ReadOptions) -> Self {
+        Self { options, ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     pub fn ask(&mut self, read: PendingRead) {
         self.last_ticket = self.last_ticket.next();
         self.pending.push_back(Pending { ticket: self.last_ticket, read, attempt: None, was_sent: false });
@@ -113,27 +108,21 @@ impl ReadStream {
         self.pending.remove(i).map(|pending| pending.read)
     }
 
-    /// Whether the feed would have announced it, had this copy passed a mark.
+    /// Whether the feed would have announced it, had this copy outlived its budget.
     #[inline]
-    pub fn covers(&self, entry: &CacheEntry) -> bool {
-        entry.copy == CopyState::Valid && entry.checked_at >= self.unbroken_since
+    pub fn is_watching(&self, entry: &CacheEntry) -> bool {
+        entry.copy == CopyState::Valid && entry.is(Flags::WATCHED) && entry.checked_at >= self.unbroken_since
     }
 
-    /// Whether the copy is within the read bound of all that was acknowledged by `horizon`.
+    /// Whether the copy was within its budget and the read bound at some time since `horizon`.
     #[inline]
     pub fn is_fresh(&self, entry: &CacheEntry, horizon: Time) -> bool {
-        (self.covers(entry) && self.current_as_of >= horizon)
-            || (entry.copy != CopyState::Missing && entry.checked_at >= horizon)
+        (self.is_watching(entry) && self.current_as_of >= horizon)
+            || (entry.has_copy() && entry.checked_at >= horizon)
     }
 
     /// The next read to send.
-    pub fn poll(
-        &mut self,
-        now: Time,
-        read_options: ReadOptions,
-        writer: &PushStream,
-        stats: &mut Stats,
-    ) -> Option<Read> {
+    pub fn poll(&mut self, now: Time, writer: &PushStream, stats: &mut Stats) -> Option<Read> {
         if self.backoff.gives_up(now) {
             self.pending.iter_mut().for_each(|pending| pending.attempt = None);
         }
@@ -155,11 +144,11 @@ impl ReadStream {
         self.backoff.sent(now);
         Some(Read {
             id,
-            revision: read_options.revision,
+            revision: self.options.revision,
             writer: writer.id(),
             after,
-            cursor: self.cursor.filter(|_| read_options.follows_feed),
-            confirm: read_options.confirms || matches!(pending.read.purpose, Purpose::Exact { .. }),
+            cursor: self.cursor.filter(|_| self.options.follows_feed),
+            confirm: self.options.confirms || matches!(pending.read.purpose, Purpose::Exact { .. }),
             rows: pending.read.rows.clone(),
         })
     }
@@ -171,16 +160,16 @@ impl ReadStream {
         now: Time,
         rows: &Rows,
         writer: &PushStream,
-        entries: &mut Entries,
+        directory: &mut Directory,
         stats: &mut Stats,
     ) -> Option<(PendingRead, Time)> {
-        let i = self.place_of(rows.id)?;
+        let i = self.position_of(rows.id)?;
         let attempt = self.pending[i].attempt.take()?;
         self.backoff.answered(now, self.pending.iter().any(|pending| pending.attempt.is_some()));
-        if Some(rows.position) < self.cursor || !writer.can_preview_on(attempt.writer, rows.applied) {
+        if Some(rows.position) < self.cursor || !writer.can_replay_on(attempt.writer, rows.applied) {
             return None;
         }
-        self.follow_feed(rows, attempt, entries, stats);
+        self.follow_feed(rows, attempt, directory, stats);
         self.cursor = Some(rows.position);
         // The answer is from no earlier in the log than any before it, so it inherits their times.
         self.current_as_of = self.current_as_of.max(self.unbroken_since).max(attempt.sent_at);
@@ -189,7 +178,7 @@ impl ReadStream {
 
     /// Asks again after a pause. Returns the writer that the refused read named.
     pub fn handle_refusal(&mut self, now: Time, id: RequestId) -> Option<Incarnation> {
-        let i = self.place_of(id)?;
+        let i = self.position_of(id)?;
         self.backoff.refused(now);
         self.pending[i].attempt.take().map(|attempt| attempt.writer)
     }
@@ -203,11 +192,11 @@ impl ReadStream {
         self.backoff.deadline().filter(|_| !self.pending.is_empty())
     }
 
-    fn place_of(&self, id: RequestId) -> Option<usize> {
+    fn position_of(&self, id: RequestId) -> Option<usize> {
         self.pending.iter().position(|pending| pending.attempt.is_some_and(|attempt| attempt.id == id))
     }
 
-    fn follow_feed(&mut self, rows: &Rows, attempt: Attempt, entries: &mut Entries, stats: &mut Stats) {
+    fn follow_feed(&mut self, rows: &Rows, attempt: Attempt, directory: &mut Directory, stats: &mut Stats) {
         if Some(rows.position) == self.cursor {
             return;
         }
@@ -229,8 +218,8 @@ impl ReadStream {
             self.heard = Heard { lapses: self.heard.lapses + 1, ids: 0 };
         }
         planted!(Bug::SkippedAnnouncement, return);
-        entries.visit(news, |entry| {
-            if self.covers(entry) {
+        directory.visit(news, |entry| {
+            if self.is_watching(entry) {
                 // Until this answer the copy was good, so steps that have already asked may use it
                 // for as long as that news is fresh. Otherwise each would need a second round trip.
                 entry.checked_at = self.current_as_of;

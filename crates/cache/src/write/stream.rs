@@ -2,17 +2,20 @@
 //!
 //! A push keeps its writer and sequence number through every retry, so the shard applies it once.
 //! It takes new ones only when the shard has said for good that the old ones will never be applied.
-//! Until it is acknowledged it is also where previews find the gradients that a fresh copy lacks.
+//! Until it is acknowledged it is also where the cache finds its own updates that a fresh copy lacks.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use embank_rows::TableSpec;
 use embank_wire::{
-    Error, Push, PushedRows, Refusal, RequestBody, RequestId, Sequence, Subject, Time, WriterId,
+    CacheReport, Error, Push, PushedRows, Refusal, RequestBody, RequestId, Sequence, Subject, Time, UpdateAt,
+    WriterId,
 };
+use smallvec::SmallVec;
 
 use crate::backoff::{Backoff, CongestionWindow};
-use crate::entry::{CacheEntry, Slot};
+use crate::directory::Slot;
 use crate::stats::Stats;
 
 /// A writer idle for this long may have been forgotten, which would leave the outcome of its next
@@ -24,8 +27,10 @@ const LONGEST_IDLE: Duration = Duration::from_secs(20);
 pub(crate) struct RowRef {
     pub slot: Slot,
     pub updates: u32,
-    /// The number of the same row's row before this one.
-    pub previous: u32,
+    pub steps: u16,
+    /// How many rows earlier the same row's previous update in flight was pushed, or 0 if it had none.
+    pub rows_back: u32,
+    pub at: UpdateAt,
 }
 
 /// What became of a push.
@@ -83,7 +88,8 @@ enum WriterState {
 }
 
 struct Unacknowledged {
-    lr: f32,
+    /// Made when the push is first sent, so that a retry is the same push.
+    report: Option<CacheReport>,
     rows: PushedRows,
     first_row: u32,
     row_refs: Vec<RowRef>,
@@ -103,7 +109,7 @@ impl PushStream {
 
     /// Whether rows that were read under `then` and hold the pushes up to `applied` lack exactly the
     /// pushes after it, all of which are still here.
-    pub fn can_preview_on(&self, then: Incarnation, applied: Sequence) -> bool {
+    pub fn can_replay_on(&self, then: Incarnation, applied: Sequence) -> bool {
         let knows_what_it_holds = then.is_open || self.ever_sent == 0;
         then.ended == self.ended && knows_what_it_holds && applied >= self.acknowledged
     }
@@ -136,27 +142,38 @@ impl PushStream {
         self.next_row
     }
 
-    pub fn push(&mut self, now: Time, lr: f32, rows: PushedRows, row_refs: Vec<RowRef>) {
+    pub fn push(&mut self, now: Time, rows: PushedRows, row_refs: Vec<RowRef>) {
         if now - self.last_answer > LONGEST_IDLE {
             self.retire();
         }
         let first_row = self.next_row;
         self.next_row = first_row.wrapping_add(row_refs.len() as u32);
         self.rows += row_refs.len();
-        self.pushes.push_back(Unacknowledged { lr, rows, first_row, row_refs });
+        self.pushes.push_back(Unacknowledged { report: None, rows, first_row, row_refs });
     }
 
-    /// The encoded gradient and the rate of each of the row's unacknowledged pushes, newest first.
-    pub fn in_flight(&self, entry: &CacheEntry, dim: usize) -> impl Iterator<Item = (&[u8], f32)> + use<'_> {
-        let (mut number, mut updates) = (entry.last_pushed, entry.in_flight);
-        let mut pushes = self.pushes.iter().rev();
-        std::iter::from_fn(move || {
-            let place_in = |push: &Unacknowledged| number.wrapping_sub(push.first_row) as usize;
-            let push = (updates > 0).then(|| pushes.find(|push| place_in(push) < push.row_refs.len()))??;
-            let i = place_in(push);
-            (number, updates) = (push.row_refs[i].previous, updates - push.row_refs[i].updates);
-            Some((push.rows.gradient(i, dim), push.lr))
-        })
+    /// Applies a row's unacknowledged updates to `row` as its shard will, up to the one numbered `newest`.
+    pub fn replay(&self, newest: u32, spec: &TableSpec, row: &mut [f32], scratch: &mut [f32]) {
+        let mut updates = SmallVec::<[_; 8]>::new();
+        let mut number = newest;
+        'pushes: for push in self.pushes.iter().rev() {
+            while let Some(pushed) = push.row_refs.get(number.wrapping_sub(push.first_row) as usize) {
+                updates.push((&push.rows, pushed.at));
+                if pushed.rows_back == 0 {
+                    break 'pushes;
+                }
+                number = number.wrapping_sub(pushed.rows_back);
+            }
+        }
+        for (rows, at) in updates.into_iter().rev() {
+            spec.optimizer.apply(row, rows.decode(at, spec.dim, scratch));
+        }
+    }
+
+    /// Whether a row numbered `number` or later has had its outcome.
+    pub fn has_settled_from(&self, number: u32) -> bool {
+        let first_unsettled = self.pushes.front().map_or(self.next_row, |push| push.first_row);
+        first_unsettled.wrapping_sub(number).cast_signed() > 0
     }
 
     /// The rows of a push whose outcome has become known.
@@ -165,7 +182,12 @@ impl PushStream {
     }
 
     /// The next request to send.
-    pub fn poll(&mut self, now: Time, stats: &mut Stats) -> Option<RequestBody> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        new_report: impl FnOnce() -> CacheReport,
+        stats: &mut Stats,
+    ) -> Option<RequestBody> {
         if let Some(id) = self.pending_close.take() {
             return Some(RequestBody::Close(id));
         }
@@ -182,12 +204,17 @@ impl PushStream {
                 RequestBody::Open(RequestId(self.ended))
             }
             WriterState::Open(id) if self.window.can_accept(self.sent) => {
-                let Unacknowledged { lr, rows, .. } = self.pushes.get(self.sent)?;
+                let Unacknowledged { report, rows, .. } = self.pushes.get_mut(self.sent)?;
                 stats.retries += u64::from(self.sent < self.ever_sent);
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 let sequence = Sequence(self.acknowledged.0 + self.sent as u64);
-                RequestBody::Push(Push { writer: *id, sequence, lr: *lr, rows: rows.clone() })
+                RequestBody::Push(Push {
+                    writer: *id,
+                    sequence,
+                    report: *report.get_or_insert_with(new_report),
+                    rows: rows.clone(),
+                })
             }
             WriterState::Closing { id, is_sent: is_sent @ false, .. } => {
                 *is_sent = true;

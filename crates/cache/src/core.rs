@@ -1,0 +1,47 @@
+//! What the read path and the write path have in common: the table, its rules and the rows in use.
+
+use std::collections::BTreeSet;
+
+use embank_rows::{RowId, ShardId, TableSpec};
+use embank_staleness::CachePolicy;
+
+use crate::config::CacheConfig;
+use crate::directory::{Directory, Slot};
+use crate::entry::CacheEntry;
+use crate::stats::Stats;
+use crate::values::Values;
+
+pub(crate) struct Core {
+    pub spec: TableSpec,
+    pub config: CacheConfig,
+    pub policy: CachePolicy,
+    pub seed: u64,
+    pub shards: u32,
+    /// How many slots fit in the cache's bytes.
+    pub capacity: usize,
+    pub directory: Directory,
+    pub values: Values,
+    /// The shards that may have something to send.
+    pub ready_shards: BTreeSet<ShardId>,
+    pub stats: Stats,
+}
+
+impl Core {
+    #[inline]
+    pub fn shard_of(&self, id: RowId) -> ShardId {
+        id.shard(self.shards)
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards).map(ShardId)
+    }
+
+    /// Pins each row, giving it a slot if it has none.
+    pub fn pin_all(&mut self, ids: &[RowId]) -> Vec<Slot> {
+        let mut new = CacheEntry::default();
+        new.set_terms(self.policy.unwritten_terms());
+        let slots = self.directory.pin_all(ids, new);
+        self.values.grow(self.directory.slots());
+        slots
+    }
+}

@@ -1,0 +1,201 @@
+//! Which rows a cache has in use, and the entry of each.
+//!
+//! A row has a *slot*, which names its [`CacheEntry`] here and its floats in [`crate::values`]. The slot lasts
+//! while the row is cached, pinned or has an unacknowledged update. Freed slots are reused last in, first out,
+//! so rows that only pass through stay within the processor's caches.
+
+use embank_rows::{RowId, mix, prefetch};
+
+use crate::entry::CacheEntry;
+pub(crate) use crate::index::Slot;
+use crate::index::{self, Index, Tag};
+use crate::pages::Pages;
+
+/// How many rows ahead a loop over slots prefetches.
+pub(crate) const AHEAD: usize = 8;
+/// How many ids are probed together: enough to overlap their misses, few enough to stay in L1.
+const GROUP: usize = 64;
+/// Room for so many slots beyond the capacity, so that a large batch does not move the whole cache.
+pub(crate) const SPARE_SLOTS: usize = 1 << 17;
+
+/// All slots, and the index from ids to them.
+pub(crate) struct Directory {
+    entries: Pages<CacheEntry>,
+    index: Index,
+    free: Vec<Slot>,
+    /// Slots that are free but still in the index, which they leave together.
+    idle: Vec<(Tag, Slot)>,
+    /// A bit for each slot with buffered updates.
+    dirty: Vec<u64>,
+    dirty_rows: usize,
+    seed: u64,
+}
+
+impl Directory {
+    /// The most memory that one slot costs, here and in the queues that name it.
+    pub const BYTES_PER_ROW: usize = size_of::<CacheEntry>() + index::BYTES_PER_ROW + 3 * size_of::<Slot>();
+
+    /// No slots yet. There will be about `capacity`.
+    pub fn new(capacity: usize, seed: u64) -> Self {
+        Self {
+            entries: Pages::new(capacity + SPARE_SLOTS),
+            index: Index::new(),
+            free: Vec::new(),
+            idle: Vec::new(),
+            dirty: Vec::new(),
+            dirty_rows: 0,
+            seed,
+        }
+    }
+
+    /// How many slots there are, free ones included.
+    pub fn slots(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.entries) + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
+    }
+
+    /// Pins each row, giving it an entry like `new` if it has none.
+    pub fn pin_all(&mut self, ids: &[RowId], mut new: CacheEntry) -> Vec<Slot> {
+        self.reclaim_idle();
+        let mut slots = Vec::with_capacity(ids.len());
+        for group in ids.chunks(GROUP) {
+            self.warm(group);
+            self.free.iter().rev().take(GROUP).for_each(|slot| self.prefetch_entry(Some(slot)));
+            slots.extend(group.iter().map(|&id| {
+                let Some(slot) = self.find(id) else {
+                    (new.id, new.pins) = (id, 1);
+                    return self.insert(new);
+                };
+                self[slot].pins += 1;
+                slot
+            }));
+        }
+        slots
+    }
+
+    /// Calls `visit` with the entry of each of these rows that has one.
+    pub fn visit(&mut self, mut ids: impl Iterator<Item = RowId>, mut visit: impl FnMut(&mut CacheEntry)) {
+        let mut group = [RowId(0); GROUP];
+        loop {
+            let filled = group.iter_mut().zip(&mut ids).map(|(cell, id)| *cell = id).count();
+            if filled == 0 {
+                return;
+            }
+            self.warm(&group[..filled]);
+            for &id in &group[..filled] {
+                if let Some(slot) = self.find(id) {
+                    visit(&mut self[slot]);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    pub fn find(&self, id: RowId) -> Option<Slot> {
+        self.index.find(self.tag(id), |slot| self[slot].id == id)
+    }
+
+    #[inline]
+    pub fn unpin(&mut self, slot: Slot) {
+        self[slot].pins -= 1;
+        self.free_if_idle(slot);
+    }
+
+    pub fn unpin_all(&mut self, slots: &[Slot]) {
+        for (i, &slot) in slots.iter().enumerate() {
+            self.prefetch_entry(slots.get(i + AHEAD));
+            self.unpin(slot);
+        }
+    }
+
+    /// To be called whenever one of the reasons for keeping a slot ends.
+    #[inline]
+    pub fn free_if_idle(&mut self, slot: Slot) {
+        let entry = &self[slot];
+        if entry.pins == 0 && !entry.has_pending() && !entry.is_cached() {
+            self.idle.push((self.tag(entry.id), slot));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_entry(&self, slot: Option<&Slot>) {
+        if let Some(&slot) = slot {
+            prefetch(std::slice::from_ref(&self[slot]));
+        }
+    }
+
+    /// Records that the row has come to have buffered updates, or no longer has one.
+    #[inline]
+    pub fn set_dirty(&mut self, slot: Slot, dirty: bool) {
+        let (word, bit) = (&mut self.dirty[slot as usize / 64], 1 << (slot % 64));
+        debug_assert_eq!(*word & bit == 0, dirty);
+        *word ^= bit;
+        self.dirty_rows = if dirty { self.dirty_rows + 1 } else { self.dirty_rows - 1 };
+    }
+
+    pub fn dirty_rows(&self) -> usize {
+        self.dirty_rows
+    }
+
+    /// The dirty slots among every `step`th from `first`.
+    pub fn dirty_slots(&self, first: usize, step: usize) -> Vec<Slot> {
+        let slots = if self.dirty_rows > 0 { self.slots() } else { 0 };
+        let is_dirty = |slot: &usize| self.dirty[slot / 64] >> (slot % 64) & 1 == 1;
+        (first..slots).step_by(step).filter(is_dirty).map(|slot| slot as Slot).collect()
+    }
+
+    fn reclaim_idle(&mut self) {
+        for (i, &(tag, slot)) in self.idle.iter().enumerate() {
+            if let Some(&(later, _)) = self.idle.get(i + 2 * AHEAD) {
+                self.index.prefetch(later);
+            }
+            self.index.remove(tag, slot);
+            self.free.push(slot);
+        }
+        self.idle.clear();
+    }
+
+    /// Starts loading what finding these rows will touch.
+    fn warm(&self, ids: &[RowId]) {
+        ids.iter().for_each(|&id| self.index.prefetch(self.tag(id)));
+        ids.iter().for_each(|&id| self.prefetch_entry(self.index.find(self.tag(id), |_| true).as_ref()));
+    }
+
+    #[inline]
+    fn insert(&mut self, entry: CacheEntry) -> Slot {
+        let slot = self.free.pop().unwrap_or_else(|| self.grow());
+        self[slot] = entry;
+        self.index.insert(self.tag(entry.id), slot);
+        slot
+    }
+
+    fn grow(&mut self) -> Slot {
+        self.entries.grow(self.slots() + 1, CacheEntry::default());
+        self.dirty.resize(self.slots().div_ceil(64), 0);
+        Slot::try_from(self.slots() - 1).expect("a worker uses fewer than 2^32 rows at once")
+    }
+
+    #[inline]
+    fn tag(&self, id: RowId) -> Tag {
+        Tag(mix(id.0 ^ self.seed) as u32)
+    }
+}
+
+impl std::ops::Index<Slot> for Directory {
+    type Output = CacheEntry;
+
+    #[inline]
+    fn index(&self, slot: Slot) -> &CacheEntry {
+        &self.entries[slot as usize]
+    }
+}
+
+impl std::ops::IndexMut<Slot> for Directory {
+    #[inline]
+    fn index_mut(&mut self, slot: Slot) -> &mut CacheEntry {
+        &mut self.entries[slot as usize]
+    }
+}

@@ -1,0 +1,105 @@
+//! From a shard's answer to copies that can be served.
+//!
+//! A copy is the shard's row, with each of the cache's own updates that it lacks applied as the shard will
+//! apply it. The answer says which pushes it holds. The rest are still in flight, or in the row's buffer.
+
+use embank_planted::planted;
+use embank_rows::{Format, RowId, ShardId, TableSpec};
+use embank_wire::{Found, Time};
+
+use crate::core::Core;
+use crate::directory::{AHEAD, Slot};
+use crate::entry::{CopyState, Flags};
+use crate::write::PushStream;
+
+/// Takes what a shard `found` for these slots, as of the time `as_of`. Returns how many were answered for.
+pub(crate) fn refresh<'a>(
+    core: &mut Core,
+    pushes: &PushStream,
+    shard: ShardId,
+    slots: &[Slot],
+    found: impl Iterator<Item = Found<'a>>,
+    as_of: Time,
+) -> usize {
+    let mut scratch = vec![0.0; core.spec.row_floats()];
+    let pulled_before = core.stats.rows_pulled;
+    let mut taken = 0;
+    for (&slot, found) in slots.iter().zip(found) {
+        core.directory.prefetch_entry(slots.get(taken + AHEAD));
+        core.values.prefetch_copy(slots.get(taken + AHEAD));
+        let is_good = refresh_one(core, pushes, slot, found, &mut scratch);
+        let entry = &mut core.directory[slot];
+        entry.flags -= Flags::REQUESTED | Flags::STATE_REQUESTED;
+        (entry.copy, entry.checked_at) = (if is_good { CopyState::Valid } else { CopyState::Missing }, as_of);
+        core.directory.unpin(slot);
+        taken += 1;
+    }
+    core.stats.rows_moved[shard.0 as usize] += core.stats.rows_pulled - pulled_before;
+    taken
+}
+
+/// Writes a row that came back new, and says whether its optimizer state came too.
+#[inline]
+pub(crate) fn decode_row(
+    spec: &TableSpec,
+    format: Format,
+    id: RowId,
+    found: Found,
+    row: &mut [f32],
+) -> Option<bool> {
+    match found {
+        Found::Unwritten => {
+            spec.create(id, row);
+            Some(true)
+        }
+        Found::Row { values, state, .. } => {
+            format.decode(values, &mut row[..spec.dim]);
+            Some(state.map(|state| format.decode_state(state, &mut row[spec.dim..])).is_some())
+        }
+        Found::StillGood { .. } => None,
+    }
+}
+
+/// Returns whether the slot now has a copy that can be served.
+#[inline]
+fn refresh_one(core: &mut Core, pushes: &PushStream, slot: Slot, found: Found, scratch: &mut [f32]) -> bool {
+    let Core { spec, stats, .. } = core;
+    let (entry, (copy, buffer)) = (&mut core.directory[slot], core.values.both_mut(slot));
+    let lag = entry.lag_behind(found.version());
+    if entry.has_copy() {
+        stats.staleness.record(lag);
+    }
+    entry.set_terms(match found {
+        Found::Unwritten => core.policy.unwritten_terms(),
+        Found::StillGood { terms, .. } | Found::Row { terms, .. } => terms,
+    });
+    let Some(has_state) = decode_row(spec, core.config.wire, entry.id, found, copy) else {
+        stats.rows_checked += 1;
+        if lag == 0 {
+            entry.rebase(found.version());
+        }
+        // The copy may have been dropped while the shard checked it.
+        return entry.has_copy();
+    };
+    stats.rows_pulled += 1;
+    stats.rows_unwritten += u64::from(found == Found::Unwritten);
+    entry.rebase(found.version());
+    entry.flags.set(Flags::HAS_STATE, has_state);
+    entry.flags |= Flags::NEW;
+    if !entry.has_pending() {
+        return true;
+    }
+    if has_state {
+        let mut apply_pending = || {
+            if entry.in_flight > 0 {
+                pushes.replay(entry.last_pushed, spec, copy, scratch);
+            }
+            if entry.buffered > 0 {
+                spec.optimizer.apply(copy, entry.held.update(buffer, spec.dim));
+            }
+        };
+        apply_pending();
+        planted!(Bug::OwnGradientTwice, apply_pending());
+    }
+    has_state
+}

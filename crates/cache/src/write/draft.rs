@@ -1,0 +1,106 @@
+//! A push that is being put together. Adding a row moves its updates from the buffer into flight.
+
+use embank_rows::{RowUpdate, ShardId, mix};
+use embank_wire::{PushedRow, PushedRowsBuilder, Time};
+
+use super::stream::{PushStream, RowRef};
+use crate::core::Core;
+use crate::directory::Slot;
+use crate::entry::CacheEntry;
+use crate::stats::{PushCause, Stats};
+
+pub(super) struct PushDraft {
+    rows: PushedRowsBuilder,
+    row_refs: Vec<RowRef>,
+    max_rows: usize,
+}
+
+impl PushDraft {
+    /// Sets aside room for about so many `rows`, most of them at `lr`.
+    pub fn new(core: &Core, lr: f32, rows: usize) -> Self {
+        let rows = rows + rows / 8;
+        Self {
+            rows: PushedRowsBuilder::new(core.config.wire, core.spec.dim, lr, rows),
+            row_refs: Vec::with_capacity(rows),
+            max_rows: PushedRowsBuilder::max_rows(core.config.wire, &core.spec),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.row_refs.len()
+    }
+
+    /// Whether it lacks room for what one step may add for a row: its buffer, and then its gradient.
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.len() + 2 > self.max_rows
+    }
+
+    /// Adds the steps in a row's buffer.
+    #[inline]
+    pub fn add_buffer(&mut self, core: &mut Core, stream: &PushStream, slot: Slot, cause: PushCause) {
+        let noise = count_row(&mut core.stats, cause) ^ core.seed;
+        let entry = &mut core.directory[slot];
+        let update = std::mem::take(&mut entry.held).update(core.values.buffer(slot), core.spec.dim);
+        let counts = (std::mem::take(&mut entry.buffered), std::mem::take(&mut entry.samples));
+        self.add(stream, (slot, entry), update, counts, noise);
+        core.directory.set_dirty(slot, false);
+    }
+
+    /// Adds one step, with its `counts` of updates and samples, for a row whose buffer is empty.
+    #[inline]
+    pub fn add_gradient(
+        &mut self,
+        core: &mut Core,
+        stream: &PushStream,
+        slot: Slot,
+        step: RowUpdate<'_>,
+        counts: (u32, u32),
+        cause: PushCause,
+    ) {
+        let noise = count_row(&mut core.stats, cause) ^ core.seed;
+        self.add(stream, (slot, &mut core.directory[slot]), step, counts, noise);
+    }
+
+    /// Hands the push to its shard's stream, unless it is empty.
+    pub fn send(self, core: &mut Core, now: Time, shard: ShardId, stream: &mut PushStream) {
+        if !self.row_refs.is_empty() {
+            core.stats.rows_moved[shard.0 as usize] += self.row_refs.len() as u64;
+            stream.push(now, self.rows.finish(), self.row_refs);
+            core.ready_shards.insert(shard);
+        }
+    }
+
+    #[inline]
+    fn add(
+        &mut self,
+        stream: &PushStream,
+        (slot, entry): (Slot, &mut CacheEntry),
+        update: RowUpdate<'_>,
+        (updates, samples): (u32, u32),
+        noise: u64,
+    ) {
+        let row = PushedRow { id: entry.id, updates, samples, read_at: entry.version_read() };
+        let at = self.rows.add_update(row, update, mix(noise));
+        let number = stream.next_row().wrapping_add(self.row_refs.len() as u32);
+        let rows_back = if entry.in_flight > 0 { number.wrapping_sub(entry.last_pushed) } else { 0 };
+        self.row_refs.push(RowRef { slot, updates, steps: update.steps, rows_back, at });
+        entry.last_pushed = number;
+        entry.in_flight += updates;
+        entry.steps_in_flight += update.steps;
+    }
+}
+
+/// Counts a pushed row, and returns its number.
+#[inline]
+fn count_row(stats: &mut Stats, cause: PushCause) -> u64 {
+    *match cause {
+        PushCause::Uncached => &mut stats.pushed_uncached,
+        PushCause::AtBound => &mut stats.pushed_at_bound,
+        PushCause::Aged => &mut stats.pushed_aged,
+        PushCause::Evicted => &mut stats.pushed_evicted,
+        PushCause::Flushed => &mut stats.pushed_flushed,
+    } += 1;
+    stats.rows_pushed += 1;
+    stats.rows_pushed
+}

@@ -1,0 +1,229 @@
+//! One cache is exact, and with several a copy lasts only as long as its row's present budget.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, StepLoss};
+use embank_rows::{Batch, Optimizer, RowId, ShardId, Version};
+use embank_staleness::{Staleness, Tuning};
+use rand::prelude::*;
+
+use crate::rig::{DIM, Rig, SHARDS, batch, fixed};
+
+const ROWWISE: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0 };
+const OPTIMIZERS: [Optimizer; 4] = [
+    Optimizer::Sgd { lr: 0.05 },
+    Optimizer::Adagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0 },
+    ROWWISE,
+    Optimizer::Adam { lr: 0.05, beta1: 0.9, beta2: 0.999, eps: 1e-8 },
+];
+
+/// The rows as one process would have them.
+struct Plain(Optimizer, BTreeMap<RowId, Vec<f32>>);
+
+impl Plain {
+    fn row(&mut self, id: RowId) -> &mut [f32] {
+        self.1.entry(id).or_insert_with(|| vec![0.0; DIM + self.0.state_floats(DIM)])
+    }
+
+    fn step(&mut self, batch: &Batch, gradients: &[f32], lr: f32) {
+        let optimizer = self.0;
+        for (&id, gradient) in batch.distinct().iter().zip(gradients.chunks(DIM)) {
+            optimizer.step(self.row(id), gradient, lr);
+        }
+    }
+
+    #[track_caller]
+    fn assert_has(&mut self, batch: &Batch, values: &[f32], context: &str) {
+        for (&id, found) in batch.distinct().iter().zip(values.chunks(DIM)) {
+            let wanted = &self.row(id)[..DIM];
+            let is_close = found.iter().zip(wanted).all(|(a, b)| (a - b).abs() < 2e-5);
+            assert!(is_close, "{context}: row {id} is {found:?}, not {wanted:?}");
+        }
+    }
+}
+
+/// Repeats a call that is blocked by the pushes held back, after letting them through.
+fn unblocked<T>(rig: &mut Rig, mut call: impl FnMut(&mut Rig) -> Option<T>) -> T {
+    call(rig).unwrap_or_else(|| {
+        rig.holds_pushes = false;
+        call(rig).expect("nothing is held back")
+    })
+}
+
+fn update(rig: &mut Rig, worker: usize, batch: &Arc<Batch>, gradients: &[f32], lr: f32) {
+    unblocked(rig, |rig| rig.drive(worker, |cache, now| cache.poll_update(now, batch, gradients, Some(lr))))
+        .unwrap();
+}
+
+#[test]
+fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked() {
+    let mut merged_pushes = 0;
+    for seed in 0..200 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let optimizer = OPTIMIZERS[seed as usize % 4];
+        let staleness = *[Staleness::default(), fixed(1000, 64), fixed(3, 5)].choose(rng).unwrap();
+        let config =
+            CacheConfig { bytes: *[0, 8 << 10, 1 << 20].choose(rng).unwrap(), ..CacheConfig::default() };
+        let (mut rig, mut plain) =
+            (Rig::new(optimizer, staleness, &[config]), Plain(optimizer, BTreeMap::new()));
+        let (mut prefetched, mut served, mut lr) = (VecDeque::new(), VecDeque::new(), 0.05);
+        for action in 0..600 {
+            let new =
+                batch((0..rng.random_range(0..8)).map(|_| (rng.random::<f64>().powi(4) * 100.0) as u64));
+            match rng.random_range(0..100) {
+                0..2 => lr = *[0.0, 0.001, 0.05].choose(rng).unwrap(),
+                2..8 => rig.holds_pushes = rng.random(),
+                8 => rig.wait(Duration::from_secs(rng.random_range(0..40))),
+                9 => drop(rig.read(0, &new)),
+                10 => {
+                    let shard = ShardId(rng.random_range(0..SHARDS));
+                    rig.workers[0].handle_reset(shard);
+                    rig.workers[0].handle_connected(shard);
+                }
+                11..30 if prefetched.len() < 3 => {
+                    rig.workers[0].prefetch(rig.now, &new).unwrap();
+                    prefetched.push_back(new);
+                }
+                11..65 => {
+                    let batch = prefetched.pop_front().unwrap_or(new);
+                    let values = unblocked(&mut rig, |rig| rig.try_lookup(0, &batch)).unwrap().values;
+                    plain.assert_has(&batch, &values, &format!("seed {seed}, action {action}"));
+                    served.push_back(batch);
+                }
+                _ => {
+                    let batch = served.pop_back().unwrap_or(new);
+                    let gradients: Vec<_> =
+                        (0..batch.distinct().len() * DIM).map(|_| rng.random_range(-1.0..1.0)).collect();
+                    update(&mut rig, 0, &batch, &gradients, lr);
+                    plain.step(&batch, &gradients, lr);
+                }
+            }
+            rig.workers[0].check_invariants();
+        }
+        rig.holds_pushes = false;
+        rig.flush(0);
+        let all = batch(0..100);
+        plain.assert_has(&all, &rig.read(0, &all).values, &format!("seed {seed}, at the end"));
+        let stats = rig.workers[0].stats();
+        merged_pushes += stats.updates_accepted - stats.rows_pushed;
+    }
+    assert!(merged_pushes > 20_000, "only {merged_pushes} updates were held back");
+}
+
+#[test]
+fn every_buffered_update_keeps_its_own_rate_however_many_rows_are_buffered() {
+    for optimizer in OPTIMIZERS {
+        for (first, then) in [(0.05, 0.0), (0.0, 0.05), (0.05, 0.04)] {
+            let mut rig = Rig::new(optimizer, fixed(1000, 64), &[CacheConfig::default()]);
+            let mut plain = Plain(optimizer, BTreeMap::new());
+            let mut batches: Vec<_> = (0..40).map(|i| (batch(i * 1000..(i + 1) * 1000), first)).collect();
+            batches.push((batch(0..1000), then));
+            for (rows, lr) in &batches {
+                rig.lookup(0, rows);
+                update(&mut rig, 0, rows, &[1.0; 1000 * DIM], *lr);
+                plain.step(rows, &[1.0; 1000 * DIM], *lr);
+            }
+            assert!(rig.workers[0].stats().dirty_rows > 39_000);
+            rig.flush(0);
+            let all = batch(0..40_000);
+            plain.assert_has(&all, &rig.read(0, &all).values, &format!("{optimizer:?}, {first} then {then}"));
+        }
+    }
+}
+
+#[test]
+fn a_copy_of_a_row_that_turns_hot_is_refreshed_by_its_smaller_budget() {
+    let staleness = Staleness { staleness_scale: Some(7.0), ..Staleness::default() };
+    let uncached = CacheConfig { bytes: 0, ..CacheConfig::default() };
+    let mut rig = Rig::new(ROWWISE, staleness, &[CacheConfig::default(), uncached]);
+    let (rare, hot) = (batch([1]), batch([1; 4096]));
+    (0..50).for_each(|_| drop(rig.step(1, &rare)));
+    (0..3).for_each(|_| drop(rig.lookup(0, &rare)));
+    assert!(rig.workers[0].stats().hits > 0, "the feed does not watch the row");
+    for _ in 0..300 {
+        rig.step(1, &hot);
+        rig.wait(Duration::from_secs(1));
+        let (version, budget) = rig.budget_of(RowId(1));
+        assert!(budget < 7 && version.0 - rig.lookup(0, &rare).versions[0].0 <= budget.into());
+    }
+}
+
+#[test]
+fn a_row_that_one_of_several_caches_uses_alone_is_neither_pulled_again_nor_often_pushed() {
+    let mut rig = Rig::new(ROWWISE, Staleness::default(), &[CacheConfig::default(); 4]);
+    for step in 0..4000 {
+        rig.step(step % 4, &batch([step as u64 % 4]));
+    }
+    let stats = rig.workers[0].stats();
+    assert!(stats.rows_pulled <= 3 && stats.rows_pushed < 80, "{stats:?}");
+}
+
+#[test]
+fn a_shared_table_is_not_prefetched_in_its_first_rounds() {
+    let mut rig = Rig::new(ROWWISE, Staleness::default(), &[CacheConfig::default(); 2]);
+    for round in 0..40 {
+        let (own, next) = (batch([2 * round]), batch([2 * round + 1]));
+        rig.step(0, &own);
+        rig.workers[0].prefetch(rig.now, &next).unwrap();
+        rig.settle();
+        rig.step(1, &next);
+        let is_early = round + 1 < Tuning::default().rounds_without_prefetch.into();
+        assert_eq!(rig.lookup(0, &next).versions, [Version(is_early.into())], "round {round}");
+    }
+}
+
+#[test]
+fn a_step_of_several_trainers_counts_an_update_for_each_and_is_held_to_the_write_bound_once() {
+    let mut rig = Rig::new(ROWWISE, fixed(1000, 5), &[CacheConfig::default()]);
+    let joint = Arc::new(Batch::join(&[&batch([1, 2]), &batch([1]), &batch([1, 1])]));
+    rig.holds_pushes = true;
+    (0..5).for_each(|_| drop(rig.step(0, &joint)));
+    assert_eq!(rig.try_update(0, &joint), None);
+    rig.holds_pushes = false;
+    rig.flush(0);
+    assert_eq!(rig.read(0, &joint).versions, [15, 5].map(Version));
+}
+
+/// Two workers pull 64 rows towards a target that drifts, under a loss of half the squared distance. Returns
+/// the mean share of the loss that staleness really added over the second half, and the first worker's stats.
+fn chase(staleness: Staleness, passes_loss: bool) -> (f64, embank_cache::Stats) {
+    let mut rig = Rig::new(Optimizer::Sgd { lr: 0.01 }, staleness, &[CacheConfig::default(); 2]);
+    let (rows, mut added) = (batch(0..64), 0.0);
+    for step in 0..6000 {
+        let (worker, target) = (step % 2, 1.0 + step as f32 / 100.0);
+        let loss_of = |values: &[f32]| values.iter().map(|value| (value - target).powi(2) / 2.0).sum::<f32>();
+        let served = rig.lookup(worker, &rows).values;
+        let gradients: Vec<_> = served.iter().map(|value| value - target).collect();
+        if step >= 3000 {
+            let fresh: Vec<_> = (0..64).flat_map(|id| rig.truth(RowId(id)).0).collect();
+            added += f64::from(1.0 - loss_of(&fresh) / loss_of(&served)) / 3000.0;
+        }
+        let reserved = rig.drive(worker, |cache, now| cache.poll_reserve(now, &rows, &gradients, None));
+        let cache = &mut rig.workers[worker];
+        let loss = passes_loss.then(|| StepLoss { loss: loss_of(&served), job_cost: cache.metered_cost() });
+        cache.accept_reserved(rig.now, reserved.unwrap().unwrap(), &gradients, loss);
+        // So that the shards' rows are what a fresh copy would be.
+        rig.flush(worker);
+    }
+    (added, rig.workers[0].stats())
+}
+
+#[test]
+fn the_meter_reads_what_staleness_costs_and_the_budgets_are_steered_to_what_is_allowed() {
+    let [tight, loose] = [0.01, 0.04].map(|max_cost| {
+        let (added, stats) = chase(Staleness { max_cost, ..Staleness::default() }, true);
+        assert!((0.7..1.4).contains(&(stats.staleness_cost.unwrap() / added)), "{added}: {stats:?}");
+        assert!((0.5..1.5).contains(&(added / f64::from(max_cost))), "{added}: {stats:?}");
+        stats
+    });
+    assert!(loose.rows_pulled < tight.rows_pulled / 2);
+}
+
+#[test]
+fn without_the_loss_nothing_is_measured_and_the_budgets_stay_at_their_start() {
+    let (_, stats) = chase(Staleness::default(), false);
+    let first_scale = Tuning::default().constant_lr_scale.into();
+    assert_eq!((stats.probes, stats.staleness_cost, stats.staleness_scale), (0, None, Some(first_scale)));
+}

@@ -1,0 +1,263 @@
+//! Local steps: a cache runs the real optimizer on its copy of a row, and sends the outcome later.
+//!
+//! Adding up the gradients would not do, because one Adagrad step on a sum is not the steps on its terms.
+//! So a cache keeps, beside its copy, the one [`RowUpdate`] that takes the shard's row to where the copy is:
+//!
+//! | Optimizer | `gradient` | `state` |
+//! |---|---|---|
+//! | Any, for one step | The gradient | None |
+//! | SGD | The sum of the gradients, each weighted by its learning rate | None |
+//! | Both Adagrads | The one gradient that makes the same move | The squares that were added |
+//! | Adam | How far the values moved | The new moments |
+
+use crate::optimizer::{MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, square};
+use crate::simd::{accumulate, mean_of, vectorised};
+
+/// One or more updates of a row, as a cache holds them and a push carries them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RowUpdate<'a> {
+    /// The learning rate.
+    pub lr: f32,
+    /// How many optimizer steps it stands for.
+    pub steps: u16,
+    /// A float for each of the row's values.
+    pub gradient: &'a [f32],
+    /// A float for each of the row's optimizer state, or none if this is a plain gradient.
+    pub state: &'a [f32],
+}
+
+impl<'a> RowUpdate<'a> {
+    /// One step's gradient.
+    #[inline]
+    pub fn plain(gradient: &'a [f32], lr: f32) -> Self {
+        Self { lr, steps: 1, gradient, state: &[] }
+    }
+}
+
+/// Describes the [`RowUpdate`] whose floats a cache keeps in a buffer of the row's own width.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HeldSteps {
+    lr: f32,
+    steps: u16,
+    has_state: bool,
+}
+
+impl HeldSteps {
+    /// How many steps are held. With 0, the buffer means nothing.
+    #[inline]
+    pub fn steps(self) -> u16 {
+        self.steps
+    }
+
+    /// The learning rate that they will be sent with.
+    #[inline]
+    pub fn lr(self) -> f32 {
+        self.lr
+    }
+
+    /// Whether the buffer holds more than a plain gradient.
+    #[inline]
+    pub fn has_state(self) -> bool {
+        self.has_state
+    }
+
+    /// The update in `buffer`, of a row with `dim` values.
+    #[inline]
+    pub fn update(self, buffer: &[f32], dim: usize) -> RowUpdate<'_> {
+        let (gradient, state) = buffer.split_at(dim);
+        RowUpdate {
+            lr: self.lr,
+            steps: self.steps,
+            gradient,
+            state: if self.has_state { state } else { &[] },
+        }
+    }
+
+    /// Holds `gradient` as the first step, or adds it to the plain gradients before it, weighted by its rate.
+    #[inline]
+    pub fn add_gradient(&mut self, buffer: &mut [f32], gradient: &[f32], lr: f32) {
+        debug_assert!(!self.has_state);
+        let sum = &mut buffer[..gradient.len()];
+        if self.steps == 0 {
+            sum.copy_from_slice(gradient);
+            self.lr = lr;
+        } else {
+            let (earlier, newest) = self.adopt_lr(lr);
+            vectorised!({
+                sum.iter_mut().zip(gradient).for_each(|(sum, g)| *sum = earlier * *sum + newest * g)
+            });
+        }
+        self.steps += 1;
+    }
+
+    /// Takes a step on `row`, a copy that has the held steps in it, and holds that step too.
+    #[inline]
+    pub fn step(
+        &mut self,
+        optimizer: &Optimizer,
+        row: &mut [f32],
+        buffer: &mut [f32],
+        gradient: &[f32],
+        lr: f32,
+    ) {
+        if self.steps == 0 || optimizer.is_linear() {
+            optimizer.step(row, gradient, lr);
+            return self.add_gradient(buffer, gradient, lr);
+        }
+        let dim = gradient.len();
+        let (held, held_state) = buffer.split_at_mut(dim);
+        if let Optimizer::Adam { .. } = optimizer {
+            if !self.has_state {
+                held.fill(0.0);
+                optimizer.adam_move(held, &row[dim..], self.lr);
+            }
+            optimizer.step(row, gradient, lr);
+            optimizer.adam_move(held, &row[dim..], lr);
+            held_state.copy_from_slice(&row[dim..]);
+        } else {
+            if !self.has_state {
+                held_state.fill(0.0);
+                optimizer.add_squares_of(held_state, held, 1.0);
+            }
+            // The move so far is lr x held / divisor. It must stay the same while both of those change.
+            let (earlier, newest) = self.adopt_lr(lr);
+            optimizer.with_divisors(held, gradient, &row[dim..], |held, _, divisor| earlier * held / divisor);
+            optimizer.step(row, gradient, lr);
+            optimizer
+                .with_divisors(held, gradient, &row[dim..], |held, g, divisor| held * divisor + newest * g);
+            optimizer.add_squares_of(held_state, gradient, 1.0);
+        }
+        vectorised!({ held.iter_mut().for_each(|x| *x = x.clamp(-MAX_HELD, MAX_HELD)) });
+        self.has_state = true;
+        self.steps += 1;
+    }
+
+    /// Keeps the larger rate, so that nothing is divided by zero or grows. Returns the weights that the
+    /// earlier gradients and the newest one need to keep their own rates.
+    #[inline]
+    fn adopt_lr(&mut self, lr: f32) -> (f32, f32) {
+        let earlier = self.lr;
+        self.lr = earlier.max(lr);
+        if earlier == lr { (1.0, 1.0) } else { (earlier / self.lr, lr / self.lr) }
+    }
+}
+
+/// Leaves room for a lossy format to round up.
+const MAX_HELD: f32 = MAX_PUSHED_GRADIENT / 2.0;
+
+impl Optimizer {
+    /// Applies `update` to `row`. Any finite floats leave the row finite, whoever made them.
+    #[inline]
+    pub fn apply(&self, row: &mut [f32], update: RowUpdate<'_>) {
+        let RowUpdate { lr, gradient, .. } = update;
+        if update.state.is_empty() {
+            return self.step(row, gradient, lr);
+        }
+        let (values, state) = row.split_at_mut(gradient.len());
+        if let Self::Adam { .. } = self {
+            accumulate(values, gradient, 1.0);
+            for (i, (new, &given)) in state.iter_mut().zip(update.state).enumerate() {
+                *new = match i {
+                    0..2 => given.clamp(0.0, 1.0),
+                    _ if i < 2 + gradient.len() => given.clamp(-MAX_PUSHED_GRADIENT, MAX_PUSHED_GRADIENT),
+                    _ => given.clamp(0.0, MAX_SQUARE),
+                };
+            }
+        } else {
+            for ((sum, added), &value) in state.iter_mut().zip(update.state).zip(&*values) {
+                *sum = add_squares(*sum, added.clamp(0.0, MAX_SQUARE), value);
+            }
+            self.with_divisors(values, gradient, state, |value, g, divisor| {
+                value - lr * (g / divisor).clamp(-MAX_LR, MAX_LR)
+            });
+        }
+    }
+
+    /// Under the Adagrads: adds `sign` times the squares of `gradient` to `sums`, which are shaped as the state.
+    #[inline]
+    pub fn add_squares_of(&self, sums: &mut [f32], gradient: &[f32], sign: f32) {
+        vectorised!({
+            match self {
+                Self::RowwiseAdagrad { .. } => sums[0] += sign * mean_of(gradient, square),
+                _ => sums.iter_mut().zip(gradient).for_each(|(sum, &g)| *sum += sign * square(g)),
+            }
+        })
+    }
+
+    /// Under the Adagrads: replaces each of `floats` by a function of it, its gradient and what `state` divides by.
+    #[inline(always)]
+    fn with_divisors(
+        &self,
+        floats: &mut [f32],
+        gradient: &[f32],
+        state: &[f32],
+        new: impl Fn(f32, f32, f32) -> f32,
+    ) {
+        let pairs = floats.iter_mut().zip(gradient);
+        match *self {
+            Self::Adagrad { eps, .. } => vectorised!({
+                pairs.zip(state).for_each(|((x, &g), squares)| *x = new(*x, g, squares.sqrt() + eps));
+            }),
+            Self::RowwiseAdagrad { eps, .. } => vectorised!({
+                let divisor = state[0].sqrt() + eps;
+                pairs.for_each(|(x, &g)| *x = new(*x, g, divisor));
+            }),
+            Self::Sgd { .. } | Self::Adam { .. } => unreachable!("only the Adagrads have divisors"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::optimizer::tests::ALL;
+
+    const DIM: usize = 11;
+
+    proptest! {
+        #[test]
+        fn held_steps_take_the_shards_row_to_where_the_copy_is_whatever_their_rates(
+            steps in prop::collection::vec(
+                (prop::collection::vec(-2.0..2.0f32, DIM), prop::sample::select(vec![0.0, 0.001, 0.1]), any::<bool>()),
+                1..40,
+            ),
+        ) {
+            for optimizer in ALL {
+                let mut shard = vec![0.0; DIM + optimizer.state_floats(DIM)];
+                let (mut copy, mut plain, mut buffer) = (shard.clone(), shard.clone(), shard.clone());
+                let mut held = HeldSteps::default();
+                for (i, (gradient, lr, is_pushed)) in steps.iter().enumerate() {
+                    optimizer.step(&mut plain, gradient, *lr);
+                    held.step(&optimizer, &mut copy, &mut buffer, gradient, *lr);
+                    if (*is_pushed && i % 4 == 0) || i + 1 == steps.len() {
+                        optimizer.apply(&mut shard, std::mem::take(&mut held).update(&buffer, DIM));
+                    }
+                }
+                prop_assert_eq!(&copy, &plain);
+                for (found, wanted) in shard.iter().zip(&plain) {
+                    prop_assert!((found - wanted).abs() <= 1e-5 * wanted.abs().max(1.0), "{optimizer:?}");
+                }
+            }
+        }
+
+        #[test]
+        fn no_finite_update_poisons_a_row(
+            updates in prop::collection::vec(
+                prop::collection::vec(prop::sample::select(vec![0.0, 1e-44, 1.0, -1.0, 1e20, -1e20]), 8),
+                1..20,
+            ),
+        ) {
+            for optimizer in ALL {
+                let mut row = vec![0.0; 2 + optimizer.state_floats(2)];
+                for floats in &updates {
+                    let state: Vec<_> = floats[2..row.len()].iter().map(|x| x * 1e18).collect();
+                    optimizer.apply(&mut row, RowUpdate { lr: MAX_LR, steps: 2, gradient: &floats[..2], state: &state });
+                    optimizer.step(&mut row, &floats[..2], MAX_LR);
+                }
+                prop_assert!(row.iter().all(|x| x.is_finite()), "{optimizer:?}: {row:?}");
+            }
+        }
+    }
+}

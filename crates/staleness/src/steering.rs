@@ -1,0 +1,130 @@
+//! Steers the scale of a table's budgets until staleness costs what the user allows.
+//!
+//! Caches measure the cost and send their readings with their pushes, so each shard steers by its log and
+//! both replicas agree. Single readings are very noisy, and a fast feedback loop on them does worse than a
+//! fixed scale. But the cost is about proportional to the scale, so this estimates that one factor over a
+//! long stretch of training, and moves slowly towards the scale that follows from it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::Staleness;
+
+/// What one cache's meter read over some steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CostReading {
+    /// The mean share by which staleness raised a step's loss. Noise often makes it negative.
+    pub cost: f32,
+    /// How many steps that is the mean of.
+    pub steps: u32,
+}
+
+/// The state of the steering. All sums fade, and are counted in rounds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Steering {
+    /// The scale in use, over the scale at the start.
+    gain: f32,
+    /// Where `gain` would be if it moved smoothly. It moves in jumps, because every fall makes the caches
+    /// check all their copies.
+    smooth_gain: f64,
+    rounds: f64,
+    cost_sum: f64,
+    gain_sum: f64,
+    /// What is left of the belief that the first scale is the right one.
+    prior: f64,
+}
+
+impl Default for Steering {
+    fn default() -> Self {
+        Self { gain: 1.0, smooth_gain: 1.0, rounds: 0.0, cost_sum: 0.0, gain_sum: 0.0, prior: 1.0 }
+    }
+}
+
+impl Steering {
+    /// The scale in use, over the scale at the start.
+    pub fn gain(&self) -> f32 {
+        self.gain
+    }
+
+    /// The share of the loss that staleness has lately cost, once there is a reading.
+    pub fn cost(&self) -> Option<f32> {
+        (self.rounds > 0.0).then(|| (self.cost_sum / self.rounds) as f32)
+    }
+
+    /// Takes a reading from one of so many `caches`, when the table has been trained for `age` rounds.
+    pub(crate) fn add(&mut self, staleness: &Staleness, reading: CostReading, caches: u32, age: u32) {
+        let tuning = &staleness.tuning;
+        if !reading.cost.is_finite() {
+            return;
+        }
+        let rounds = f64::from(reading.steps) / f64::from(caches.max(1));
+        let memory = f64::from(tuning.steering_min_memory.max(1))
+            + f64::from(age.min(tuning.steering_max_age)) * f64::from(tuning.steering_memory_share);
+        let kept = memory / (memory + rounds);
+        self.rounds = kept * self.rounds + rounds;
+        self.cost_sum = kept * self.cost_sum + rounds * f64::from(reading.cost.clamp(-1.0, 1.0));
+        self.gain_sum = kept * self.gain_sum + rounds * f64::from(self.gain);
+        self.prior *= kept;
+        if staleness.staleness_scale.is_some() {
+            return;
+        }
+
+        let (allowed, prior) =
+            (f64::from(staleness.max_cost), self.prior * f64::from(tuning.steering_prior_rounds));
+        let wanted = allowed * (self.gain_sum + prior) / (self.cost_sum + prior * allowed).max(1e-30);
+        let lowest = self.smooth_gain / (1.0 + rounds * f64::from(tuning.steering_fall));
+        let highest = self.smooth_gain * (1.0 + rounds * f64::from(tuning.steering_rise));
+        self.smooth_gain =
+            wanted.max(lowest).min(highest).min(tuning.max_gain.into()).max(tuning.min_gain.into());
+        let (smooth, jump) = (self.smooth_gain as f32, 1.0 + tuning.gain_step);
+        if smooth > self.gain * jump || smooth * jump < self.gain {
+            self.gain = smooth;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::mix;
+
+    use super::*;
+
+    /// The gain after 3,000 rounds of 8 caches, if the cost at a gain of 1 is `cost`. Noise is ten times the signal.
+    fn steered(cost: f32) -> (Steering, u32) {
+        let (staleness, mut steering, mut falls) = (Staleness::default(), Steering::default(), 0);
+        for push in 0..24_000 {
+            let noise = (mix(push) as u16 as f32 / 32_768.0 - 1.0) * 10.0;
+            let before = steering.gain();
+            steering.add(
+                &staleness,
+                CostReading { cost: cost * before * (1.0 + noise), steps: 1 },
+                8,
+                push as u32 / 8,
+            );
+            falls += u32::from(steering.gain() < before);
+        }
+        (steering, falls)
+    }
+
+    #[test]
+    fn the_cost_settles_at_what_is_allowed_from_above_and_from_below_with_few_falls() {
+        let allowed = Staleness::default().max_cost;
+        for times in [0.2, 1.0, 5.0] {
+            let (steering, falls) = steered(times * allowed);
+            assert!((0.7..1.4).contains(&(steering.gain() * times)), "{steering:?}");
+            assert!((0.7..1.4).contains(&(steering.cost().unwrap() / allowed)), "{steering:?}");
+            assert!(falls < 30, "{falls}");
+        }
+    }
+
+    #[test]
+    fn no_reading_takes_the_scale_out_of_its_range() {
+        let tuning = Staleness::default().tuning;
+        for cost in [0.0, -1e30, 1e30, f32::NAN] {
+            let mut steering = Steering::default();
+            (0..99).for_each(|_| {
+                steering.add(&Staleness::default(), CostReading { cost, steps: u32::MAX }, 0, 0)
+            });
+            assert!((tuning.min_gain..=tuning.max_gain).contains(&steering.gain()));
+        }
+    }
+}
