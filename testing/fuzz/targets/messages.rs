@@ -23,10 +23,10 @@ const KINDS: [fn(&[u8]); 14] = [
     open::<embank_wire::activity::WorkerReport>,
     open::<embank_replica::PeerMessage>,
     open::<between_nodes::Join>,
-    open::<between_nodes::Word>,
+    open::<between_nodes::ServerMessage>,
     // These carry the cluster's map, which is stored in the same encoding.
-    open::<between_nodes::News>,
-    open::<between_nodes::Introduction>,
+    open::<between_nodes::CoordinatorMessage>,
+    open::<between_nodes::PeerHello>,
 ];
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
