@@ -110,6 +110,11 @@ impl Cache {
         self.full_timeout = timeout;
     }
 
+    /// Sets how many trainers take steps of their own, and so how many steps may wait for their update.
+    pub fn set_trainers(&mut self, trainers: usize) {
+        self.steps.trainers = trainers;
+    }
+
     /// The next request to send. Requests for one shard must be sent in the order yielded.
     pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, RequestBody)> {
         while let Some(&shard) = self.core.ready_shards.first() {
@@ -219,7 +224,8 @@ impl Cache {
         self.now
     }
 
-    pub(crate) fn check_usable(&self) -> Result<(), Error> {
+    /// Fails if the cache takes no more updates.
+    pub fn check_usable(&self) -> Result<(), Error> {
         match &self.failure {
             Some(error) => Err(error.clone()),
             None if self.is_closing => Err(Error::Closed),
@@ -227,7 +233,8 @@ impl Cache {
         }
     }
 
-    pub(crate) fn check_readable(&self) -> Result<(), Error> {
+    /// Fails if the cache serves no more rows.
+    pub fn check_readable(&self) -> Result<(), Error> {
         self.check_usable()?;
         self.read_failure.clone().map_or(Ok(()), Err)
     }

@@ -36,5 +36,5 @@ pub use config::CacheConfig;
 pub use embank_wire::Histogram;
 pub use embank_wire::{Error, Lost};
 pub use lookup::{AwaitedReply, ExactRead, Lookup};
-pub use stats::{Counter, Stats};
-pub use update::{Flush, ReservedUpdate, StepLoss};
+pub use stats::{Combine, Counter, Stats};
+pub use update::{Flush, StepLoss};

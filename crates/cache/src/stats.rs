@@ -16,6 +16,39 @@ pub struct Counter {
     pub description: &'static str,
 }
 
+/// A field of a struct of counters, which can be added to or subtracted from another.
+pub trait Combine {
+    /// Joins each count with `other`'s.
+    fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self;
+}
+
+impl Combine for u64 {
+    fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self {
+        join(*self, *other)
+    }
+}
+
+impl Combine for Vec<u64> {
+    fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self {
+        let at = |counts: &Self, i: usize| counts.get(i).copied().unwrap_or(0);
+        (0..self.len().max(other.len())).map(|i| join(at(self, i), at(other, i))).collect()
+    }
+}
+
+impl Combine for Histogram {
+    fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self {
+        let buckets = std::array::from_fn(|i| join(self.buckets[i], other.buckets[i]));
+        Self { buckets, sum: join(self.sum, other.sum), max: self.max.max(other.max) }
+    }
+}
+
+/// A measurement is not a count.
+impl Combine for Option<f64> {
+    fn combine(&self, other: &Self, _: &impl Fn(u64, u64) -> u64) -> Self {
+        self.or(*other)
+    }
+}
+
 /// Declares a struct of counters that can list its own fields.
 ///
 /// `name: u64 => field` also adds the counter to `field` of the `Activity` that workers report, from
@@ -41,6 +74,11 @@ macro_rules! counters {
                 type_name: stringify!($type),
                 description: concat!($($doc),+),
             }),*];
+
+            /// Joins each count with `other`'s. What is not a count stays as it is here.
+            pub fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self {
+                Self { $($name: $crate::Combine::combine(&self.$name, &other.$name, join),)* }
+            }
 
             /// `total` with the reported counters added to it.
             pub fn add_to(&self, total: embank_wire::activity::Activity) -> embank_wire::activity::Activity {

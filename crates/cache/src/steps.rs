@@ -58,6 +58,8 @@ pub(crate) struct Steps {
     period: (usize, usize),
     /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
     pub had_late_rows: bool,
+    /// How many trainers take steps of their own. 0 counts as 1.
+    pub trainers: usize,
     last_call: CallId,
 }
 
@@ -96,7 +98,8 @@ impl Steps {
 
     /// Leaves room for a model that looks one table up many times, in small batches, for one update.
     fn max_served_rows(&self) -> usize {
-        (BATCHES_AWAITING_UPDATE * self.largest).max((MAX_WAITING * self.largest).min(1 << 15))
+        (BATCHES_AWAITING_UPDATE * self.trainers.max(1) * self.largest)
+            .max((MAX_WAITING * self.largest).min(1 << 15))
     }
 }
 

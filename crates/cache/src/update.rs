@@ -11,14 +11,6 @@ use crate::entry::Flags;
 use crate::steps::{self, Step};
 use crate::write::FlushStage;
 
-/// An update that is sure to be accepted. It must be accepted or cancelled before the cache's next call.
-#[must_use]
-pub struct ReservedUpdate {
-    step: Step,
-    batch: Arc<Batch>,
-    lr: f32,
-}
-
 /// The loss that an update's gradients came from, for the meter of what staleness costs.
 #[derive(Clone, Copy, Debug)]
 pub struct StepLoss {
@@ -44,65 +36,60 @@ impl Cache {
         gradients: &[f32],
         lr: Option<f32>,
     ) -> Poll<Result<(), Error>> {
-        let reserved = ready!(self.poll_reserve(now, batch, gradients, lr))?;
-        self.accept_reserved(now, reserved, gradients, None);
+        ready!(self.poll_admit(now, batch, gradients, lr))?;
+        self.accept(now, batch, gradients, lr, None);
         Poll::Ready(Ok(()))
     }
 
-    /// The first half of [`Self::poll_update`]: everything that can fail or wait. An owner that updates
-    /// several caches reserves in all of them before it accepts in any.
-    pub fn poll_reserve(
+    /// The first half of [`Self::poll_update`]: everything that can fail or wait.
+    pub fn poll_admit(
         &mut self,
         now: Time,
         batch: &Arc<Batch>,
         gradients: &[f32],
         lr: Option<f32>,
-    ) -> Poll<Result<ReservedUpdate, Error>> {
-        let lr = lr.unwrap_or(self.core.spec.optimizer.lr());
+    ) -> Poll<Result<(), Error>> {
         self.check_usable()?;
-        check_lr(lr)?;
+        lr.map_or(Ok(()), check_lr)?;
         let floats = batch.distinct().len() * self.core.spec.dim;
         if gradients.len() != floats {
             Err(Invalid(format!("the batch needs {floats} floats of gradients; got {}", gradients.len())))?;
         }
-        self.tick(now);
         self.writes.report_lost()?;
-        let step = steps::take(&mut self.steps.served, batch).unwrap_or_else(|| self.begin_blind_step(batch));
-        let verdict = match self.writes.can_accept(&mut self.core, &step.slots, batch.counts()) {
-            true => Poll::Ready(check_gradients(gradients)),
-            false => Poll::Pending,
-        };
-        let reserved = ReservedUpdate { step, batch: batch.clone(), lr };
-        if verdict == Poll::Ready(Ok(())) {
-            return Poll::Ready(Ok(reserved));
+        if !self.has_room(now, batch) {
+            return Poll::Pending;
         }
-        self.cancel_reserved(reserved);
-        ready!(verdict)?;
-        Poll::Pending
+        Poll::Ready(Ok(check_gradients(gradients)?))
     }
 
-    /// Accepts the gradients that room was reserved for. Without their `loss`, budgets are not steered.
-    pub fn accept_reserved(
+    /// Whether each of the batch's rows may take another step. If not, the cache starts to make room.
+    pub fn has_room(&mut self, now: Time, batch: &Arc<Batch>) -> bool {
+        self.tick(now);
+        let step = self.take_served(batch);
+        let has_room = self.writes.can_accept(&mut self.core, &step.slots, batch.counts());
+        self.steps.served.push_back(step);
+        self.release_abandoned();
+        has_room
+    }
+
+    /// The second half of [`Self::poll_update`], for an owner that has made its checks: that the cache is usable,
+    /// that the gradients and the rate are valid, and that each trainer's rows had room since its last update.
+    /// Without the gradients' `loss`, budgets are not steered.
+    pub fn accept(
         &mut self,
         now: Time,
-        reserved: ReservedUpdate,
+        batch: &Arc<Batch>,
         gradients: &[f32],
+        lr: Option<f32>,
         loss: Option<StepLoss>,
     ) {
-        let now = self.tick(now);
-        let ReservedUpdate { step, batch, lr } = reserved;
-        let lr = lr * self.core.policy.begin_step(batch.trainers());
+        let (now, step) = (self.tick(now), self.take_served(batch));
+        let lr = lr.unwrap_or(self.core.spec.optimizer.lr()) * self.core.policy.begin_step(batch.trainers());
         if self.core.policy.caches() > 1 {
-            self.measure(&step, &batch, gradients, lr);
+            self.measure(&step, batch, gradients, lr);
         }
         self.meter.end_step(&self.core, loss.map(|it| (it.loss, it.job_cost)));
-        self.writes.accept(&mut self.core, now, &step.slots, &batch, gradients, lr);
-    }
-
-    /// Gives a reservation back, with nothing accepted.
-    pub fn cancel_reserved(&mut self, reserved: ReservedUpdate) {
-        self.steps.served.push_back(reserved.step);
-        self.release_abandoned();
+        self.writes.accept(&mut self.core, now, &step.slots, batch, gradients, lr);
     }
 
     /// All the loss that this cache's stale copies have added to its steps, as far as the meter has measured.
@@ -154,6 +141,10 @@ impl Cache {
     /// Says, once, which updates have been lost and not yet reported.
     pub fn report_lost(&mut self) -> Result<(), Lost> {
         self.writes.report_lost()
+    }
+
+    fn take_served(&mut self, batch: &Arc<Batch>) -> Step {
+        steps::take(&mut self.steps.served, batch).unwrap_or_else(|| self.begin_blind_step(batch))
     }
 
     /// The step of an update whose batch was not looked up.

@@ -7,15 +7,14 @@ use std::iter;
 use std::sync::Arc;
 use std::task::Poll;
 
-use embank_cache::{ReservedUpdate, Stats, StepLoss};
+use embank_cache::{Stats, StepLoss};
 use embank_rows::{Batch, Version};
-use embank_wire::Time;
 
 use crate::connection::NetworkStats;
 use crate::error::{Error, Result};
 use crate::exchange::{Call, FlushCall, LookupCall, ReadCall, exchange};
 use crate::shared::Shared;
-use crate::state::{ClientState, Handle};
+use crate::state::Handle;
 
 /// A table on the cluster, with this worker's cache of it. Clones share that cache.
 #[derive(Clone)]
@@ -143,37 +142,30 @@ pub fn update_many(updates: &[Update<'_>], loss: Option<f32>) -> Result<()> {
     let shared = &first.shared;
     let mut state = shared.state.lock();
     shared.wait(&mut state, shared.options.timeout, |state, now| {
-        let mut reserved = Vec::with_capacity(updates.len());
-        let verdict = reserve_all(state, now, updates, &mut reserved);
-        let loss = loss.map(|loss| StepLoss { loss, job_cost: state.metered_cost() });
-        for (update, reserved) in reserved {
-            let cache = state.cache(update.table.handle)?;
-            match verdict {
-                Poll::Ready(Ok(())) => cache.accept_reserved(now, reserved, update.gradients, loss),
-                _ => cache.cancel_reserved(reserved),
+        let mut has_room = true;
+        for it in updates {
+            let cache = state.cache(it.table.handle)?;
+            cache.check_usable()?;
+            it.lr.map_or(Ok(()), embank_rows::check_lr)?;
+            embank_rows::check_gradients(it.gradients)?;
+            if it.gradients.len() != it.batch.distinct().len() * it.table.description.spec.dim {
+                Err(Error::Invalid("the batch needs one gradient for each distinct row".into()))?;
             }
+            cache.report_lost()?;
+            has_room &= cache.has_room(now, it.batch);
         }
-        verdict
+        if !has_room {
+            return Poll::Pending;
+        }
+        let loss = loss.map(|loss| StepLoss { loss, job_cost: state.metered_cost() });
+        for it in updates {
+            state.cache(it.table.handle)?.accept(now, it.batch, it.gradients, it.lr, loss);
+        }
+        Poll::Ready(Ok(()))
     })?;
     state.send_soon(shared.now());
     shared.watch_timers(&mut state);
     Ok(())
-}
-
-/// Goes on past a table that has to wait, so that all of them start to make room at once.
-fn reserve_all<'a>(
-    state: &mut ClientState,
-    now: Time,
-    updates: &[Update<'a>],
-    reserved: &mut Vec<(Update<'a>, ReservedUpdate)>,
-) -> Poll<Result<()>> {
-    for &it in updates {
-        let cache = state.cache(it.table.handle)?;
-        if let Poll::Ready(room) = cache.poll_reserve(now, it.batch, it.gradients, it.lr)? {
-            reserved.push((it, room));
-        }
-    }
-    if reserved.len() == updates.len() { Poll::Ready(Ok(())) } else { Poll::Pending }
 }
 
 fn exchange_by_client<'a, C: Call>(calls: impl Iterator<Item = (&'a Table, C)>) -> Result<()> {

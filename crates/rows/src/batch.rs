@@ -9,6 +9,7 @@ pub struct Batch {
     distinct: Vec<RowId>,
     counts: Vec<u32>,
     inverse: Vec<u32>,
+    occurrences: u64,
     /// If it joins several trainers' batches: their number, and how many of them have each row.
     joined: Option<(u16, Vec<u16>)>,
 }
@@ -45,7 +46,29 @@ impl Batch {
         let inverse = inverse.collect();
         distinct.truncate(found as usize);
         counts.truncate(found as usize);
-        Self { distinct, counts, inverse, joined: None }
+        Self { distinct, counts, inverse, occurrences: ids.len() as u64, joined: None }
+    }
+
+    /// The batch that has these [`Self::distinct`] rows and [`Self::counts`], if there is one. It has no
+    /// [`Self::inverse`].
+    pub fn from_counts(distinct: &[RowId], counts: Vec<u32>) -> Option<Self> {
+        let occurrences = counts.iter().map(|&count| u64::from(count)).sum();
+        if distinct.len() != counts.len() || counts.contains(&0) || occurrences > Self::MAX_IDS as u64 {
+            return None;
+        }
+        let batch = Self { counts, inverse: Vec::new(), occurrences, ..Self::new(distinct) };
+        (batch.distinct.len() == distinct.len()).then_some(batch)
+    }
+
+    /// The distinct rows at these ascending `positions` of one trainer's batch. It has no [`Self::inverse`].
+    pub fn select(&self, positions: &[u32]) -> Self {
+        let counts: Vec<_> = positions.iter().map(|&i| self.counts[i as usize]).collect();
+        Self {
+            distinct: positions.iter().map(|&i| self.distinct[i as usize]).collect(),
+            occurrences: counts.iter().map(|&count| u64::from(count)).sum(),
+            counts,
+            ..Self::default()
+        }
     }
 
     /// The batch of a step that several trainers take together. Its ids are each part's distinct rows, one part
@@ -62,7 +85,8 @@ impl Batch {
         for (&row, &count) in joint.inverse.iter().zip(parts.iter().flat_map(|part| part.counts())) {
             joint.counts[row as usize] = joint.counts[row as usize].saturating_add(count);
         }
-        Self { joined: Some((trainers, updates)), ..joint }
+        let occurrences = parts.iter().map(|part| part.occurrences).sum();
+        Self { joined: Some((trainers, updates)), occurrences, ..joint }
     }
 
     /// How many trainers' batches it holds.
@@ -78,11 +102,7 @@ impl Batch {
 
     /// How many ids it was made from, duplicates included.
     pub fn occurrences(&self) -> u64 {
-        if self.joined.is_some() {
-            self.counts.iter().map(|&count| u64::from(count)).sum()
-        } else {
-            self.inverse.len() as u64
-        }
+        self.occurrences
     }
 
     /// Each row once.

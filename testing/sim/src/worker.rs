@@ -222,10 +222,10 @@ impl Worker {
                 })
             }
             Step::Update(batch, gradients) => {
-                self.cache.poll_reserve(now, batch, gradients, None).map_ok(|reserved| {
+                self.cache.poll_admit(now, batch, gradients, None).map_ok(|()| {
                     // A made-up cost, so that the budgets are steered up and down.
                     let loss = StepLoss { loss: 1.0, job_cost: (mix(now.0) % 100) as f64 / 1e3 };
-                    self.cache.accept_reserved(now, reserved, gradients, Some(loss));
+                    self.cache.accept(now, batch, gradients, None, Some(loss));
                 })
             }
             Step::Flush { flush, .. } => self.cache.poll_flush(flush),

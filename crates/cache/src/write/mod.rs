@@ -83,7 +83,8 @@ impl WritePath {
     /// Says whether every row may take another step, and sends the buffers of those that may not.
     pub fn can_accept(&mut self, core: &mut Core, slots: &[Slot], counts: &[u32]) -> bool {
         let is_any_full = self.streams().any(|stream| stream.rows() >= self.window);
-        let write_bound = core.policy.staleness().write_bound.min(u16::MAX.into());
+        // Steps are counted in 16 bits, and each of a host's other trainers may yet add one that had room.
+        let write_bound = core.policy.staleness().write_bound.min(60_000);
         let mut can_accept = true;
         for (i, (&slot, &count)) in slots.iter().zip(counts).enumerate() {
             core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));

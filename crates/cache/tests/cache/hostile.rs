@@ -229,14 +229,15 @@ impl World {
                     }
                 }
             }
-            Call::Update(batch) => match cache.poll_reserve(now, &batch, &tally(worker, &batch), None) {
+            Call::Update(batch) => match cache.poll_admit(now, &batch, &tally(worker, &batch), None) {
                 Poll::Pending => (!gives_up).then_some(Call::Update(batch)),
-                Poll::Ready(Ok(reserved)) => {
+                Poll::Ready(Ok(())) => {
                     let job_cost = (mix(now.0) % 100) as f64 / 1e3;
-                    cache.accept_reserved(
+                    cache.accept(
                         now,
-                        reserved,
+                        &batch,
                         &tally(worker, &batch),
+                        None,
                         Some(StepLoss { loss: 1.0, job_cost }),
                     );
                     return self.check_update(worker, &batch);

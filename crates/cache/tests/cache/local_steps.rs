@@ -200,10 +200,10 @@ fn chase(staleness: Staleness, passes_loss: bool) -> (f64, embank_cache::Stats) 
             let fresh: Vec<_> = (0..64).flat_map(|id| rig.truth(RowId(id)).0).collect();
             added += f64::from(1.0 - loss_of(&fresh) / loss_of(&served)) / 3000.0;
         }
-        let reserved = rig.drive(worker, |cache, now| cache.poll_reserve(now, &rows, &gradients, None));
+        rig.drive(worker, |cache, now| cache.poll_admit(now, &rows, &gradients, None)).unwrap().unwrap();
         let cache = &mut rig.workers[worker];
         let loss = passes_loss.then(|| StepLoss { loss: loss_of(&served), job_cost: cache.metered_cost() });
-        cache.accept_reserved(rig.now, reserved.unwrap().unwrap(), &gradients, loss);
+        cache.accept(rig.now, &rows, &gradients, None, loss);
         // So that the shards' rows are what a fresh copy would be.
         rig.flush(worker);
     }
