@@ -13,6 +13,7 @@ use crate::config::CacheConfig;
 use crate::core::Core;
 use crate::directory::{AHEAD, Directory};
 use crate::eviction::Eviction;
+use crate::memory::Traffic;
 use crate::meter::{Meter, Readings};
 use crate::oscillation::Oscillation;
 use crate::read::{self, ExactReads, Purpose, ReadOptions, ReadPath};
@@ -20,12 +21,6 @@ use crate::stats::{PushCause, Stats};
 use crate::steps::{Step, Steps};
 use crate::values::Values;
 use crate::write::WritePath;
-
-/// How many of the largest batch may be in flight, and the fewest rows that may be.
-const BATCHES_IN_FLIGHT: usize = 8;
-const MIN_ROWS_IN_FLIGHT: usize = 1 << 14;
-/// The slots to set aside, in batches, for steps under way and for pushes with their payload.
-const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
 
 /// One worker's state for one table.
 ///
@@ -40,6 +35,7 @@ pub struct Cache {
     pub(crate) eviction: Eviction,
     pub(crate) meter: Meter,
     pub(crate) oscillation: Oscillation,
+    pub(crate) traffic: Traffic,
     pub(crate) is_closing: bool,
 
     table_name: String,
@@ -93,6 +89,7 @@ impl Cache {
             meter: Meter::default(),
             oscillation: Oscillation::new(spec.optimizer.is_linear(), config.wire, staleness.tuning),
             core,
+            traffic: Traffic::default(),
             is_closing: false,
             table_name: table.name.clone(),
             shards: vec![ShardContact::default(); shards as usize],
@@ -246,8 +243,7 @@ impl Cache {
     /// Pins the batch's rows.
     pub(crate) fn begin_step(&mut self, batch: &Arc<Batch>) -> Step {
         self.steps.note_size(batch);
-        let rows_in_flight = (BATCHES_IN_FLIGHT * self.steps.largest).max(MIN_ROWS_IN_FLIGHT);
-        self.writes.window = rows_in_flight.div_ceil(self.shards.len());
+        self.writes.window = self.steps.max_rows_in_flight().div_ceil(self.shards.len());
         Step::new(self.steps.next_call(), batch.clone(), self.core.pin_all(batch.distinct()))
     }
 
@@ -260,11 +256,10 @@ impl Cache {
     /// Counts the step's use of its rows, which decides which of them stay.
     pub(crate) fn record_uses(&mut self, step: &Step) {
         let core = &mut self.core;
-        if core.capacity == 0 {
+        if !core.is_caching() {
             return;
         }
-        // The rest is for the rows that only pass through.
-        let target_rows = core.capacity - (BATCHES_RESERVED * self.steps.largest).min(core.capacity / 2);
+        let target_rows = self.steps.cacheable_rows(core.capacity);
         for (i, &slot) in step.slots.iter().enumerate() {
             if let Some(&later) = step.slots.get(i + 2 * AHEAD)
                 && !core.directory[later].is_cached()
@@ -274,7 +269,15 @@ impl Cache {
             let admit_at_once = core.policy.caches_on_first_use(core.directory[slot].terms());
             self.eviction.record_use(&mut core.directory, slot, admit_at_once, target_rows);
         }
-        while let Some(slot) = self.eviction.evict(&mut core.directory, target_rows) {
+        self.evict();
+    }
+
+    /// Takes rows out of the cache until no more are in it than may be.
+    pub(crate) fn evict(&mut self) {
+        let core = &mut self.core;
+        while let Some(slot) =
+            self.eviction.evict(&mut core.directory, self.steps.cacheable_rows(core.capacity))
+        {
             core.stats.evictions += 1;
             self.writes.make_due(core, slot, PushCause::Evicted);
             core.directory.free_if_idle(slot);

@@ -12,6 +12,9 @@ use crate::values::Values;
 /// Buffered gradients are sent by a timer, which cannot be trusted with less.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 
+/// So that slots fit in 32 bits, with room for the rows that pass through.
+pub(crate) const MAX_ROWS: usize = 1 << 30;
+
 /// How one worker caches one table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheConfig {
@@ -66,11 +69,11 @@ impl CacheConfig {
 
     /// How many of such a table's rows fit.
     pub fn rows(&self, spec: &TableSpec) -> usize {
-        (self.bytes / bytes_per_row(spec)).min(1 << 30) as usize
+        (self.bytes / bytes_per_row(spec)).min(MAX_ROWS as u64) as usize
     }
 }
 
 /// The most memory that one cached row costs, wherever it is spent.
-fn bytes_per_row(spec: &TableSpec) -> u64 {
+pub(crate) fn bytes_per_row(spec: &TableSpec) -> u64 {
     (Directory::BYTES_PER_ROW + Values::bytes_per_row(spec) + eviction::BYTES_PER_ROW) as u64
 }

@@ -27,6 +27,12 @@ pub(crate) struct Core {
 }
 
 impl Core {
+    /// Whether rows may be kept at all. The capacity can be 0 for a while even so.
+    #[inline]
+    pub fn is_caching(&self) -> bool {
+        self.config.bytes > 0
+    }
+
     #[inline]
     pub fn shard_of(&self, id: RowId) -> ShardId {
         id.shard(self.shards)

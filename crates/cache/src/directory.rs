@@ -53,6 +53,11 @@ impl Directory {
         self.entries.len()
     }
 
+    /// How many of them hold a row.
+    pub fn rows(&self) -> usize {
+        self.slots() - self.free.len() - self.idle.len()
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.entries) + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
     }
@@ -115,7 +120,7 @@ impl Directory {
     #[inline]
     pub fn free_if_idle(&mut self, slot: Slot) {
         let entry = &self[slot];
-        if entry.pins == 0 && !entry.has_pending() && !entry.is_cached() {
+        if is_idle(entry) {
             self.idle.push((self.tag(entry.id), slot));
         }
     }
@@ -145,6 +150,31 @@ impl Directory {
         let slots = if self.dirty_rows > 0 { self.slots() } else { 0 };
         let is_dirty = |slot: &usize| self.dirty[slot / 64] >> (slot % 64) & 1 == 1;
         (first..slots).step_by(step).filter(is_dirty).map(|slot| slot as Slot).collect()
+    }
+
+    /// Moves every row into the slots below `limit`, which must have room for them, and frees the others.
+    /// Returns where the row of each slot from `limit` on has gone.
+    pub fn compact(&mut self, limit: usize, mut move_floats: impl FnMut(Slot, Slot)) -> Vec<Slot> {
+        self.reclaim_idle();
+        self.free.retain(|&slot| (slot as usize) < limit);
+        self.index = Index::new();
+        let mut moved_to = vec![Slot::MAX; self.slots() - limit];
+        for from in (0..self.slots() as Slot).filter(|&slot| !is_idle(&self[slot])).collect::<Vec<_>>() {
+            let mut to = from;
+            if let Some(beyond) = (from as usize).checked_sub(limit) {
+                to = self.free.pop().expect("there is room below the limit");
+                (self[to], moved_to[beyond]) = (self[from], to);
+                move_floats(from, to);
+                if self[to].buffered > 0 {
+                    self.set_dirty(from, false);
+                    self.set_dirty(to, true);
+                }
+            }
+            self.index.insert(self.tag(self[to].id), to);
+        }
+        self.entries.truncate(limit);
+        self.free.shrink_to_fit();
+        moved_to
     }
 
     fn reclaim_idle(&mut self) {
@@ -182,6 +212,11 @@ impl Directory {
     fn tag(&self, id: RowId) -> Tag {
         Tag(mix(id.0 ^ self.seed) as u32)
     }
+}
+
+#[inline]
+fn is_idle(entry: &CacheEntry) -> bool {
+    entry.pins == 0 && !entry.has_pending() && !entry.is_cached()
 }
 
 impl std::ops::Index<Slot> for Directory {

@@ -28,8 +28,14 @@ pub(crate) struct Eviction {
 
 impl Eviction {
     pub fn new(capacity: usize, seed: u64) -> Self {
-        let sightings = vec![[0; WAYS]; capacity.clamp(WAYS, MAX_SIGHTINGS) / WAYS];
-        Self { sightings, turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
+        Self { sightings: no_sightings(capacity), turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
+    }
+
+    /// Starts the memory of sightings anew, if it is too large for the `capacity` or far too small.
+    pub fn fit_sightings(&mut self, capacity: usize) {
+        if !(sets(capacity / 4)..=sets(capacity)).contains(&self.sightings.len()) {
+            self.sightings = no_sightings(capacity / 2);
+        }
     }
 
     pub fn cached_rows(&self) -> usize {
@@ -98,4 +104,12 @@ impl Eviction {
         let hash = mix(id.0 ^ self.seed);
         ((((hash >> 32) * self.sightings.len() as u64) >> 32) as usize, (hash as u16).max(1))
     }
+}
+
+fn no_sightings(capacity: usize) -> Vec<[u16; WAYS]> {
+    vec![[0; WAYS]; sets(capacity)]
+}
+
+fn sets(capacity: usize) -> usize {
+    capacity.clamp(WAYS, MAX_SIGHTINGS) / WAYS
 }

@@ -14,8 +14,9 @@ use crate::steps::{self, CallId, Step, Ticket};
 /// A lookup under way. It pins its rows until it is ready or given to [`Cache::cancel_lookup`].
 #[must_use]
 pub struct Lookup {
-    step: Option<Step>,
+    step: CallId,
     began: Time,
+    awaited: Option<AwaitedReply>,
 }
 
 /// An answer without which a pending lookup cannot be ready.
@@ -29,7 +30,7 @@ pub struct ExactRead(CallId);
 impl Lookup {
     /// After a poll that was pending: there is no need to poll again before [`Cache::is_answered`] this.
     pub fn awaited(&self) -> Option<AwaitedReply> {
-        self.step.as_ref()?.awaited.last().map(|&(shard, ticket)| AwaitedReply(shard, ticket))
+        self.awaited
     }
 }
 
@@ -61,7 +62,7 @@ impl Cache {
     pub fn begin_lookup(&mut self, now: Time, batch: &Arc<Batch>) -> Lookup {
         let began = self.tick(now);
         if self.check_readable().is_err() {
-            return Lookup { step: None, began };
+            return Lookup { step: self.steps.next_call(), began, awaited: None };
         }
         let mut step =
             steps::take(&mut self.steps.prefetched, batch).unwrap_or_else(|| self.begin_step(batch));
@@ -73,7 +74,9 @@ impl Cache {
                 self.steps.had_late_rows || (is_too_early && self.core.policy.caches() > 1);
             self.reads.request_stale(&mut self.core, &mut step, after_own_pushes);
         }
-        Lookup { step: Some(step), began }
+        let lookup = Lookup { step: step.id, began, awaited: None };
+        self.steps.pending.push(step);
+        lookup
     }
 
     /// Once the rows are good to serve, writes the `values` and the version of each.
@@ -90,21 +93,23 @@ impl Cache {
         versions: Option<&mut [Version]>,
     ) -> Poll<Result<(), Error>> {
         if let Err(error) = self.check_readable() {
-            self.cancel_lookup(Lookup { step: lookup.step.take(), ..*lookup });
+            self.cancel_lookup(Lookup { ..*lookup });
             return Poll::Ready(Err(error));
         }
         let waited = self.tick(now) - lookup.began;
-        let step = lookup.step.as_mut().expect("a lookup is not polled once it is ready");
+        let mut step = self.steps.take_pending(lookup.step).expect("a lookup is not polled once it is ready");
         assert_eq!(values.len(), step.slots.len() * self.core.spec.dim, "values for each distinct row");
-        let is_ready = self.reads.is_servable(&mut self.core, step, lookup.began);
+        let is_ready = self.reads.is_servable(&mut self.core, &mut step, lookup.began);
         planted!(Bug::DefaultRowOnTimeout, let is_ready = is_ready || waited.as_millis() > 300);
         if !is_ready {
+            lookup.awaited = step.awaited.last().map(|&(shard, ticket)| AwaitedReply(shard, ticket));
+            self.steps.pending.push(step);
             return Poll::Pending;
         }
-        self.serve(step, values, versions);
+        self.serve(&step, values, versions);
         planted!(Bug::DefaultRowOnTimeout if waited.as_millis() > 300, values.fill(0.0));
         self.core.stats.lookup_wait_us.record(waited.as_micros() as u64);
-        self.steps.served.extend(lookup.step.take());
+        self.steps.served.push_back(step);
         self.release_abandoned();
         Poll::Ready(Ok(()))
     }
@@ -116,7 +121,7 @@ impl Cache {
 
     /// Gives up on a lookup. Does nothing if it was ready.
     pub fn cancel_lookup(&mut self, lookup: Lookup) {
-        if let Some(step) = lookup.step {
+        if let Some(step) = self.steps.take_pending(lookup.step) {
             self.reads.release(&mut self.core, step);
         }
     }

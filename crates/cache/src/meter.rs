@@ -181,7 +181,7 @@ impl Meter {
 
     /// Whether there is anything to measure, and a loss to measure it against.
     pub fn is_on(&self, core: &Core) -> bool {
-        self.has_loss && core.capacity > 0 && core.policy.caches() > 1
+        self.has_loss && core.is_caching() && core.policy.caches() > 1
     }
 
     fn count_or_keep(&mut self, key: (u64, RowId), probe: Probe) {

@@ -36,6 +36,12 @@ impl<T: Copy> Pages<T> {
             self.items.resize(len, filler);
         }
     }
+
+    /// Makes it at most `len` long, and frees the rest.
+    pub fn truncate(&mut self, len: usize) {
+        self.items.truncate(len);
+        self.items.shrink_to_fit();
+    }
 }
 
 impl<T> Deref for Pages<T> {
@@ -78,8 +84,17 @@ impl RowArray {
     }
 
     #[inline]
-    pub fn grow(&mut self, row_refs: usize) {
-        self.blocks.grow((row_refs * self.dim).div_ceil(Block::FLOATS), Block([0.0; Block::FLOATS]));
+    pub fn grow(&mut self, rows: usize) {
+        self.blocks.grow((rows * self.dim).div_ceil(Block::FLOATS), Block([0.0; Block::FLOATS]));
+    }
+
+    pub fn truncate(&mut self, rows: usize) {
+        self.blocks.truncate((rows * self.dim).div_ceil(Block::FLOATS));
+    }
+
+    pub fn move_row(&mut self, from: u32, to: u32) {
+        let floats: &mut [f32] = zerocopy::transmute_mut!(&mut *self.blocks);
+        floats.copy_within(from as usize * self.dim..(from as usize + 1) * self.dim, to as usize * self.dim);
     }
 
     #[inline]

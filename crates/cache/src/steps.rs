@@ -25,6 +25,11 @@ const MAX_WAITING: usize = 64;
 /// Evaluation looks up and never updates. Its steps are let go beyond this many of the largest batch.
 const BATCHES_AWAITING_UPDATE: usize = 2;
 const BATCHES_A_PERIOD: usize = 256;
+/// How many of the largest batch may be in flight, and the fewest rows that may be.
+const BATCHES_IN_FLIGHT: usize = 8;
+const MIN_ROWS_IN_FLIGHT: usize = 1 << 14;
+/// The slots to set aside, in batches, for steps under way and for pushes with their payload.
+const BATCHES_RESERVED: usize = 4 + BATCHES_IN_FLIGHT * 3 / 2;
 
 pub(crate) struct Step {
     pub id: CallId,
@@ -47,13 +52,15 @@ impl Step {
     }
 }
 
-/// The steps that no call is working on, oldest first.
+/// The steps between their calls, oldest first.
 #[derive(Default)]
 pub(crate) struct Steps {
     pub prefetched: VecDeque<Step>,
+    /// Those whose lookup has begun, and is not ready yet.
+    pub pending: Vec<Step>,
     pub served: VecDeque<Step>,
     /// The most distinct rows that a batch has had lately.
-    pub largest: usize,
+    largest: usize,
     /// How many batches the current period has had, and the largest of them.
     period: (usize, usize),
     /// Whether the last lookup had rows that tolerate no delay, as the next then probably will.
@@ -67,6 +74,30 @@ impl Steps {
     pub fn next_call(&mut self) -> CallId {
         self.last_call = self.last_call.next();
         self.last_call
+    }
+
+    /// Removes the step of a pending lookup.
+    pub fn take_pending(&mut self, id: CallId) -> Option<Step> {
+        Some(self.pending.swap_remove(self.pending.iter().position(|step| step.id == id)?))
+    }
+
+    pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        let steps = self.prefetched.iter_mut().chain(&mut self.pending).chain(&mut self.served);
+        steps.flat_map(|step| &mut step.slots)
+    }
+
+    pub fn max_rows_in_flight(&self) -> usize {
+        (BATCHES_IN_FLIGHT * self.largest).max(MIN_ROWS_IN_FLIGHT)
+    }
+
+    /// The slots that the rows which only pass through may need.
+    pub fn reserved_rows(&self) -> usize {
+        BATCHES_RESERVED * self.largest
+    }
+
+    /// How many of so many `slots` are left for cached rows: at least half.
+    pub fn cacheable_rows(&self, slots: usize) -> usize {
+        slots - self.reserved_rows().min(slots / 2)
     }
 
     /// One huge batch, such as an evaluation's, is forgotten after a while. Small changes are not

@@ -34,6 +34,16 @@ impl Values {
         self.buffers.grow(slots);
     }
 
+    pub fn truncate(&mut self, slots: usize) {
+        self.copies.truncate(slots);
+        self.buffers.truncate(slots);
+    }
+
+    pub fn move_row(&mut self, from: Slot, to: Slot) {
+        self.copies.move_row(from, to);
+        self.buffers.move_row(from, to);
+    }
+
     #[inline]
     pub fn copy(&self, slot: Slot) -> &[f32] {
         self.copies.get(slot)

@@ -70,6 +70,10 @@ impl ReadPath {
         &mut self.streams[shard.0 as usize]
     }
 
+    pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.streams.iter_mut().flat_map(ReadStream::slots_mut)
+    }
+
     /// Queues a read.
     pub fn send(&mut self, core: &mut Core, shard: ShardId, read: PendingRead) {
         self.stream_mut(shard).ask(read);
@@ -78,7 +82,7 @@ impl ReadPath {
 
     /// Asks for every row that is missing, or whose copy may have outlived its budget.
     pub fn request_stale(&mut self, core: &mut Core, step: &mut Step, after_own_pushes: bool) {
-        let is_caching = core.capacity > 0;
+        let is_caching = core.is_caching();
         let mut wants = Wants { after_own_pushes, ..self.wants(is_caching) };
         (step.hits, step.is_requested) = (0, true);
         for (i, &slot) in step.slots.iter().enumerate() {
@@ -118,7 +122,7 @@ impl ReadPath {
             return;
         }
         // A read that overtook the worker's last push would be early again by a whole round.
-        let mut wants = Wants { after_own_pushes: core.policy.caches() > 1, ..self.wants(core.capacity > 0) };
+        let mut wants = Wants { after_own_pushes: core.policy.caches() > 1, ..self.wants(core.is_caching()) };
         let mut is_needed = false;
         for (i, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
             core.directory.prefetch_entry(step.slots.get(i + 2 * AHEAD));

@@ -84,6 +84,13 @@ impl ReadStream {
         Self { options, ..Self::default() }
     }
 
+    pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.pending.iter_mut().flat_map(|pending| match &mut pending.read.purpose {
+            Purpose::Copies { slots, .. } => &mut slots[..],
+            Purpose::Exact { .. } | Purpose::Probes { .. } => &mut [],
+        })
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty()
     }

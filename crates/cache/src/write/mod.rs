@@ -75,6 +75,12 @@ impl WritePath {
         self.shards.iter().map(|shard| &shard.stream)
     }
 
+    pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.shards
+            .iter_mut()
+            .flat_map(|shard| shard.stream.slots_mut().chain(shard.due.iter_mut().map(|(slot, _)| slot)))
+    }
+
     /// Says, once, which updates have been lost.
     pub fn report_lost(&mut self) -> Result<(), Lost> {
         self.lost.take().map_or(Ok(()), Err)

@@ -129,6 +129,10 @@ impl PushStream {
         self.pushes.iter().flat_map(|push| &push.row_refs)
     }
 
+    pub fn slots_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.pushes.iter_mut().flat_map(|push| &mut push.row_refs).map(|row| &mut row.slot)
+    }
+
     pub fn bytes(&self) -> usize {
         self.pushes.iter().map(|push| push.rows.bytes() + size_of_val(push.row_refs.as_slice())).sum()
     }

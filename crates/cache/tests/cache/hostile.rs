@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Error, ExactRead, Lookup, StepLoss};
+use embank_cache::{CacheConfig, Error, ExactRead, Lookup, StepLoss, share_bytes};
 use embank_planted::Bug;
 use embank_rows::{Batch, RowId, ShardId, Version, mix};
 use embank_staleness::{Staleness, Tuning};
@@ -132,6 +132,10 @@ impl World {
                 0..3 => self.fault(worker),
                 3..350 => self.act(worker)?,
                 _ => self.carry(),
+            }
+            // The steered seeds also shrink and grow the caches under their calls.
+            if self.rig.table.staleness.staleness_scale.is_none() && self.rng.random_bool(0.01) {
+                share_bytes(self.rng.random_range(0..8000), &mut [&mut self.rig.workers[worker]]);
             }
             self.rig.workers[worker].handle_timer(self.rig.now);
             self.rig.collect();

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, StepLoss};
+use embank_cache::{CacheConfig, StepLoss, share_bytes};
 use embank_rows::{Batch, Optimizer, RowId, ShardId, Version};
 use embank_staleness::{Staleness, Tuning};
 use rand::prelude::*;
@@ -82,11 +82,12 @@ fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked()
                     rig.workers[0].handle_reset(shard);
                     rig.workers[0].handle_connected(shard);
                 }
-                11..30 if prefetched.len() < 3 => {
+                11..14 => share_bytes(rng.random_range(0..16 << 10), &mut [&mut rig.workers[0]]),
+                14..30 if prefetched.len() < 3 => {
                     rig.workers[0].prefetch(rig.now, &new).unwrap();
                     prefetched.push_back(new);
                 }
-                11..65 => {
+                14..65 => {
                     let batch = prefetched.pop_front().unwrap_or(new);
                     let values = unblocked(&mut rig, |rig| rig.try_lookup(0, &batch)).unwrap().values;
                     plain.assert_has(&batch, &values, &format!("seed {seed}, action {action}"));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embank_cache::CacheConfig;
+use embank_cache::{CacheConfig, share_bytes};
 use embank_rows::ShardId;
 
 use crate::rig::{Rig, SGD, SHARDS, batch, fixed};
@@ -86,6 +86,57 @@ fn one_huge_batch_does_not_shrink_the_cache_for_good() {
         rig.step(0, &batch((0..10).map(|i| (step * 10 + i) % rows)));
     }
     assert!(rig.workers[0].stats().cached_rows > rows * 8 / 10);
+}
+
+/// Lets each of the `busy` caches take a step on new rows, and then shares `total` bytes among all.
+fn shared_round(rig: &mut Rig, total: u64, busy: Range<usize>, rows: Range<u64>) {
+    for worker in busy {
+        // Twice, so that the rows are admitted.
+        (0..2).for_each(|_| drop(rig.step(worker, &batch(rows.clone()))));
+    }
+    rig.sent.clear();
+    share_bytes(total, &mut rig.workers.iter_mut().collect::<Vec<_>>());
+    let used: u64 = rig.workers.iter().map(|cache| cache.stats().bytes).sum();
+    assert!(used <= total, "{used} bytes of {total}");
+}
+
+#[test]
+fn a_thousand_caches_stay_within_one_limit_and_use_most_of_it() {
+    let total = 32 << 20;
+    let mut rig =
+        Rig::new(SGD, fixed(1_000_000, 64), &[CacheConfig { bytes: total, ..CacheConfig::default() }; 1000]);
+    shared_round(&mut rig, total, 0..0, 0..0);
+    for round in 0..60 {
+        // One at a time, since the rig looks at every worker for each message.
+        let mut caches = std::mem::take(&mut rig.workers);
+        for cache in std::mem::take(&mut caches) {
+            rig.workers.push(cache);
+            (0..2).for_each(|_| drop(rig.step(0, &batch(round * 5..(round + 1) * 5))));
+            caches.append(&mut rig.workers);
+        }
+        rig.workers = caches;
+        shared_round(&mut rig, total, 0..0, 0..0);
+    }
+    let cached: u64 = rig.workers.iter().map(|cache| cache.stats().cached_rows).sum();
+    let fitting = CacheConfig { bytes: total, ..CacheConfig::default() }.rows(&rig.table.spec) as u64;
+    assert!(cached > fitting / 2, "{cached} rows of {fitting}");
+}
+
+#[test]
+fn memory_moves_from_a_cache_that_has_gone_quiet_to_one_that_is_busy() {
+    let total = 4 << 20;
+    let config = CacheConfig { bytes: total, ..CacheConfig::default() };
+    let mut rig = Rig::new(SGD, fixed(1_000_000, 64), &[config; 2]);
+    let fitting = config.rows(&rig.table.spec) as u64;
+    for busy in [0, 1, 0] {
+        for round in 0..400 {
+            shared_round(&mut rig, total, busy..busy + 1, round * BATCH..(round + 1) * BATCH);
+        }
+        let cached = rig.workers[busy].stats().cached_rows;
+        assert!(cached > fitting * 3 / 4, "cache {busy} has {cached} rows of {fitting}");
+    }
+    (0..2).for_each(|worker| rig.flush(worker));
+    assert_eq!(rig.truth(embank_rows::RowId(7)).0[..2], [4.0, 2.0]);
 }
 
 #[test]
