@@ -3,7 +3,7 @@
 from harness.cluster import NO_CACHE, Cluster
 from harness.etcd import Etcd
 from harness.oracle import Load
-from harness.process import Node, embank_command, free_port, run_embank, wait_until
+from harness.process import Node, embank_command, free_port, frozen_threads, run_embank, wait_until
 from harness.s3 import S3
 
 __all__ = [
@@ -15,6 +15,7 @@ __all__ = [
     "Node",
     "embank_command",
     "free_port",
+    "frozen_threads",
     "run_embank",
     "wait_until",
 ]

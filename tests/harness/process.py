@@ -1,5 +1,7 @@
 """One `embank` process, and the faults that can befall it."""
 
+import contextlib
+import ctypes
 import os
 import random
 import select
@@ -9,7 +11,7 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -137,3 +139,22 @@ class Node:
         """Lose the machine, disk included. Starting it again gives it an empty disk."""
         self.kill()
         shutil.rmtree(self.data)
+
+
+@contextlib.contextmanager
+def frozen_threads(pid: int, name: str) -> Iterator[None]:
+    """Stop only the threads of a child process that have this name, as a deadlock among them would."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    ptrace.argtypes = [ctypes.c_long] * 4
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    threads = [int(task.name) for task in tasks if (task / "comm").read_text().strip() == name]
+    assert threads
+    for thread in threads:
+        assert ptrace(seize, thread, 0, 0) == ptrace(interrupt, thread, 0, 0) == 0
+        os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        for thread in threads:
+            ptrace(detach, thread, 0, 0)

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use anyhow::Result;
-use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
+use embank_wire::status::{Rebuild, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 
 use crate::columns::columns;
 use crate::flags::ClusterArgs;
@@ -49,7 +49,7 @@ fn describe(status: &Status, address: &str) -> String {
     let listed: Vec<_> = shards.iter().filter(is_listed).map(shard_row).collect();
     let server_titles =
         ["SERVER", "STATE", "ADDRESS", "MACHINE", "PRIMARIES", "COPIES", "MEMORY", "DISK FREE"];
-    let shard_titles = ["SHARD", "STATE", "PRIMARY", "IN SYNC", "EPOCH", "COMMITTED"];
+    let shard_titles = ["SHARD", "STATE", "PRIMARY", "IN SYNC", "EPOCH", "COMMITTED", "BACKUP"];
 
     let mut parts = vec![summary, columns(server_titles, servers.iter().map(server_row))];
     parts.extend((!listed.is_empty()).then(|| columns(shard_titles, listed)));
@@ -67,7 +67,7 @@ fn server_row(server: &ServerStatus) -> [String; 8] {
     [id, name(server.state), server.address.clone(), server.machine.clone(), primaries, copies, memory, disk]
 }
 
-fn shard_row(shard: &ShardStatus) -> [String; 6] {
+fn shard_row(shard: &ShardStatus) -> [String; 7] {
     let primary = shard.primary.map_or("-".into(), |server| server.to_string());
     let in_sync = shard.in_sync.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
     [
@@ -77,7 +77,15 @@ fn shard_row(shard: &ShardStatus) -> [String; 6] {
         in_sync,
         shard.epoch.to_string(),
         shard.committed.to_string(),
+        shard.rebuild.map_or("-".into(), describe_rebuild),
     ]
+}
+
+fn describe_rebuild(Rebuild { phase, percent, seconds_left }: Rebuild) -> String {
+    match seconds_left {
+        Some(seconds) => format!("{}: {percent}%, about {seconds} s left", name(phase)),
+        None => name(phase),
+    }
 }
 
 /// What an operator should know or do.

@@ -270,6 +270,7 @@ mod tests {
             epoch: Default::default(),
             committed: Default::default(),
             lag: 3,
+            rebuild: None,
         };
         let (cluster, revision, history, durability, redundant, trouble, servers, tables) =
             Default::default();

@@ -188,6 +188,11 @@ impl Coordinator {
             .any(|report| report.member.server == server && !self.map.is_running(report.member))
     }
 
+    /// Whether that run of a server reports, but its replicas do not run.
+    pub fn is_hung(&self, member: Member) -> bool {
+        self.monitor.report(member).is_some_and(|report| report.hung)
+    }
+
     /// What the servers that have reported lately say about their replicas of `shard`.
     pub fn shard_reports(&self, shard: ShardId) -> Vec<(ServerId, ReplicaReport)> {
         let of = |report: &Report| Some((report.member.server, *self.monitor.replica(report.member, shard)?));

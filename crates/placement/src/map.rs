@@ -138,7 +138,7 @@ pub struct Placement {
     pub forming: Option<Pair>,
     /// A third copy that catches up in the background, in order to take a holder's place.
     pub learner: Option<Learner>,
-    /// Both holders have the rows, so that copies elsewhere may be deleted.
+    /// Both holders have the rows and have caught up with the log, so that copies elsewhere may be deleted.
     pub fully_replicated: bool,
     /// The backup has no room for the rows, so it takes only the log.
     pub lacks_room: bool,

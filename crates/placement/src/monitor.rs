@@ -201,12 +201,13 @@ impl Monitor {
         eligibility::eligible(map.placement(shard), map.settings.durability, known_committed, &candidates)
     }
 
-    /// Whether it reports, but should be relieved: it is leaving, its disk has stalled or stays full,
+    /// Whether it reports, but should be relieved: it is leaving or hung, its disk has stalled or stays full,
     /// or maps do not reach it.
     pub fn is_unhealthy(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
             report.leaving
+                || report.hung
                 || report.replicas.iter().any(|replica| replica.disk_stalled)
                 || heard.at >= heard.informed + self.timeout
                 || heard.at >= heard.had_disk_space + self.timeout * DISK_FULL_TIMEOUTS

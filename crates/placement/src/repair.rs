@@ -24,7 +24,10 @@ pub(crate) fn repair(map: &mut ClusterMap, monitor: &Monitor) {
         if map.shards[index].forming.is_none()
             && let Some(rows) = least_rows(monitor, shard, pair)
         {
-            map.shards[index].fully_replicated = rows != RowsHeld::Missing;
+            // Once the backup has caught up, a moment's lag does not bring the retired copies back.
+            let has_caught_up = map.shards[index].fully_replicated
+                || (rows == RowsHeld::Ready && primary_report.is_some_and(|report| report.rebuild.is_none()));
+            map.shards[index].fully_replicated = rows != RowsHeld::Missing && has_caught_up;
         }
         if needs_repair(map, monitor, shard, pair)
             && let Some((primary, backup)) = cheapest_pair(map, monitor, &load, &space, shard, pair)
@@ -47,6 +50,18 @@ fn least_rows(monitor: &Monitor, shard: ShardId, pair: Pair) -> Option<RowsHeld>
 
 fn needs_repair(map: &ClusterMap, monitor: &Monitor, shard: ShardId, pair: Pair) -> bool {
     if pair.members().any(|member| monitor.is_overdue(map, member)) {
+        return false;
+    }
+    // A primary that was asked to stop serves on while its backup replays, or the shard would stall for that.
+    let is_replaying = |backup| {
+        !monitor.is_unhealthy(backup)
+            && !monitor.is_link_broken(pair.primary, backup)
+            && monitor.replica(backup, shard).is_some_and(|report| report.rows == RowsHeld::Loading)
+    };
+    if monitor.report(pair.primary).is_some_and(|report| report.leaving && !report.hung)
+        && monitor.replica(pair.primary, shard).is_some_and(|report| report.rows == RowsHeld::Ready)
+        && pair.backup.is_some_and(is_replaying)
+    {
         return false;
     }
     pair.members().any(|member| !map.is_running(member) || monitor.is_unhealthy(member))

@@ -1,14 +1,20 @@
 //! What servers and coordinators tell each other, and the server's side of that exchange.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_rows::ShardId;
+use embank_wire::status::Rebuild;
 use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair, Position};
 use crate::server_maps::ServerMaps;
+
+/// A replica that has not run for this many failure timeouts is hung. A busy machine is seldom that late.
+const HANG_TIMEOUTS: u32 = 4;
+const SHORTEST_HANG: Duration = Duration::from_secs(4);
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +37,8 @@ pub struct Report {
     pub disk_full: bool,
     /// The room that it has for more rows.
     pub free: Space,
+    /// One of its replicas has not run for seconds, though the rest of the process does.
+    pub hung: bool,
     /// Its previous run synced its logs before it stopped.
     pub clean_start: bool,
     /// Every replica that it has.
@@ -77,6 +85,10 @@ pub struct ReplicaReport {
     pub backup: Option<FollowerStatus>,
     /// From a primary: how its learner is doing.
     pub learner: Option<(Member, FollowerStatus)>,
+    /// From a primary: what its backup has to do before it could take over at once, if anything.
+    pub rebuild: Option<Rebuild>,
+    /// When it last ran, by its server's clock. It runs at least once in each heartbeat.
+    pub ran_at: Time,
 }
 
 /// How much of a shard's rows a replica has.
@@ -120,6 +132,8 @@ pub struct Reporter {
     leader_heard: Time,
     /// No shard depends on an earlier run of this server any more.
     has_succeeded: bool,
+    /// Since when this process has run without a pause, and when it last did.
+    awake: (Time, Time),
     /// `None` if a report is due at once.
     sent: Option<Time>,
 }
@@ -137,6 +151,7 @@ impl Reporter {
             leaving: false,
             disk_full: false,
             free: Space::AMPLE,
+            hung: false,
             clean_start,
             replicas: Vec::new(),
         };
@@ -147,6 +162,7 @@ impl Reporter {
             leader: None,
             leader_heard: Time::default(),
             has_succeeded: false,
+            awake: Default::default(),
             sent: None,
         }
     }
@@ -219,6 +235,7 @@ impl Reporter {
 
     /// The report for every coordinator, if one is due or a replica has news.
     pub fn poll_report(&mut self, now: Time, replicas: Vec<ReplicaReport>) -> Option<Report> {
+        self.last.hung = self.is_hung(now, &replicas);
         let has_news = !replicas.iter().map(summary).eq(self.last.replicas.iter().map(summary));
         if !has_news && now < self.next_wake() {
             return None;
@@ -236,6 +253,15 @@ impl Reporter {
     pub fn next_wake(&self) -> Time {
         self.sent.map_or(Time::default(), |sent| sent + self.settings.heartbeat())
     }
+
+    /// Whether a replica stood still while we ran. If the whole process was paused, nothing is wrong with it now.
+    fn is_hung(&mut self, now: Time, replicas: &[ReplicaReport]) -> bool {
+        let (since, last) = self.awake;
+        let since = if now > last + self.settings.failure_timeout / 2 { now } else { since };
+        self.awake = (since, now);
+        let limit = (self.settings.failure_timeout * HANG_TIMEOUTS).max(SHORTEST_HANG);
+        replicas.iter().any(|replica| now >= replica.ran_at.max(since) + limit)
+    }
 }
 
 impl ReplicaReport {
@@ -247,6 +273,6 @@ impl ReplicaReport {
 
 /// The part of a report that a coordinator may be waiting for: all but the log's steady growth.
 fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
-    let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, .. } = *report;
-    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner)
+    let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, .. } = *report;
+    (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some())
 }

@@ -69,6 +69,8 @@ impl Cluster {
                 rows: RowsHeld::Ready,
                 memory_bytes: 0,
                 disk_stalled: false,
+                rebuild: None,
+                ran_at: self.now,
                 backup: leads.then_some(FollowerStatus::CaughtUp),
                 learner: placement
                     .learner
@@ -86,6 +88,7 @@ impl Cluster {
             leaving: false,
             disk_full: false,
             free: Space::AMPLE,
+            hung: false,
             clean_start: false,
             replicas: replicas.collect(),
         }

@@ -61,6 +61,11 @@ impl Copier {
         self.earliest = None;
     }
 
+    /// How many rows are still to be sent, if a copy is under way.
+    pub fn rows_left(&self) -> Option<u64> {
+        self.attempt.as_ref().map(|attempt| attempt.scan.as_ref().map_or(0, Scan::rows_left))
+    }
+
     fn has_failed(&self, core: &Core) -> bool {
         core.now < self.retry_at
     }

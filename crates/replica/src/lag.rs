@@ -4,6 +4,7 @@
 //! so could a backup that replays it, which would make the next failover arbitrarily long. A follower
 //! that stays behind therefore gets to take two entries for each new one.
 
+use embank_placement::RowsHeld;
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
@@ -19,6 +20,8 @@ pub(crate) struct Lag {
     goal: LogIndex,
     due: Time,
     behind_since: Option<Time>,
+    /// Whether it had all the rows in memory when it last reached its goal.
+    was_ready: bool,
     /// The log's tip, and how far the follower was, when throttling began.
     throttle: Option<(LogIndex, LogIndex)>,
 }
@@ -30,6 +33,7 @@ impl Lag {
             goal: core.log.committed,
             due: core.now,
             behind_since: Some(core.now),
+            was_ready: false,
             throttle: None,
         }
     }
@@ -44,6 +48,7 @@ impl Lag {
         }
         if ack.reached >= self.goal {
             (self.behind_since, self.throttle) = (None, None);
+            self.was_ready = ack.rows == RowsHeld::Ready;
         } else if core.now
             >= *self.behind_since.get_or_insert(core.now) + core.settings.failure_timeout * LAG_TIMEOUTS
         {
@@ -54,6 +59,12 @@ impl Lag {
 
     pub fn is_small(&self) -> bool {
         self.behind_since.is_none()
+    }
+
+    /// Whether it has the rows, and has not been behind for longer than a burst of writes explains.
+    pub fn could_take_over(&self, core: &Core) -> bool {
+        self.was_ready
+            && self.behind_since.is_none_or(|since| core.now < since + core.settings.failure_timeout)
     }
 
     pub fn throttles_writes(&self, core: &Core) -> bool {

@@ -11,6 +11,7 @@
 
 mod caller;
 mod copy;
+mod estimate;
 mod follower;
 mod growth;
 mod interface;
@@ -314,6 +315,8 @@ impl Replica {
                 .syncing_since()
                 .is_some_and(|at| *now >= at + settings.failure_timeout * DISK_TIMEOUTS),
             backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
+            rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
+            ran_at: *now,
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

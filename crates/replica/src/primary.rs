@@ -8,6 +8,7 @@ use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
+use embank_wire::status::Rebuild;
 use embank_wire::{Epoch, Full, LogIndex, Refusal, ServerId};
 
 use crate::Core;
@@ -179,6 +180,11 @@ impl Primary {
     pub fn sent_to_all(&self, core: &Core) -> LogIndex {
         let moving = self.backup.iter().chain(&self.learner).filter(|progress| !progress.is_stuck(core));
         moving.map(|progress| progress.sent().unwrap_or(progress.saved)).fold(core.log.tip(), LogIndex::min)
+    }
+
+    /// What the backup has to do before it could take over at once, if anything.
+    pub fn rebuild(&self) -> Option<Rebuild> {
+        self.backup.as_ref()?.estimator.latest
     }
 
     /// What to tell the coordinators about the backup and the learner.

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_placement::{Member, RowsHeld};
+use embank_wire::status::RebuildPhase;
 use embank_wire::{Epoch, LogIndex, Time};
 
 use crate::copy::Copier;
+use crate::estimate::Estimator;
 use crate::lag::Lag;
 use crate::log::{LogCursor, record_bytes};
 use crate::message::Headroom;
@@ -36,6 +38,7 @@ pub(crate) struct Progress {
     silent_since: Option<Time>,
     unsaved_since: Option<Time>,
     pub lag: Lag,
+    pub estimator: Estimator,
     pub cursor: LogCursor,
     copier: Copier,
 }
@@ -70,6 +73,7 @@ impl Progress {
             silent_since: None,
             unsaved_since: None,
             lag: Lag::new(core),
+            estimator: Estimator::default(),
             cursor: LogCursor::default(),
             copier: Copier::default(),
         }
@@ -143,7 +147,18 @@ impl Progress {
                 core.out.send(self.member.server, self.epoch, Message::Chunk(chunk));
             }
         }
+        self.estimator.update(core.now, self.work_left(core));
         core.wake_by(self.due);
+    }
+
+    /// What it has to do before it could take over, and how many rows or entries of that are left.
+    fn work_left(&self, core: &Core) -> Option<(RebuildPhase, u64)> {
+        match (self.rows, self.copier.rows_left()) {
+            (RowsHeld::Missing, None) => Some((RebuildPhase::Waiting, 0)),
+            (RowsHeld::Missing, Some(rows)) => Some((RebuildPhase::Copying, rows)),
+            (RowsHeld::Ready, _) if self.lag.could_take_over(core) => None,
+            _ => Some((RebuildPhase::Replaying, core.log.committed.0.saturating_sub(self.reached.0))),
+        }
     }
 
     fn stream(&mut self, reads_waiting: u64, core: &mut Core) {

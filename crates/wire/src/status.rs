@@ -101,17 +101,42 @@ pub struct ShardStatus {
     pub committed: LogIndex,
     /// How many more entries its primary had logged by then, which were waiting for a disk or the backup.
     pub lag: u64,
+    /// What its backup still has to do before it could take over at once.
+    pub rebuild: Option<Rebuild>,
+}
+
+/// How far a backup is with catching up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// What it is doing.
+    pub phase: RebuildPhase,
+    /// How much of this phase is done.
+    pub percent: u8,
+    /// How long the rest of this phase will take at its pace so far, once that is known.
+    pub seconds_left: Option<u32>,
+}
+
+/// The steps by which a backup catches up, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RebuildPhase {
+    /// It has the log, and the copy of the rows has not begun.
+    Waiting,
+    /// The primary is sending it the rows.
+    Copying,
+    /// It is reading the rows from its disk, or applying the log to them.
+    Replaying,
 }
 
 /// How a shard is doing, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ShardCondition {
-    /// It serves, and all its copies are whole.
+    /// It serves, and its backup could take over at once.
     Healthy,
     /// The same, while a further copy is made to even out the load.
     Moving,
-    /// It serves, and a lost copy is being rebuilt.
+    /// It serves, but its backup is still getting the rows or replaying the log.
     Rebuilding,
     /// It serves, but its backup has only the log, because no server has room for the rows.
     Degraded,

@@ -32,6 +32,8 @@ pub enum Fault {
     FailDisk(usize, u64),
     /// Makes every batch on a server's disk take this much longer.
     SlowDisk(usize, Duration),
+    /// Freezes all of a server's replicas, or wakes them, while its heartbeats go on.
+    Hang(usize, bool),
     /// Fills or frees a server's memory and disk.
     SetHeadroom(usize, Headroom),
     /// Sets the bytes that a server's rows may take.

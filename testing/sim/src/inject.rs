@@ -35,6 +35,7 @@ impl World {
             }
             Fault::SlowDisk(server, delay) => self.servers[server].disk_delay = delay,
             Fault::SetMemoryBudget(server, bytes) => self.servers[server].memory_budget_bytes = bytes,
+            Fault::Hang(server, is_hung) => self.servers[server].set_hung(is_hung, env),
             Fault::SetHeadroom(server, headroom) => self.servers[server].headroom = headroom,
             Fault::Kill(host) => {
                 self.paused.remove(&host);

@@ -20,7 +20,7 @@ const ATTACK_DURATION: Duration = Duration::from_secs(20);
 type Attack = fn(&mut World, usize);
 
 /// Each run uses a random half of these, so that rare combinations get their turn.
-const ATTACKS: [Attack; 16] = [
+const ATTACKS: [Attack; 17] = [
     crash,
     crash,
     cut_all_power,
@@ -30,6 +30,7 @@ const ATTACKS: [Attack; 16] = [
     slow_or_fill_disk,
     pause,
     pause,
+    hang,
     isolate,
     strand,
     cut_links,
@@ -138,6 +139,10 @@ fn slow_or_fill_disk(world: &mut World, victim: usize) {
 
 fn pause(world: &mut World, victim: usize) {
     for_a_while(world, Fault::Pause(Host::Server(victim)), Fault::Resume(Host::Server(victim)));
+}
+
+fn hang(world: &mut World, victim: usize) {
+    for_a_while(world, Fault::Hang(victim, true), Fault::Hang(victim, false));
 }
 
 /// Cuts a server off, along with a few others, who go on talking to it.

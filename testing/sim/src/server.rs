@@ -46,6 +46,8 @@ pub(crate) struct Server {
 pub(crate) struct Process {
     pub member: Member,
     pub replicas: BTreeMap<ShardId, Hosted>,
+    /// Its replicas do not run. Only the reporter does.
+    is_hung: bool,
     clock: Clock,
     reporter: Reporter,
     map: Option<Arc<ClusterMap>>,
@@ -56,6 +58,8 @@ pub(crate) struct Hosted {
     pub replica: Replica,
     pub disk: Disk<SimFs>,
     queue: Vec<Command>,
+    /// As it was when it last ran.
+    report: ReplicaReport,
     /// Whether it has had input since it last advanced.
     is_ready: bool,
     /// What the oracle has seen of it.
@@ -92,8 +96,15 @@ impl Server {
         let reporter =
             Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly), self.saved_map.clone());
         let clock = Clock::new(env);
-        let mut process =
-            Process { member, replicas: BTreeMap::new(), clock, reporter, map: None, leave_by: None };
+        let mut process = Process {
+            member,
+            replicas: BTreeMap::new(),
+            is_hung: false,
+            clock,
+            reporter,
+            map: None,
+            leave_by: None,
+        };
         for (shard, fs) in std::mem::take(&mut self.folders) {
             process.open(shard, fs, env);
         }
@@ -133,6 +144,14 @@ impl Server {
             process.reporter.leave();
             process.leave_by.get_or_insert(env.now + HANDOVER_TIMEOUT);
             env.wake(host_of(self.id), Duration::ZERO);
+        }
+    }
+
+    pub fn set_hung(&mut self, is_hung: bool, env: &mut Env) {
+        let free = self.free_space();
+        if let Some(process) = self.process.as_mut().filter(|process| process.is_hung != is_hung) {
+            process.is_hung = is_hung;
+            process.obey_map(process.clock.read(env), free, self.disk_delay, env);
         }
     }
 
@@ -223,8 +242,17 @@ impl Process {
         (settings.feed_ids, settings.tombstones) = (16, env.plan.tombstones);
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
-        self.replicas
-            .insert(shard, Hosted { replica, disk, queue: Vec::new(), is_ready: true, checked: LogIndex(0) });
+        self.replicas.insert(
+            shard,
+            Hosted {
+                report: replica.report(),
+                replica,
+                disk,
+                queue: Vec::new(),
+                is_ready: true,
+                checked: LogIndex(0),
+            },
+        );
     }
 
     fn receive(&mut self, now: Time, from: Host, message: Message, env: &mut Env) {
@@ -276,7 +304,9 @@ impl Process {
     }
 
     fn obey_map(&mut self, now: Time, free: Space, disk_delay: Duration, env: &mut Env) {
-        if let Some(map) = self.reporter.poll_map_to_obey() {
+        if !self.is_hung
+            && let Some(map) = self.reporter.poll_map_to_obey()
+        {
             for (shard, _) in map.placements() {
                 if map.names(shard, self.member.server) && !self.replicas.contains_key(&shard) {
                     self.open(shard, SimFs::default(), env);
@@ -300,7 +330,7 @@ impl Process {
     fn advance(&mut self, now: Time, free: Space, disk_delay: Duration, env: &mut Env) {
         let host = host_of(self.member.server);
         self.replicas.retain(|&shard, hosted| {
-            if !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
+            if self.is_hung || !std::mem::take(&mut hosted.is_ready) && now < hosted.replica.next_wake() {
                 return true;
             }
             hosted
@@ -310,21 +340,21 @@ impl Process {
             let is_backed_up =
                 |worker: u64| env.mishaps > 0.0 && mix((env.now.0 >> 22) ^ worker).is_multiple_of(32);
             hosted.replica.advance(now, &mut |ConnectionId(worker), _| !is_backed_up(worker));
+            hosted.report = hosted.replica.report();
             hosted.check(shard, env);
             if let Some(map) = self.map.as_ref().filter(|_| hosted.replica.is_serving()) {
                 check_machines(map, shard);
             }
             hosted.act(self.member.server, shard, disk_delay, env)
         });
-        let replicas: Vec<ReplicaReport> =
-            self.replicas.values().map(|hosted| hosted.replica.report()).collect();
+        let replicas: Vec<ReplicaReport> = self.replicas.values().map(|hosted| hosted.report).collect();
         self.reporter.set_free_space(free);
         if let Some(report) = self.reporter.poll_report(now, replicas) {
             for coordinator in 0..env.plan.coordinators {
                 env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone().into()));
             }
         }
-        let wakes = self.replicas.values().map(|hosted| hosted.replica.next_wake());
+        let wakes = self.replicas.values().filter(|_| !self.is_hung).map(|hosted| hosted.replica.next_wake());
         env.wake(host, self.clock.until(wakes.fold(self.reporter.next_wake(), Time::min), env));
     }
 }

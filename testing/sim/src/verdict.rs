@@ -52,6 +52,7 @@ impl World {
             self.inject(Fault::Resume(host));
         }
         for server in &mut self.servers {
+            server.set_hung(false, &mut self.env);
             (server.headroom, server.disk_delay) = (Headroom::AMPLE, Duration::ZERO);
             server.memory_budget_bytes = u64::MAX;
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());

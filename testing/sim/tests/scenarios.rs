@@ -3,62 +3,15 @@
 //! The oracle runs throughout, and every scenario ends with [`World::finish`], so each also shows that
 //! all acknowledged updates are there once and that the cluster becomes whole again.
 
-use std::time::Duration;
+mod staging;
 
 use embank_placement::{Change, Durability, RowsHeld};
 use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
-use embank_sim::{Counters, DiskFault, Fault, Plan, Stop, World};
+use embank_sim::{DiskFault, Fault, Plan, Stop, World};
 
-const SEEDS: u64 = 10;
-
-fn seconds(count: f64) -> Duration {
-    Duration::from_secs_f64(count)
-}
-
-/// Stages `scenario` on a running cluster with one shard, for several seeds. Returns what happened in all.
-fn stage(servers: u32, adjust: impl Fn(&mut Plan), scenario: impl Fn(&mut World, usize, usize)) -> Counters {
-    let mut total = Counters::new();
-    for seed in 0..SEEDS {
-        println!("seed {seed}");
-        let mut plan = Plan::calm(seed, servers, 1);
-        adjust(&mut plan);
-        let mut world = World::new(plan);
-        world.run_for(seconds(3.0));
-        assert!(world.is_fully_replicated());
-        world.take_longest_wait();
-        let holders = world.holders(0);
-        scenario(&mut world, holders[0], holders[holders.len() - 1]);
-        world.finish().into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times);
-    }
-    total
-}
-
-fn as_is(_: &mut Plan) {}
-
-fn slow_copy(plan: &mut Plan) {
-    plan.replica.copy_bytes_per_s = 300;
-}
-
-#[track_caller]
-fn wait(world: &mut World, holds: impl FnMut(&World) -> bool) {
-    assert!(world.run_until(seconds(60.0), holds), "it never happened\n{}", world.describe());
-}
-
-/// Whether every worker takes some steps in the next `span` seconds. If not, whether none does.
-#[track_caller]
-fn trains(world: &mut World, span: f64) -> bool {
-    let before = world.steps();
-    world.run_for(seconds(span));
-    let steps: Vec<u64> = world.steps().iter().zip(before).map(|(now, before)| now - before).collect();
-    assert!(steps.iter().all(|&steps| steps > 10) || steps.iter().all(|&steps| steps <= 10), "{steps:?}");
-    steps[0] > 10
-}
-
-fn is_led_by(world: &World, server: usize) -> bool {
-    world.holders(0)[0] == server && world.map().shards[0].forming.is_none()
-}
+use crate::staging::{SEEDS, as_is, is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
 fn a_dead_primary_stalls_workers_for_under_two_seconds() {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use embank_placement::{ClusterMap, Placement, ServerEntry, ServerState};
+use embank_placement::{ClusterMap, Placement, RowsHeld, ServerEntry, ServerState};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
@@ -79,11 +79,20 @@ impl Coordinator {
 fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> ShardStatus {
     let map = coordinator.map();
     let placement = map.placement(id);
+    let reports = coordinator.shard_reports(id);
+    let primary =
+        reports.iter().find(|(server, _)| Some(*server) == map.primary(id)).map(|(_, report)| report);
+    let rebuild = primary.and_then(|report| report.rebuild);
     let serves = placement.forming.is_none()
+        && primary.is_none_or(|report| report.rows == RowsHeld::Ready)
         && placement.active.is_some_and(|pair| {
-            pair.members().all(|member| map.is_running(member) && !coordinator.has_restarted(member.server))
+            pair.members().all(|member| {
+                map.is_running(member)
+                    && !coordinator.has_restarted(member.server)
+                    && !coordinator.is_hung(member)
+            })
         });
-    let state = match (serves, placement.fully_replicated) {
+    let state = match (serves, placement.fully_replicated && rebuild.is_none()) {
         (true, true) if placement.learner.is_none() => ShardCondition::Healthy,
         (true, true) => ShardCondition::Moving,
         _ if coordinator.is_lost(id) => ShardCondition::Lost,
@@ -91,7 +100,6 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
         (true, false) => ShardCondition::Rebuilding,
         (false, _) => ShardCondition::Waiting,
     };
-    let reports = coordinator.shard_reports(id);
     let committed = reports.iter().map(|(_, report)| report.committed.index).max();
     let lags = reports.iter().filter(|(_, report)| report.backup.is_some());
     let lag = lags.map(|(_, report)| report.tip.index.0.saturating_sub(report.committed.index.0)).max();
@@ -103,6 +111,7 @@ fn shard_status(coordinator: &embank_placement::Coordinator, id: ShardId) -> Sha
         epoch: placement.epoch(),
         committed: committed.unwrap_or_default(),
         lag: lag.unwrap_or(0),
+        rebuild,
     }
 }
 

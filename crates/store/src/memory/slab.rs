@@ -4,6 +4,8 @@ use memmap2::MmapMut;
 
 use super::pages::{CHUNK_BYTES, ChunkAllocator};
 
+const MAX_CHUNKS_FREED_IN_PLACE: usize = 16;
+
 /// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
     slot_bytes: usize,
@@ -11,6 +13,17 @@ pub(crate) struct Slab {
     len: u32,
     chunks: Vec<MmapMut>,
     allocator: ChunkAllocator,
+}
+
+impl Drop for Slab {
+    /// Giving gigabytes back to the kernel takes seconds, for which whoever drops a table must not be held up.
+    fn drop(&mut self) {
+        if self.chunks.len() > MAX_CHUNKS_FREED_IN_PLACE {
+            let chunks = std::mem::take(&mut self.chunks);
+            // If no thread is to be had, they are freed here instead.
+            let _ = std::thread::Builder::new().name("free-pages".into()).spawn(move || drop(chunks));
+        }
+    }
 }
 
 impl Slab {
