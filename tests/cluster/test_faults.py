@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import embank
-from harness import NO_CACHE, Cluster, Load, Node, run_embank, wait_until
+from harness import NO_CACHE, Cluster, Load, Node, frozen_threads, run_embank, wait_until
 
 
 def states(cluster: Cluster) -> list[str]:
@@ -35,6 +35,23 @@ def test_killing_one_holder_after_another(tmp_path: Path, role: int) -> None:
             cluster.holders()[role].kill()
             load.advance()
             cluster.wait_until_redundant()
+
+
+def test_a_primary_whose_data_threads_hang_is_replaced(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=3, shards=1) as cluster, Load(cluster.address) as load:
+        primary = cluster.holders()[0]
+        with frozen_threads(primary.pid, "data"):
+            load.advance()
+            cluster.wait_until_redundant(without=[primary])
+
+
+def test_a_crash_is_noticed_without_waiting_for_the_failure_timeout(tmp_path: Path) -> None:
+    # The timeout is longer than a test waits for anything.
+    with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 150]) as cluster:
+        backup = cluster.holders()[1]
+        server = cluster.id_of(backup)
+        backup.kill()
+        wait_until(lambda: server not in cluster.status()["shards"][0]["in_sync"], "the backup is given up")
 
 
 def test_killing_a_primary_that_gathers_the_pushes_of_many_workers(tmp_path: Path) -> None:

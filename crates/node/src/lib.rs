@@ -11,6 +11,7 @@ mod listeners;
 mod locked_dir;
 mod messages;
 mod metrics;
+mod pings;
 mod planted_bugs;
 pub mod server;
 

@@ -1,6 +1,6 @@
-//! The two sockets that every node listens on, and the addresses that others are given for them.
+//! The sockets that every node listens on, and the addresses that others are given for them.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
 use embank_link::{Listener, Security};
@@ -21,6 +21,8 @@ pub struct Addresses {
 
 pub(crate) struct Listeners {
     pub links: Listener,
+    /// On the same port as `links`.
+    pub pings: UdpSocket,
     pub http: TcpListener,
     /// What others dial to reach `links`.
     pub address: String,
@@ -30,7 +32,7 @@ pub(crate) struct Listeners {
 impl Listeners {
     pub async fn open(addresses: &Addresses, security: &Security) -> Result<Listeners> {
         host::allow_many_connections();
-        let links = Listener::bind(&addresses.listen, security).await?;
+        let (links, pings) = bind_both(&addresses.listen, security).await?;
         let bound = links.local_addr();
         let http = match &addresses.metrics_listen {
             Some(address) => {
@@ -49,7 +51,20 @@ impl Listeners {
             any if any.ip().is_unspecified() => format!("http://{host}:{}/metrics", any.port()),
             one => format!("http://{one}/metrics"),
         };
-        Ok(Listeners { links, http, address, metrics_url })
+        Ok(Listeners { links, pings, http, address, metrics_url })
+    }
+}
+
+/// A port that the kernel finds free for TCP may be taken for UDP, so it is asked for another.
+async fn bind_both(address: &str, security: &Security) -> Result<(Listener, UdpSocket)> {
+    let mut attempts = if address.ends_with(":0") { 0..20 } else { 0..0 };
+    loop {
+        let links = Listener::bind(address, security).await?;
+        match UdpSocket::bind(links.local_addr()) {
+            Ok(pings) => return Ok(pings.set_nonblocking(true).map(|()| (links, pings))?),
+            Err(_) if attempts.next().is_some() => {}
+            Err(error) => return Err(error).with_context(|| format!("cannot listen for UDP on {address}")),
+        }
     }
 }
 

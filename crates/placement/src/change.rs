@@ -150,7 +150,7 @@ pub(crate) fn is_lost(map: &ClusterMap, monitor: &Monitor, shard: ShardId) -> bo
         |member| monitor.reports().any(|other| has_rows_for(monitor, shard, other.member, member));
     map.placement(shard)
         .active
-        .is_some_and(|pair| !pair.members().any(|member| monitor.is_overdue(map, member)))
+        .is_some_and(|pair| !pair.members().any(|member| monitor.is_server_overdue(map, member.server)))
         && !monitor.eligible(map, shard).into_iter().any(can_get_rows)
 }
 

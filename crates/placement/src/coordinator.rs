@@ -77,6 +77,22 @@ impl Coordinator {
         self.monitor.handle_report(&self.map, report);
     }
 
+    /// Takes a server's ping, and returns whether to answer it. Pings keep a server whose reports are held up
+    /// by a congested link from being taken for dead, if it hears the answers.
+    pub fn handle_ping(&mut self, now: Time, from: Member, hears_answers: bool) -> bool {
+        self.tick(now);
+        self.monitor.handle_ping(from, hears_answers)
+    }
+
+    /// Notes that a server's connection ended, and that a new one to its address was refused.
+    ///
+    /// It has most likely crashed, so its shards fail over at once. That proves nothing, since firewalls
+    /// refuse too: the next primary still waits for the lease to run out.
+    pub fn handle_refused(&mut self, now: Time, member: Member) {
+        self.tick(now);
+        self.monitor.handle_refused(member);
+    }
+
     /// Takes the result of every load or swap that succeeded. An older map than ours is ignored.
     pub fn handle_stored(&mut self, now: Time, map: Arc<ClusterMap>) {
         if map == self.map || self.handle_offered(now, map) {

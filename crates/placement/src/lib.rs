@@ -17,6 +17,7 @@ mod free_space;
 mod lineage;
 mod map;
 mod monitor;
+mod reachability;
 mod repair;
 mod report;
 mod server_maps;

@@ -183,8 +183,14 @@ impl ClusterSettings {
         self.failure_timeout / 10
     }
 
-    /// How long a backup's grant lasts: it has run out by the time a silent primary is declared dead.
-    pub fn lease(&self) -> Duration {
+    /// How often servers ping. On a link that drops a fifth of its packets, all the pings of a failure timeout
+    /// or their answers are lost once in a billion times.
+    pub fn ping_interval(&self) -> Duration {
+        self.failure_timeout / 20
+    }
+
+    /// The longest that a backup's grant lasts: it has run out by the time a silent primary is declared dead.
+    pub fn longest_lease(&self) -> Duration {
         self.failure_timeout * 8 / 10
     }
 }

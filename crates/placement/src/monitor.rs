@@ -8,9 +8,14 @@ use embank_wire::{ServerId, Time};
 
 use crate::eligibility::{self, Candidate};
 use crate::map::{ClusterMap, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
+use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report};
 
 const MAX_RETIRED: usize = 256;
+
+/// A server that refuses connections is dead after this fraction of a failure timeout. The wait costs little, since
+/// its lease has to run out anyway, and it shows whether the whole cluster is being stopped.
+const CRASH_DELAY_SHARE: u32 = 20;
 
 // The rest are in failure timeouts.
 /// When most servers fall silent at once, the fault is more likely ours: wait this long instead.
@@ -43,6 +48,10 @@ pub(crate) struct Monitor {
 struct LastReport {
     report: Report,
     at: Time,
+    /// When it last pinged us, and had heard our answers.
+    pinged: Time,
+    /// When a connection to it was refused, if it has not been heard since.
+    refused: Option<Time>,
     /// The start of its current unbroken run of reports.
     since: Time,
     /// When it last had our map, or at least a newer one than before.
@@ -83,6 +92,7 @@ impl Monitor {
         if previous.is_some_and(|heard| heard.report.sequence >= report.sequence) {
             return;
         }
+        let pinged = previous.map(|heard| heard.pinged).unwrap_or_default();
         let since = previous.filter(|heard| self.is_fresh(heard)).map_or(self.now, |heard| heard.since);
         let is_stuck =
             |heard: &&LastReport| heard.report.revision == report.revision && report.revision < map.revision;
@@ -97,8 +107,25 @@ impl Monitor {
         }
         self.servers.insert(
             report.member.server,
-            LastReport { report, at: self.now, since, informed, had_disk_space },
+            LastReport { report, at: self.now, pinged, refused: None, since, informed, had_disk_space },
         );
+    }
+
+    /// Returns whether that run has reported before. A ping does not stand in for its first report.
+    pub fn handle_ping(&mut self, member: Member, hears_answers: bool) -> bool {
+        let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) else {
+            return false;
+        };
+        if hears_answers {
+            (heard.pinged, heard.refused) = (self.now, None);
+        }
+        true
+    }
+
+    pub fn handle_refused(&mut self, member: Member) {
+        if let Some(heard) = self.servers.get_mut(&member.server).filter(|it| it.report.member == member) {
+            heard.refused.get_or_insert(self.now);
+        }
     }
 
     fn note_complaints(&mut self, map: &ClusterMap, primary: Member, replica: &ReplicaReport) {
@@ -130,7 +157,10 @@ impl Monitor {
 
         let expected = || map.servers.iter().filter(|(_, entry)| entry.state != ServerState::Dead);
         // Servers cut off together cross the timeout up to a heartbeat apart, so count them early.
-        let quiet = expected().filter(|(id, _)| self.is_silent_for(**id, self.timeout / 2)).count();
+        let is_refusing = |id| self.servers.get(id).is_some_and(|heard| heard.refused.is_some());
+        let quiet = expected()
+            .filter(|(id, _)| self.is_silent_for(**id, self.timeout / 2) || is_refusing(id))
+            .count();
         let is_suspect = 2 * quiet > expected().count();
         let (timeout, is_too_soon) = if is_suspect {
             self.suspected = self.now;
@@ -143,7 +173,9 @@ impl Monitor {
             (self.timeout, self.now < self.suspected + self.timeout / 2)
         };
         for (id, entry) in &mut map.servers {
-            if self.is_silent_for(*id, timeout) && !is_too_soon {
+            let has_crashed =
+                !is_suspect && self.servers.get(id).is_some_and(|heard| self.has_crashed(heard));
+            if (has_crashed || self.is_silent_for(*id, timeout)) && !is_too_soon {
                 entry.state = ServerState::Dead;
             }
         }
@@ -164,6 +196,12 @@ impl Monitor {
     /// Whether it is neither heard nor declared dead: we have just started, or the silence is suspect.
     pub fn is_overdue(&self, map: &ClusterMap, member: Member) -> bool {
         map.is_running(member) && self.report(member).is_none()
+    }
+
+    /// The same, for whichever run of `server` the map knows.
+    pub fn is_server_overdue(&self, map: &ClusterMap, server: ServerId) -> bool {
+        let run = map.servers.get(&server).map(|entry| Member { server, incarnation: entry.incarnation });
+        run.is_some_and(|member| self.is_overdue(map, member))
     }
 
     pub fn replica(&self, member: Member, shard: ShardId) -> Option<&ReplicaReport> {
@@ -206,10 +244,12 @@ impl Monitor {
     pub fn is_unhealthy(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
+            // If it hears the answers to its pings, the map is only slow in coming.
+            let map_timeouts = if self.now < heard.pinged + self.timeout { EXCUSED_TIMEOUTS } else { 1 };
             report.leaving
                 || report.hung
                 || report.replicas.iter().any(|replica| replica.disk_stalled)
-                || heard.at >= heard.informed + self.timeout
+                || heard.at >= heard.informed + self.timeout * map_timeouts
                 || heard.at >= heard.had_disk_space + self.timeout * DISK_FULL_TIMEOUTS
         })
     }
@@ -242,12 +282,19 @@ impl Monitor {
     }
 
     fn is_fresh(&self, heard: &LastReport) -> bool {
-        self.now < heard.at + self.timeout
+        self.now < heard.at + self.timeout && !self.has_crashed(heard)
+    }
+
+    fn has_crashed(&self, heard: &LastReport) -> bool {
+        heard.refused.is_some_and(|at| self.now >= at + self.timeout / CRASH_DELAY_SHARE)
     }
 
     fn is_silent_for(&self, server: ServerId, span: Duration) -> bool {
-        let heard = self.servers.get(&server).map(|heard| heard.at).unwrap_or_default();
-        self.now >= heard.max(self.listening_since) + span
+        let heard = self
+            .servers
+            .get(&server)
+            .map(|it| it.pinged.clamp(it.at, it.at + self.timeout * EXCUSED_TIMEOUTS));
+        self.now >= heard.unwrap_or_default().max(self.listening_since) + span
     }
 }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair, Position};
+use crate::reachability::Reachability;
 use crate::server_maps::ServerMaps;
 
 /// A replica that has not run for this many failure timeouts is hung. A busy machine is seldom that late.
@@ -127,6 +128,7 @@ pub struct HeartbeatAck {
 pub struct Reporter {
     last: Report,
     maps: ServerMaps,
+    reachability: Reachability,
     settings: ClusterSettings,
     leader: Option<CoordinatorId>,
     leader_heard: Time,
@@ -158,6 +160,7 @@ impl Reporter {
         Self {
             last,
             maps: ServerMaps::new(saved),
+            reachability: Reachability::default(),
             settings: ClusterSettings::new(0, 0),
             leader: None,
             leader_heard: Time::default(),
@@ -172,6 +175,16 @@ impl Reporter {
         if heartbeat_ack.reaches_store && self.leader == Some(heartbeat_ack.coordinator) {
             self.leader_heard = now;
         }
+    }
+
+    /// The servers to ping, besides the coordinators.
+    pub fn followers(&self) -> impl Iterator<Item = Member> {
+        self.reachability.followers()
+    }
+
+    /// Notes that a follower answered a ping.
+    pub fn handle_pong(&mut self, at: Time, from: Member) {
+        self.reachability.handle_pong(at, from);
     }
 
     /// Takes a coordinator's map. Call [`Self::poll_map_to_save`] and [`Self::poll_map_to_obey`] afterwards.
@@ -189,6 +202,7 @@ impl Reporter {
             self.leader_heard = now;
         }
         let me = self.last.member;
+        self.reachability.handle_map(&map, me);
         let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
         self.has_succeeded = pairs.flat_map(Pair::members).all(|run| run.server != me.server || run == me);
         if map.servers.get(&me.server).is_some_and(|entry| entry.incarnation == me.incarnation) {
@@ -234,8 +248,9 @@ impl Reporter {
     }
 
     /// The report for every coordinator, if one is due or a replica has news.
-    pub fn poll_report(&mut self, now: Time, replicas: Vec<ReplicaReport>) -> Option<Report> {
+    pub fn poll_report(&mut self, now: Time, mut replicas: Vec<ReplicaReport>) -> Option<Report> {
         self.last.hung = self.is_hung(now, &replicas);
+        self.reachability.excuse(&mut replicas, now, self.awake.0, self.settings.failure_timeout);
         let has_news = !replicas.iter().map(summary).eq(self.last.replicas.iter().map(summary));
         if !has_news && now < self.next_wake() {
             return None;

@@ -133,7 +133,10 @@ impl Follower {
             return;
         }
         if self.is_backup {
-            core.granted_lease = Some((self.epoch, core.now + core.settings.lease()));
+            // A shorter lease does not take back a longer one, of whichever epoch.
+            let until =
+                core.granted_lease.map_or(core.now, |(_, until)| until).max(core.now + append.stamp.lease);
+            core.granted_lease = Some((self.epoch, until));
         }
         if append.records.is_empty() {
             self.last_ack = None;

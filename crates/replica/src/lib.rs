@@ -153,7 +153,10 @@ impl Replica {
                 core.start_after(Position::default());
             }
             let service = service.take().unwrap_or_else(|| Box::new(WorkerService::new(map)));
-            self.role = Role::Primary(Box::new(Primary::new(pair, map.is_spread(pair), core)), service);
+            self.role = Role::Primary(
+                Box::new(Primary::new(pair, placement.active, map.is_spread(pair), core)),
+                service,
+            );
         }
         if let Some(service) = service {
             service.resign(&mut core.out);

@@ -3,6 +3,8 @@
 //! A primary talks to each follower in *sessions*. One starts with a [`LogProbe`], at which the follower
 //! cuts its log back to what the two share. After any loss the primary simply starts another.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use embank_placement::{Position, RowsHeld};
 use embank_rows::ShardId;
@@ -74,6 +76,8 @@ pub(crate) struct LeaseStamp {
     pub sent: Time,
     /// How many reads the primary had received. These need no clock.
     pub reads: u64,
+    /// How long a lease the primary asks for.
+    pub lease: Duration,
 }
 
 /// Part of a copy of the rows.

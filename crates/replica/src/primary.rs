@@ -4,20 +4,26 @@
 //! logs the epoch's first entry. Its backup saves the log up to that entry. A coordinator, told so,
 //! makes the epoch active. Only then is anything committed, or any worker answered.
 
+use std::time::Duration;
+
 use embank_placement::{FollowerStatus, Member, Pair, Placement, RowsHeld};
 use embank_planted::planted;
 use embank_shard::LogEntry;
 use embank_store::Record;
 use embank_wire::status::Rebuild;
-use embank_wire::{Epoch, Full, LogIndex, Refusal, ServerId};
+use embank_wire::{Epoch, Full, LogIndex, Refusal, ServerId, Time};
 
 use crate::Core;
+use crate::interface::time_for;
 use crate::message::Headroom;
 use crate::message::Message;
 use crate::progress::Progress;
 
 /// The primary trusts this much of a lease, in tenths, which allows for clocks that run apart by 10%.
 const LEASE_TRUSTED: u32 = 9;
+
+/// The most failure timeouts for which a copy waits for the holder that it replaces.
+const COPY_DELAY_TIMEOUTS: u32 = 10;
 
 pub(crate) struct Primary {
     pub epoch: Epoch,
@@ -26,6 +32,8 @@ pub(crate) struct Primary {
     is_spread: bool,
     /// The epoch's first entry, once it is logged.
     start: Option<LogIndex>,
+    /// The backup gets no rows before this.
+    copy_after: Time,
     backup: Option<Progress>,
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
@@ -35,13 +43,17 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    pub fn new(pair: Pair, is_spread: bool, core: &mut Core) -> Self {
+    /// `previous` is the last active pair.
+    pub fn new(pair: Pair, previous: Option<Pair>, is_spread: bool, core: &mut Core) -> Self {
+        let is_kept = |old: Member| pair.members().any(|member| member.server == old.server);
+        let may_return = previous.is_some_and(|previous| !previous.members().all(is_kept));
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
         Self {
             epoch: pair.epoch,
             is_active: false,
             is_spread,
             start: None,
+            copy_after: core.now + if may_return { copy_delay(core) } else { Duration::ZERO },
             backup,
             is_backup_log_only: false,
             learner: None,
@@ -112,7 +124,10 @@ impl Primary {
                     .learner
                     .as_ref()
                     .is_some_and(|learner| learner.rows != RowsHeld::Missing && !learner.is_stuck(core));
-            backup.advance(self.is_active && !has_relief && !self.is_backup_log_only, reads_waiting, core);
+            // So that nobody is told that it serves once its lease has run out.
+            lease_end(backup).filter(|&end| core.now < end).inspect(|&end| core.wake_by(end));
+            let needs_copy = !has_relief && !self.is_backup_log_only && core.now >= self.copy_after;
+            backup.advance(self.is_active && needs_copy, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
             learner.advance(self.is_active, 0, core);
@@ -127,10 +142,7 @@ impl Primary {
 
     /// Whether no other primary can have committed anything yet, going by the clock.
     pub fn has_lease(&self, core: &Core) -> bool {
-        let lease = core.settings.lease() * LEASE_TRUSTED / 10;
-        self.backup
-            .as_ref()
-            .is_none_or(|backup| backup.stamp.is_some_and(|stamp| core.now < stamp.sent + lease))
+        self.backup.as_ref().is_none_or(|backup| lease_end(backup).is_some_and(|end| core.now < end))
     }
 
     /// Whether no other primary had committed anything when read number `read` arrived, by the
@@ -211,4 +223,16 @@ impl Primary {
         let saved = self.backup.iter().map(|backup| backup.saved).fold(core.log.saved, LogIndex::min);
         self.start.is_some_and(|start| saved >= start)
     }
+}
+
+fn lease_end(backup: &Progress) -> Option<Time> {
+    backup.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
+}
+
+/// How long to wait for a holder that was replaced before copying the rows. If it was only paused, restarted or
+/// cut off, it needs just the log. Waiting for half the time of the copy makes either guess cost little.
+fn copy_delay(core: &Core) -> Duration {
+    let bytes = core.state.shard().map_or(0, |shard| shard.segment_bytes());
+    (time_for(bytes as usize, core.config.copy_bytes_per_s) / 2)
+        .min(core.settings.failure_timeout * COPY_DELAY_TIMEOUTS)
 }

@@ -30,6 +30,8 @@ pub(crate) struct Progress {
     /// What it last said.
     pub saved: LogIndex,
     pub stamp: Option<LeaseStamp>,
+    /// About the longest that it has lately taken to answer.
+    round_trip: Duration,
     pub rows: RowsHeld,
     pub headroom: Headroom,
     pub spare_bytes: u64,
@@ -66,6 +68,7 @@ impl Progress {
             reads_covered: 0,
             saved: LogIndex(0),
             stamp: None,
+            round_trip: Duration::ZERO,
             rows: RowsHeld::Missing,
             headroom: Headroom::AMPLE,
             spare_bytes: u64::MAX,
@@ -112,7 +115,10 @@ impl Progress {
                 *in_flight_bytes -= bytes;
             }
         }
-        self.stamp = self.stamp.max(ack.stamp);
+        if let Some(stamp) = ack.stamp.filter(|&stamp| Some(stamp) > self.stamp) {
+            self.round_trip = (core.now - stamp.sent).max(self.round_trip * 7 / 8);
+            self.stamp = Some(stamp);
+        }
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
         self.lag.handle_ack(ack, core);
@@ -162,7 +168,7 @@ impl Progress {
     }
 
     fn stream(&mut self, reads_waiting: u64, core: &mut Core) {
-        let stamp = LeaseStamp { sent: core.now, reads: core.reads };
+        let stamp = LeaseStamp { sent: core.now, reads: core.reads, lease: self.lease(core) };
         let mut wants_answer = core.now >= self.due || self.reads_covered < reads_waiting;
         while let Phase::Streaming { sent, in_flight, in_flight_bytes } = &mut self.phase {
             let (after, mut records, mut bytes) = (*sent, Vec::new(), 0);
@@ -193,6 +199,12 @@ impl Progress {
             let append = Append { session: self.session, stamp, after, records, committed, has_rows, digest };
             self.send(Message::Append(append), core);
         }
+    }
+
+    /// The shortest lease that will probably be renewed in time, since a failover has to wait it out.
+    /// If one lapses, reads only wait for the backup's word.
+    fn lease(&self, core: &Core) -> Duration {
+        (core.settings.heartbeat() * 3 / 2 + self.round_trip * 2).min(core.settings.longest_lease())
     }
 
     fn send(&mut self, message: Message, core: &mut Core) {

@@ -59,6 +59,10 @@ impl Process {
                 env.send(host, from, Message::HeartbeatAck(core.heartbeat_ack(now)));
                 env.wake(host, Duration::from_millis(5));
             }
+            (Input::Message(from, Message::Ping(member)), Some(core)) => {
+                core.handle_ping(now, member, !env.cuts.contains(&(host, from)));
+            }
+            (Input::Message(_, Message::Refused(member)), Some(core)) => core.handle_refused(now, member),
             (Input::Message(Host::Server(_), Message::Map(map)), Some(core)) => {
                 let is_news = core.handle_offered(now, map);
                 if is_news {

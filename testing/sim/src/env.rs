@@ -16,6 +16,10 @@ use crate::fault::{Fault, Host};
 use crate::oracle::Oracle;
 use crate::plan::Plan;
 
+const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
+/// By then, after 6 s, a new connection would have got through.
+const MAX_RETRANSMISSIONS: u32 = 5;
+
 /// How often each thing of note happened.
 pub type Counters = BTreeMap<&'static str, u64>;
 
@@ -23,12 +27,24 @@ pub type Counters = BTreeMap<&'static str, u64>;
 pub(crate) enum Message {
     Request(Request),
     Reply(Reply),
-    Peer { from: ServerId, to: ServerId, message: PeerMessage },
+    Peer {
+        from: ServerId,
+        to: ServerId,
+        message: PeerMessage,
+    },
     Report(Box<Report>),
     HeartbeatAck(HeartbeatAck),
     Map(Arc<ClusterMap>),
+    /// A datagram, and its answer.
+    Ping(Member),
+    Pong(Member),
+    /// Tells a coordinator that its connection to this server broke, and that a new one is refused.
+    Refused(Member),
     Load,
-    Swap { expected: Arc<ClusterMap>, next: Arc<ClusterMap> },
+    Swap {
+        expected: Arc<ClusterMap>,
+        next: Arc<ClusterMap>,
+    },
 }
 
 #[derive(Debug)]
@@ -59,6 +75,8 @@ pub(crate) struct Env {
     /// What the first sends to the second is lost.
     pub cuts: BTreeSet<(Host, Host)>,
     pub mishaps: f64,
+    /// The share of packets that the network drops. TCP sends them again, and holds up all behind them meanwhile.
+    pub packet_loss: f64,
     events: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
     wakes: BTreeMap<Host, Time>,
@@ -100,6 +118,7 @@ impl Env {
             counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,
+            packet_loss: 0.0,
             events: BTreeMap::new(),
             scheduled: 0,
             wakes: BTreeMap::new(),
@@ -153,6 +172,13 @@ impl Env {
     }
 
     pub fn send(&mut self, from: Host, to: Host, message: Message) {
+        if let Message::Ping(_) | Message::Pong(_) = message {
+            if !self.cuts.contains(&(from, to)) && !self.chance(self.mishaps + self.packet_loss) {
+                let delay = self.up_to(self.plan.latency);
+                self.schedule(delay, Event::Input(to, Input::Message(from, message)));
+            }
+            return;
+        }
         if self.cuts.contains(&(from, to)) || self.chance(self.mishaps) {
             return self.lose(from, to);
         }
@@ -163,12 +189,19 @@ impl Env {
         let delay = if self.chance(self.mishaps) {
             self.up_to(Duration::from_secs(1))
         } else {
-            let arrival = self.now + self.up_to(self.plan.latency);
+            let arrival = self.now + self.up_to(self.plan.latency) + self.retransmission_delay(from, to);
             let last = self.links.entry((from, to)).or_default();
             *last = arrival.max(*last);
             *last - self.now
         };
         self.schedule(delay, Event::Input(to, Input::Message(from, message)));
+    }
+
+    /// The timer doubles with each loss. The store lies behind the coordinators, on a network of its own.
+    fn retransmission_delay(&mut self, from: Host, to: Host) -> Duration {
+        let loss = if from == Host::Etcd || to == Host::Etcd { 0.0 } else { self.packet_loss };
+        let losses = (0..MAX_RETRANSMISSIONS).take_while(|_| self.chance(loss)).count();
+        FIRST_RETRANSMISSION * ((1 << losses) - 1)
     }
 
     /// A worker usually learns of a loss, by its connection breaking.

@@ -54,6 +54,10 @@ pub enum Fault {
     SetMap(Arc<ClusterMap>),
     /// Asks every coordinator, once, to write the servers' map back.
     RewriteMap,
+    /// Makes the network drop this share of its packets.
+    DropPackets(f64),
+    /// Refuses the coordinators' connections to a server, as its kernel does after a crash, or a firewall at any time.
+    Refuse(usize),
     /// Asks every coordinator for a change.
     Change(Change),
 }

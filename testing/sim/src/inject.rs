@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use embank_placement::Member;
 use embank_store::Fs;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::coordinator;
-use crate::env::Event;
+use crate::env::{Event, Message};
 use crate::fault::{DiskFault, Fault, Host, Stop};
 use crate::server::ID_STRIDE;
 use crate::world::World;
@@ -62,6 +63,16 @@ impl World {
             Fault::SetMap(map) => self.map = map,
             Fault::RewriteMap => {
                 self.coordinators.iter_mut().flatten().for_each(|process| process.should_rewrite = true)
+            }
+            Fault::DropPackets(share) => env.packet_loss = share,
+            Fault::Refuse(server) => {
+                let id = self.servers[server].id;
+                for (entry, coordinator) in
+                    self.map.servers.get(&id).into_iter().cycle().zip(0..self.coordinators.len())
+                {
+                    let refused = Message::Refused(Member { server: id, incarnation: entry.incarnation });
+                    env.send(Host::Server(server), Host::Coordinator(coordinator), refused);
+                }
             }
             Fault::Cut(links) => env.cuts.extend(links),
             Fault::Mend(links) => env.cuts.retain(|link| !links.contains(link)),

@@ -20,7 +20,7 @@ const ATTACK_DURATION: Duration = Duration::from_secs(20);
 type Attack = fn(&mut World, usize);
 
 /// Each run uses a random half of these, so that rare combinations get their turn.
-const ATTACKS: [Attack; 17] = [
+const ATTACKS: [Attack; 20] = [
     crash,
     crash,
     cut_all_power,
@@ -31,6 +31,9 @@ const ATTACKS: [Attack; 17] = [
     pause,
     pause,
     hang,
+    crash_in_plain_sight,
+    raise_firewall,
+    drop_packets,
     isolate,
     strand,
     cut_links,
@@ -143,6 +146,21 @@ fn pause(world: &mut World, victim: usize) {
 
 fn hang(world: &mut World, victim: usize) {
     for_a_while(world, Fault::Hang(victim, true), Fault::Hang(victim, false));
+}
+
+fn crash_in_plain_sight(world: &mut World, victim: usize) {
+    crash(world, victim);
+    world.inject(Fault::Refuse(victim));
+}
+
+/// The coordinators take a server for crashed, while it goes on serving a worker that is not told.
+fn raise_firewall(world: &mut World, victim: usize) {
+    world.inject(Fault::Refuse(victim));
+    strand(world, victim);
+}
+
+fn drop_packets(world: &mut World, _: usize) {
+    for_a_while(world, Fault::DropPackets(0.2), Fault::DropPackets(0.0));
 }
 
 /// Cuts a server off, along with a few others, who go on talking to it.

@@ -272,6 +272,8 @@ impl Process {
                     replica.handle_peer(now, from, message);
                 }
             }
+            (_, Message::Ping(_)) => env.send(host_of(self.member.server), from, Message::Pong(self.member)),
+            (_, Message::Pong(member)) => self.reporter.handle_pong(now, member),
             (_, Message::HeartbeatAck(heartbeat_ack)) => {
                 self.reporter.handle_heartbeat_ack(now, heartbeat_ack)
             }
@@ -352,6 +354,11 @@ impl Process {
         if let Some(report) = self.reporter.poll_report(now, replicas) {
             for coordinator in 0..env.plan.coordinators {
                 env.send(host, Host::Coordinator(coordinator), Message::Report(report.clone().into()));
+            }
+            let followers = self.reporter.followers().map(|follower| host_of(follower.server));
+            for to in followers.chain((0..env.plan.coordinators).map(Host::Coordinator)) {
+                // There are two pings for each heartbeat.
+                (0..2).for_each(|_| env.send(host, to, Message::Ping(self.member)));
             }
         }
         let wakes = self.replicas.values().filter(|_| !self.is_hung).map(|hosted| hosted.replica.next_wake());

@@ -47,7 +47,7 @@ impl World {
     pub(crate) fn recover(&mut self) {
         self.env.cancel_faults();
         self.env.cuts.clear();
-        self.env.mishaps = 0.0;
+        (self.env.mishaps, self.env.packet_loss) = (0.0, 0.0);
         for host in self.hosts() {
             self.inject(Fault::Resume(host));
         }

@@ -2,10 +2,90 @@
 
 mod staging;
 
-use embank_sim::Host::Server;
-use embank_sim::{DiskFault, Fault, Plan, World};
+use embank_sim::Host::{Coordinator, Server, Worker};
+use embank_sim::{DiskFault, Fault, Plan, Stop, World};
 
 use crate::staging::{as_is, is_led_by, seconds, slow_copy, stage, trains, wait};
+
+fn epochs(world: &World) -> Vec<u64> {
+    world.map().shards.iter().map(|placement| placement.epoch().0).collect()
+}
+
+#[test]
+fn a_crash_that_the_coordinator_sees_stalls_workers_for_under_a_third_of_a_second() {
+    for holder in [0, 1] {
+        stage(3, as_is, |world, _, _| {
+            let victim = world.holders(0)[holder];
+            world.inject(Fault::Stop(victim, Stop::Kill));
+            world.inject(Fault::Refuse(victim));
+            assert!(trains(world, 3.0) && world.take_longest_wait() < seconds(0.3));
+        });
+    }
+}
+
+#[test]
+fn a_primary_behind_a_firewall_stops_reading_before_its_successor_starts_writing() {
+    let far_apart = |plan: &mut Plan| (plan.drift, plan.latency) = (0.045, seconds(0.02));
+    stage(3, far_apart, |world, primary, backup| {
+        world.inject(Fault::Refuse(primary));
+        let stranded = [Server(primary), Worker(0)];
+        let links = stranded.into_iter().flat_map(|host| [(host, Coordinator(0)), (Coordinator(0), host)]);
+        world.inject(Fault::Cut(links.collect()));
+        let serves = |world: &World, server| world.replica(server, 0).unwrap().is_serving();
+        wait(world, |world| serves(world, backup));
+        assert!(!serves(world, primary));
+    });
+}
+
+#[test]
+fn a_cluster_that_is_killed_as_a_whole_comes_back_with_the_same_pair() {
+    stage(3, as_is, |world, primary, backup| {
+        for server in [primary, backup, 3 - primary - backup] {
+            world.inject(Fault::Stop(server, Stop::Kill));
+            world.inject(Fault::Refuse(server));
+            world.run_for(seconds(0.02));
+        }
+        world.run_for(seconds(1.0));
+        assert_eq!(world.holders(0), [primary, backup]);
+    });
+}
+
+#[test]
+fn a_network_that_drops_a_fifth_of_its_packets_for_ten_minutes_changes_no_pair() {
+    let adjust = |plan: &mut Plan| (plan.settings.shards, plan.rows) = (5, 120);
+    stage(5, adjust, |world, _, _| {
+        let before = epochs(world);
+        world.inject(Fault::DropPackets(0.2));
+        world.run_for(seconds(600.0));
+        assert_eq!(epochs(world), before);
+    });
+}
+
+#[test]
+fn a_server_that_dies_on_a_lossy_network_is_replaced_and_no_other_is() {
+    let adjust = |plan: &mut Plan| (plan.settings.shards, plan.rows) = (5, 120);
+    stage(5, adjust, |world, primary, backup| {
+        let bystanders: Vec<u32> = (0..5).filter(|&shard| !world.holders(shard).contains(&primary)).collect();
+        let before = epochs(world);
+        world.inject(Fault::DropPackets(0.2));
+        world.run_for(seconds(5.0));
+        world.inject(Fault::Stop(primary, Stop::PowerCut));
+        wait(world, |world| is_led_by(world, backup));
+        assert!(bystanders.iter().all(|&shard| epochs(world)[shard as usize] == before[shard as usize]));
+    });
+}
+
+#[test]
+fn a_holder_that_was_only_paused_comes_back_before_any_row_is_copied() {
+    stage(3, slow_copy, |world, primary, backup| {
+        world.inject(Fault::Pause(Server(backup)));
+        assert!(trains(world, 3.0) && !world.holders(0).contains(&backup));
+        world.inject(Fault::Resume(Server(backup)));
+        wait(world, |world| world.map().is_redundant());
+        assert_eq!(world.holders(0), [primary, backup]);
+        assert_eq!(world.replica(primary, 0).unwrap().stats().bytes_copied, 0);
+    });
+}
 
 #[test]
 fn a_holder_whose_replicas_hang_is_replaced_though_it_reports() {

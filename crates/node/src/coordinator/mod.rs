@@ -22,6 +22,7 @@ use embank_link::Security;
 use embank_placement::{ClusterMap, CoordinatorId, Durability};
 use embank_wire::{Role, Routes, ServerId, frame};
 use parking_lot::Mutex;
+use tokio::net::UdpSocket;
 use tokio::sync::{oneshot, watch};
 
 pub use self::etcd::EtcdConfig;
@@ -29,6 +30,7 @@ use self::map_store::MapStore;
 use self::map_sync::Jobs;
 use self::register::{FileRegister, Register};
 use crate::listeners::{Addresses, Listeners};
+use crate::pings::{self, Ping, Target};
 use crate::{RunState, RunStateReceiver, host, http, run_state_reaches};
 
 /// How to run a coordinator.
@@ -117,6 +119,12 @@ async fn serve(settings: CoordinatorConfig, ready: impl FnOnce(&str)) -> Result<
         workers: workers::Workers::default(),
     });
     map_sync::start(coordinator.clone(), store, queue)?;
+    let pinged = coordinator.clone();
+    let is_for_us = move |ping: Ping| {
+        matches!(ping.to, Target::Coordinator(_))
+            && pinged.placement.lock().handle_ping(host::now(), ping.from, ping.hears_answers)
+    };
+    tokio::spawn(pings::listen(Arc::new(UdpSocket::from_std(listeners.pings)?), is_for_us, drop));
     endpoints.show(coordinator.clone());
     let (cluster, shards) = (map.cluster.0, map.settings.shards);
     tracing::info!(

@@ -1,6 +1,8 @@
 //! A server's connection to the coordinator: it joins, then reports and is sent every map.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io::ErrorKind::ConnectionRefused;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use embank_placement::{ClusterMap, Incarnation, Member, Relation};
 use embank_wire::status::Usage;
 use embank_wire::{Cause, Error};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Coordinator;
@@ -18,6 +21,7 @@ use crate::messages::{CoordinatorMessage, Identity, Join, Joined, ServerMessage}
 
 /// A connection is closed after this many failure timeouts of silence, which frees its server's id.
 const SILENCE_TIMEOUTS: u32 = 3;
+const FIRST_DIAL_PAUSE: Duration = Duration::from_millis(5);
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(60);
 
 /// A server id is used by one process at a time. Two would mean that a data folder was copied.
@@ -51,7 +55,7 @@ impl Refusals {
 pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) -> Result<()> {
     let silence_timeout = coordinator.map().settings.failure_timeout * SILENCE_TIMEOUTS;
     let join: Join = timeout(silence_timeout, link.receiver.receive()).await??;
-    let (identity, _connection) = match admit(coordinator, &join).await {
+    let (identity, connection) = match admit(coordinator, &join).await {
         Ok(admitted) => admitted,
         Err(Error::Refused(why)) => {
             tracing::warn!(peer = %link.peer, %why, "refused a server");
@@ -65,6 +69,37 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
         .await?;
 
     let member = Member { server: identity.server, incarnation: join.incarnation };
+    let Err(error) = exchange_messages(coordinator, link, identity, member, silence_timeout).await;
+    drop(connection);
+    check_for_crash(coordinator, member).await;
+    Err(error)
+}
+
+/// Dials a server whose connection has ended. A process that is dying may go on listening for a moment.
+async fn check_for_crash(coordinator: &Coordinator, member: Member) {
+    let map = coordinator.map();
+    let Some(entry) = map.servers.get(&member.server).filter(|_| map.is_running(member)) else { return };
+    let until_refused = async {
+        let mut pause = FIRST_DIAL_PAUSE;
+        while TcpStream::connect(&entry.contact.address).await.err().map(|error| error.kind())
+            != Some(ConnectionRefused)
+        {
+            sleep(pause).await;
+            pause *= 2;
+        }
+    };
+    if timeout(map.settings.failure_timeout / 2, until_refused).await.is_ok() {
+        coordinator.placement.lock().handle_refused(host::now(), member);
+    }
+}
+
+async fn exchange_messages(
+    coordinator: &Coordinator,
+    mut link: Link,
+    identity: Identity,
+    member: Member,
+    silence_timeout: Duration,
+) -> Result<Infallible> {
     let mut maps = coordinator.map.subscribe();
     maps.mark_changed();
     let mut heard = Instant::now();

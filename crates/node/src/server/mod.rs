@@ -51,6 +51,7 @@ use self::metrics::ServerMetrics;
 use self::replies::ReplyQueues;
 use crate::listeners::{Addresses, Listeners};
 use crate::messages::{Identity, Join, Joined};
+use crate::pings::Pinger;
 use crate::{RunState, RunStateReceiver, http, run_state_reaches};
 
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
@@ -171,10 +172,11 @@ pub async fn run(
     runtime.spawn(accept(server.clone(), listeners.links));
 
     let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
+    let pinger = Pinger::start(server.member, listeners.pings)?;
     let work = async {
         // A report that left a replica out would pass for one of an empty disk.
         server.open_all_on_disk().await?;
-        reports::run(&server, &settings.coordinators, &mut reporter, &run_state).await
+        reports::run(&server, &settings.coordinators, &mut reporter, pinger, &run_state).await
     };
     let overdue = async {
         run_state_reaches(&run_state, RunState::HandOver).await;

@@ -1,11 +1,12 @@
 //! The server's side of its links to the coordinators: reports go to all, and maps come from any.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use embank_link::{Error, Link, Security};
-use embank_placement::{ClusterMap, ClusterSettings, Relation, Reporter};
+use embank_placement::{ClusterMap, ClusterSettings, Member, Relation, Reporter};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -14,6 +15,7 @@ use super::Server;
 use super::map_file::MapFile;
 use super::peers::dial;
 use crate::messages::{CoordinatorMessage, Join, Joined, ServerMessage};
+use crate::pings::{Pinger, Target};
 use crate::{RunState, RunStateReceiver, host, run_state_reaches};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -47,6 +49,7 @@ pub(super) async fn run(
     server: &Arc<Server>,
     coordinators: &[String],
     reporter: &mut Reporter,
+    mut pinger: Pinger,
     run_state: &RunStateReceiver,
 ) -> Result<()> {
     let mut map_file = MapFile::start(server.clone(), reporter.newest_map().cloned())?;
@@ -67,6 +70,7 @@ pub(super) async fn run(
     let mut is_leaving = false;
     loop {
         let replicas = server.all_replicas().iter().map(|hosted| hosted.summary().report).collect();
+        pinger.answers().into_iter().for_each(|(from, at)| reporter.handle_pong(at, from));
         reporter.set_free_space(server.capacity.free_space());
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
             heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
@@ -95,11 +99,19 @@ pub(super) async fn run(
             map_file.save(map);
         }
         if let Some(map) = reporter.poll_map_to_obey() {
+            pinger.set_targets(ping_targets(&map, coordinators, reporter), map.settings.ping_interval());
             server.metrics.note_map(&map, server.member);
             server.map.send_replace(Some(map));
             server.open_all_in_map();
         }
     }
+}
+
+fn ping_targets(map: &ClusterMap, coordinators: &[String], reporter: &Reporter) -> HashMap<Target, String> {
+    let address = |member: Member| Some(map.servers.get(&member.server)?.contact.address.clone());
+    let followers =
+        reporter.followers().filter_map(|member| Some((Target::Server(member), address(member)?)));
+    (0..).map(Target::Coordinator).zip(coordinators.iter().cloned()).chain(followers).collect()
 }
 
 fn handle_message(server: &Server, reporter: &mut Reporter, message: CoordinatorMessage) {
