@@ -82,8 +82,9 @@ impl Writers {
         if id.0 < self.history_began.0 { Refusal::HistoryChanged } else { Refusal::UnknownWriter }
     }
 
+    /// The memory of the open writers. Tombstones are few and small, and nobody could free them.
     pub fn bytes(&self) -> u64 {
-        (self.open.len() + self.tombstones.len()) as u64 * WRITER_BYTES
+        self.open.len() as u64 * WRITER_BYTES
     }
 
     pub fn check_capacity(&self) -> Result<(), Refusal> {
