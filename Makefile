@@ -102,6 +102,10 @@ bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's
 bench-tls: setup ## Measure what TLS costs
 	$(PY) benchmarks/tls.py $(ARGS)
 
+.PHONY: bench-failure-detection
+bench-failure-detection: setup .tools/bin/etcd .tools/bin/nft ## Measure the stall from each kind of failure, and false alarms on bad links
+	$(PY) benchmarks/failure_detection.py $(ARGS)
+
 bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primary is killed, paused or restarted
 	$(PY) benchmarks/failover.py $(ARGS)
 
