@@ -1,12 +1,11 @@
 //! Saves a row's old value before a push changes it, for each snapshot that has yet to reach that row.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Weak;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_store::{Row, Slot};
+use embank_store::{Row, RowCursor, Slot};
 use embank_wire::LogIndex;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -74,10 +73,10 @@ impl SnapshotState {
 
     fn save(&mut self, table: TableId, slot: Slot, row: Row<'_>) {
         let Some(part) = self.tables.get_mut(&table) else { return };
-        if !part.slots.contains(&slot.0) || !part.wants(row) {
+        if !part.cursor.will_visit(slot) || !part.wants(row) {
             return;
         }
-        planted!(Bug::CheckpointMissesRows if slot.0 % 16 == 15, return);
+        planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, return);
         let row_bytes = RowBlock::row_bytes(row.floats.len());
         if part.saved.back().is_none_or(|block| block.bytes() >= BLOCK_BYTES) {
             part.saved.push_back(new_block(row_bytes));
@@ -91,8 +90,8 @@ impl SnapshotState {
 pub(crate) struct TableSnapshot {
     pub since: LogIndex,
     pub until: LogIndex,
-    /// The slots that the scan has not reached.
-    pub slots: Range<u32>,
+    /// How far the scan has come.
+    pub cursor: RowCursor,
     /// Rows as they were before a push changed them. All blocks but the last are full.
     pub saved: VecDeque<RowBlockBuilder>,
 }

@@ -6,10 +6,10 @@
 //! reaches the position where the scan ended, the state is exact.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use bytes::Bytes;
 use embank_rows::TableId;
+use embank_store::RowCursor;
 use embank_wire::{Catalog, LogIndex, Malformed, frame};
 use serde::{Deserialize, Serialize};
 
@@ -39,13 +39,13 @@ pub(crate) struct ScanHeader {
 pub struct Scan {
     head: Option<ScanHeader>,
     /// Rows made after the start are left to the replay.
-    slots: VecDeque<(TableId, Range<u32>)>,
+    cursors: VecDeque<(TableId, RowCursor)>,
 }
 
 impl Scan {
     /// How many rows are still to come.
     pub fn rows_left(&self) -> u64 {
-        self.slots.iter().map(|(_, slots)| slots.len() as u64).sum()
+        self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()
     }
 }
 
@@ -53,8 +53,8 @@ impl Shard {
     /// Starts a fuzzy scan at [`Self::applied`].
     pub fn scan(&self) -> Scan {
         assert!(self.is_consistent(), "only an exact state is scanned");
-        let slots = self.tables.iter().map(|(&id, table)| (id, 0..table.rows.count())).collect();
-        Scan { head: Some(self.head()), slots }
+        let cursors = self.tables.iter().map(|(&id, table)| (id, table.rows.scan())).collect();
+        Scan { head: Some(self.head()), cursors }
     }
 
     /// The next block of this shard's `scan`, of about `max_bytes`. When there is none, the scan has ended
@@ -64,14 +64,14 @@ impl Shard {
             return Some(Block::Header(head).encode(0));
         }
         loop {
-            let (id, slots) = scan.slots.front_mut()?;
+            let (id, cursor) = scan.cursors.front_mut()?;
             // The replay drops a table that has gone, so its rows will not be missed.
-            if let Some(table) = self.tables.get(id).filter(|_| slots.start < slots.end) {
-                let rows = table.copy(slots, max_bytes);
+            if let Some(table) = self.tables.get(id).filter(|_| !cursor.is_done()) {
+                let rows = table.copy(cursor, max_bytes);
                 let bytes = rows.bytes();
                 return Some(Block::Rows(*id, rows).encode(bytes));
             }
-            scan.slots.pop_front();
+            scan.cursors.pop_front();
         }
     }
 

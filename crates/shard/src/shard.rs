@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{Format, RowId, TableId, Version, mix};
-use embank_store::{RowStore, Slot};
+use embank_store::RowStore;
 use embank_wire::{
     Catalog, Feed, Full, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence,
     Subject, WriterId, frame,
@@ -214,8 +214,7 @@ impl Shard {
         let mut head = Vec::new();
         frame::serialize(&self.head(), &mut head);
         self.tables.values().fold(frame::checksum(&head).into(), |hash, table| {
-            let ids = (0..table.rows.count()).map(|slot| table.rows.row(Slot(slot)).header.id);
-            mix(hash ^ table.digest(ids))
+            mix(hash ^ table.digest(table.rows.iter().map(|row| row.header.id)))
         })
     }
 

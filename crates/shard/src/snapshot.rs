@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use embank_planted::planted;
 use embank_rows::TableId;
-use embank_store::Slot;
 use embank_wire::LogIndex;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -46,7 +45,7 @@ pub struct Snapshot {
 impl Snapshot {
     /// How many rows the scan has still to look at.
     pub fn rows_left(&self) -> u64 {
-        self.state.lock().tables.values().map(|part| part.slots.len() as u64).sum()
+        self.state.lock().tables.values().map(|part| part.cursor.rows_left()).sum()
     }
 
     /// The saved rows that wait to be taken, as a share of their bound. Above 1, the shard refuses pushes.
@@ -63,8 +62,8 @@ impl Shard {
         let mut tables = BTreeMap::new();
         for &(id, since) in wanted {
             self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
-            let slots = 0..self.tables[&id].rows.count();
-            tables.insert(id, TableSnapshot { since, until: self.applied, slots, saved: VecDeque::new() });
+            let cursor = self.tables[&id].rows.scan();
+            tables.insert(id, TableSnapshot { since, until: self.applied, cursor, saved: VecDeque::new() });
         }
         let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
         let state = Arc::new(Mutex::new(SnapshotState { tables, saved_bytes: 0, max_bytes, overran: false }));
@@ -90,7 +89,7 @@ impl Shard {
                 return Ok(Some((id, block.finish())));
             }
         }
-        let unfinished = |part: &TableSnapshot| !part.slots.is_empty() || !part.saved.is_empty();
+        let unfinished = |part: &TableSnapshot| !part.cursor.is_done() || !part.saved.is_empty();
         let Some((&id, part)) = state.tables.iter_mut().find(|(_, part)| unfinished(part)) else {
             return Ok(None);
         };
@@ -99,9 +98,8 @@ impl Shard {
             part.saved.pop_front().unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
         state.saved_bytes -= block.bytes() as u64;
         for _ in 0..MAX_ROWS_SCANNED {
-            let Some(slot) = part.slots.next().map(Slot) else { break };
-            let row = table.rows.row(slot);
-            planted!(Bug::CheckpointMissesRows if slot.0 % 16 == 15, continue);
+            let Some((_, row)) = table.rows.resume(&mut part.cursor).next() else { break };
+            planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
             if part.wants(row) {
                 block.add(row.header, row.floats.as_bytes());
                 if block.bytes() >= BLOCK_BYTES {

@@ -1,13 +1,13 @@
 //! One table on one shard: the loops that push, read and load its rows. This is a server's hot path.
 
-use std::ops::Range;
-
 use embank_planted::planted;
 use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
 use embank_staleness::{
     Budgets, Overlap, ShardReport, Staleness, Training, join_window, open_window, window_floats,
 };
-use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
+use embank_store::{
+    Row, RowCursor, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows,
+};
 use embank_wire::{
     FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRow, WantedRows, frame,
 };
@@ -103,11 +103,15 @@ impl ShardTable {
             if done.get(i) == Some(&true) {
                 continue;
             }
-            let slot = self.rows.find_or_insert(&probe, i, pushed.id);
+            let (slot, is_new) = self.rows.find_or_insert(&probe, i, pushed.id);
             if let Some(ahead) = probe.guess(i + WINDOWS_AHEAD) {
                 self.windows.prefetch(self.rows.row(ahead).header.window);
             }
-            before_change(slot, self.rows.row(slot));
+            if is_new {
+                self.spec.create(pushed.id, self.rows.row_mut(slot).floats);
+            } else {
+                before_change(slot, self.rows.row(slot));
+            }
             let update = push.rows.decode(update_at, self.spec.dim, &mut scratch);
             planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
             self.step(slot, pushed, update);
@@ -171,9 +175,9 @@ impl ShardTable {
         let done = at.map(|at| self.already_applied(at, &probe, ids)).unwrap_or_default();
         let mut windows = block.windows(window_floats(&self.spec));
         for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
-            let slot = self.rows.find_or_insert(&probe, i, given.header.id);
+            let (slot, is_new) = self.rows.find_or_insert(&probe, i, given.header.id);
             let row = self.rows.row_mut(slot);
-            if { given.header.version } <= { row.header.version } {
+            if !is_new && { given.header.version } <= { row.header.version } {
                 continue;
             }
             self.versions =
@@ -193,13 +197,13 @@ impl ShardTable {
         Ok(())
     }
 
-    /// Takes rows, with their windows, from the front of `slots` until the block has about `max_bytes`.
-    pub fn copy(&self, slots: &mut Range<u32>, max_bytes: usize) -> RowBlock {
+    /// Takes rows, with their windows, from `cursor` until the block has about `max_bytes`.
+    pub fn copy(&self, cursor: &mut RowCursor, max_bytes: usize) -> RowBlock {
         let row_bytes = RowBlock::row_bytes(self.spec.row_floats());
-        let mut block =
-            RowBlockBuilder::new((slots.len() * row_bytes).min(max_bytes.saturating_add(row_bytes)));
-        for slot in slots.map(Slot) {
-            let Row { header, floats } = self.rows.row(slot);
+        let mut block = RowBlockBuilder::new(
+            (cursor.rows_left() as usize * row_bytes).min(max_bytes.saturating_add(row_bytes)),
+        );
+        for (slot, Row { header, floats }) in self.rows.resume(cursor) {
             match self.window(slot) {
                 Some(window) => block.add_with_window(header, floats.as_bytes(), window),
                 None => block.add(header, floats.as_bytes()),
@@ -238,8 +242,8 @@ impl ShardTable {
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
     pub fn check_invariants(&self, newest: LogIndex) {
         let mut versions = 0u64;
-        for slot in (0..self.rows.count()).map(Slot) {
-            let RowHeader { id, version, changed_at, .. } = *self.rows.row(slot).header;
+        for row in self.rows.iter() {
+            let RowHeader { id, version, changed_at, .. } = *row.header;
             assert!(version > Version(0), "row {id} is stored, so it has had an update");
             assert!(changed_at <= newest, "an applied entry last changed row {id}");
             versions = versions.wrapping_add(version.0);
@@ -254,9 +258,6 @@ impl ShardTable {
         let Self { spec, windows, staleness, push_stats: PushStats { training, rows_pushed }, .. } = self;
         let row = self.rows.row_mut(slot);
         let from = row.header.version;
-        if from == Version(0) {
-            spec.create(pushed.id, row.floats);
-        }
         let open = windows.get(row.header.window, slot, *rows_pushed);
         // Adam's local steps are a finished move, which cannot be redone on a larger sum.
         let can_merge = staleness.window_rows > 0

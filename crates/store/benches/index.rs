@@ -21,7 +21,7 @@ impl Rows for RowStore {
     fn insert(&mut self, ids: &[RowId]) {
         let probe = self.probe(ids.iter().copied());
         for (place, &id) in ids.iter().enumerate() {
-            let slot = self.find_or_insert(&probe, place, id);
+            let (slot, _) = self.find_or_insert(&probe, place, id);
             self.row_mut(slot).floats.fill(1.0);
         }
     }

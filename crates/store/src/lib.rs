@@ -9,4 +9,6 @@ mod memory;
 
 pub use disk::{Command, Completion, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Record, Recovered, SegmentSpan};
 pub use fs::{Fs, RealFs, SimFs};
-pub use memory::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
+pub use memory::{
+    Row, RowCursor, RowHeader, RowMut, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows,
+};

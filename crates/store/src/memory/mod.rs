@@ -4,6 +4,7 @@
 //! waiting for memory. All access therefore goes a batch at a time: [`RowStore::probe`] guesses every slot
 //! while it prefetches the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
 
+mod cursor;
 mod index;
 mod pages;
 mod slab;
@@ -14,6 +15,7 @@ use embank_staleness::RowUsage;
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+pub use self::cursor::RowCursor;
 use self::index::{Index, Tag};
 use self::slab::Slab;
 pub use self::windows::{WindowHeader, WindowSlot, Windows};
@@ -25,9 +27,9 @@ const ROWS_AHEAD: usize = 16;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
-/// A row's position in its table, in order of creation.
+/// Where a row lies in its table. It says nothing else about the row, and is valid only while the row exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Slot(pub u32);
+pub struct Slot(u32);
 
 /// What precedes a row's floats, in memory and in segments alike.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -97,7 +99,7 @@ impl RowStore {
         size_of::<RowHeader>() + floats * size_of::<f32>()
     }
 
-    /// How many rows there are. Their slots are those below this.
+    /// How many rows there are.
     pub fn count(&self) -> u32 {
         self.rows.len()
     }
@@ -105,6 +107,21 @@ impl RowStore {
     /// The memory that rows and index take.
     pub fn bytes(&self) -> u64 {
         self.rows.bytes() + self.index.bytes()
+    }
+
+    /// Starts a walk over the rows, which may be taken a little at a time.
+    pub fn scan(&self) -> RowCursor {
+        RowCursor { slots: 0..self.rows.len() }
+    }
+
+    /// The rows that `cursor` has still to visit. It moves past each one that is taken.
+    pub fn resume(&self, cursor: &mut RowCursor) -> impl Iterator<Item = (Slot, Row<'_>)> {
+        cursor.slots.by_ref().map(|slot| (Slot(slot), self.row(Slot(slot))))
+    }
+
+    /// All rows, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
+        self.scan().slots.map(|slot| self.row(Slot(slot)))
     }
 
     /// Starts looking up `ids`. Follow with [`Self::find`] or [`Self::find_or_insert`] for each, in order.
@@ -130,16 +147,17 @@ impl RowStore {
         if self.holds(guess, id) { Some(guess) } else { self.search(id) }
     }
 
-    /// As [`Self::find`], but a missing row is made: at version 0, with all its floats zero.
+    /// As [`Self::find`], but a missing row is made, of zeroes. Also says whether the row is new.
     #[inline(always)]
-    pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> Slot {
+    pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
         // The search finds a row that an earlier id in this batch made.
-        self.find(probe, i, id).or_else(|| self.search(id)).unwrap_or_else(|| {
-            let slot = Slot(self.rows.push());
-            self.row_mut(slot).header.id = id;
-            self.index.insert(self.tag(id), slot.0);
-            slot
-        })
+        if let Some(slot) = self.find(probe, i, id).or_else(|| self.search(id)) {
+            return (slot, false);
+        }
+        let slot = Slot(self.rows.push());
+        self.row_mut(slot).header.id = id;
+        self.index.insert(self.tag(id), slot.0);
+        (slot, true)
     }
 
     /// The row in `slot`.
@@ -192,7 +210,7 @@ mod tests {
 
     fn insert_all(store: &mut RowStore, ids: &[RowId]) -> Vec<Slot> {
         let probe = store.probe(ids.iter().copied());
-        ids.iter().enumerate().map(|(i, &id)| store.find_or_insert(&probe, i, id)).collect()
+        ids.iter().enumerate().map(|(i, &id)| store.find_or_insert(&probe, i, id).0).collect()
     }
 
     #[test]
