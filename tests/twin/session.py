@@ -87,7 +87,7 @@ class Session:
         method(self)
 
     @action(10)
-    def train(self) -> None:
+    def train(self, is_frozen: bool = False) -> None:
         """Some steps, perhaps with accumulation, clipping, or a rate that falls a little in each."""
         rng = self.rng
         steps, accumulated = pick(rng, 1, 3, 10, 30), pick(rng, 1, 1, 1, 3)
@@ -106,6 +106,8 @@ class Session:
                 self._step()
                 for plan in self.plans:
                     self._set_lr(plan, self.plain.tables[plan].lr * decay)
+                if rng.random() < 0.02 and not is_frozen:  # While the next batches' rows are on their way.
+                    self.do(pick(rng, Session.save, Session.resume, Session.import_weights))
             if count == len(batches):
                 break
 
@@ -128,7 +130,7 @@ class Session:
             for twin in self._twins:
                 for plan in frozen:
                     twin.freeze(plan, is_frozen)
-            self.train()
+            self.train(is_frozen)
 
     @action(3)
     def change_the_rate(self) -> None:
@@ -193,14 +195,19 @@ class Session:
         embank.torch.save(self.folder / "save", self.remote.state)
         self.saved, self.can_keep_going = copy.deepcopy(self.plain), True
 
-    @action(2)
+    @action(1)
+    def restart(self) -> None:
+        """The script ends, and a new run of it resumes, with another size of cache."""
+        if self.saved is None:
+            self.do(Session.save)
+        self.remote.client.close()
+        self.remote = self._start_trainer()
+        self.resume()
+
+    @action(1)
     def resume(self) -> None:
-        """Goes back to the last save, in this run of the script or in a new one."""
         if self.saved is None:
             return self.do(Session.save)
-        if pick(self.rng, False, True):
-            self.remote.client.close()
-            self.remote = self._start_trainer()
         tables = pick(self.rng, "roll back", "keep going" if self.can_keep_going else "roll back")
         print(f"    {tables}")
         embank.torch.resume(self.folder / "save", self.remote.state, tables=tables)
