@@ -142,15 +142,22 @@ def test_the_bounds_hold_on_a_calm_cluster() -> None:
             job.advance()
 
 
+def close_quietly(client: embank.Client) -> None:
+    """A client that a failed test left open would lose its updates later, and change pytest's exit status."""
+    with contextlib.suppress(embank.UpdatesLost):
+        client.close()
+
+
 @pytest.mark.parametrize("cache_bytes", [0, 1 << 20])
 def test_calls_block_and_fail_at_the_bounds_while_nothing_answers(tmp_path: Path, cache_bytes: int) -> None:
     staleness, max_read_delay = WATCHED
     cache = embank.CacheConfig(bytes=cache_bytes, max_read_delay=max_read_delay)
-    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, contextlib.ExitStack() as on_failure:
         with embank.connect(cluster.address, timeout=PATIENCE_S) as client:
             open_table(client, staleness).read(IDS)
         ones = np.ones((len(IDS), WORKERS), np.float32)
         client = embank.connect(cluster.address, timeout=2.0, cache=cache)
+        on_failure.callback(close_quietly, client)
         table = open_table(client, staleness)
         cluster.servers[0].pause()
         for _ in range(4):
