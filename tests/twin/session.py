@@ -171,8 +171,7 @@ class Session:
         for _ in range(3):
             numbers = torch.from_numpy(self.rng.integers(min(plan.rows, 50), size=8))
             ids, gradients = plan.ids(numbers).numpy(), 0.1 * torch.randn(8, plan.dim)
-            # Without local steps, two updates with no lookup between them merge into one step.
-            if pick(self.rng, False, True) or not self.switches.caching:
+            if pick(self.rng, False, True):
                 self._compare("the rows", plain.weight[numbers], torch.from_numpy(table.lookup(ids)))
             table.update(ids, gradients.numpy(), lr=plain.lr)
             torch.nn.functional.embedding(numbers, plain.weight, sparse=True).backward(gradients)

@@ -38,7 +38,11 @@ def test_embank_ends_with_the_weights_of_plain_pytorch(seed, tmp_path):
 @pytest.mark.parametrize("bug", ["acknowledged-but-dropped", "half-applied-push", "checkpoint-misses-rows"])
 def test_the_twins_catch_a_planted_bug(bug):
     assert PLANTED.exists(), "run `make planted` first"
-    command = [sys.executable, "-m", "pytest", "-x", "--tb=line", __file__, "-k", "not planted"]
+    command = [sys.executable, "-m", "pytest", "--tb=line", __file__, "-k", "not planted"]
     environment = {**os.environ, "PYTHONPATH": str(PLANTED), "EMBANK_PLANTED": bug}
-    output = subprocess.run(command, env=environment, capture_output=True, text=True).stdout
-    assert "Mismatch: " in output, output
+    # Under some seeds embank notices the damage itself first, and that does not count.
+    runs = (
+        subprocess.run(command, env=environment | {"TWIN_SEEDS": str(seed)}, capture_output=True, text=True)
+        for seed in seeds()
+    )
+    assert any("twin.session.Mismatch: " in run.stdout for run in runs)
