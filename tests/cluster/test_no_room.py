@@ -63,6 +63,21 @@ def test_a_copy_that_fits_nowhere_is_reported_and_made_once_there_is_room(tmp_pa
         assert_no_server_filled(cluster)
 
 
+def test_one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=12, shards=48) as cluster:
+        fill_to(cluster, 80)
+        with Load(cluster.address, rows=2000) as load:
+            load.advance_for(seconds=4.0)
+            before, victim = cluster.wait_until_redundant(), cluster.id_of(cluster.servers[0])
+            cluster.servers[0].destroy()
+            after = cluster.wait_until_redundant()
+        pairs = [
+            list(map(set, untouched_by(victim, before, status, "in_sync"))) for status in (before, after)
+        ]
+        assert pairs[0] == pairs[1]
+        assert_no_server_filled(cluster)
+
+
 def test_a_drain_that_finds_no_room_says_so_and_moves_nothing(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=4, shards=4) as cluster:
         fill_to(cluster, 77)
