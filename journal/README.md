@@ -21,19 +21,20 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 10. [server](server.md): the server's threads, and what a row and a frame cost it.
 11. [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
 12. [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
-13. [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
+13. [no-room](no-room.md): copies that fit on no server, how many shards to have, and forgetting a machine.
+14. [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 
 **Using it and running it**
 
-14. [pytorch](pytorch.md): making a remote table behave like a parameter.
-15. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
-16. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
-17. [security](security.md): TLS, tokens and strangers.
-18. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+15. [pytorch](pytorch.md): making a remote table behave like a parameter.
+16. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
+17. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
+18. [security](security.md): TLS, tokens and strangers.
+19. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**
 
-19. [benchmark](benchmark.md): how to count, and what fooled us.
-20. [baseline](baseline.md): the first whole run, which later speed is held against.
-21. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
-22. [audit](audit.md): refuting the promises from outside, and what that found.
+20. [benchmark](benchmark.md): how to count, and what fooled us.
+21. [baseline](baseline.md): the first whole run, which later speed is held against.
+22. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+23. [audit](audit.md): refuting the promises from outside, and what that found.

@@ -168,6 +168,7 @@ fn describe(old: &ClusterMap, new: &ClusterMap, env: &mut Env) {
     {
         let before = old.placement(shard);
         env.count("epochs formed", (placement.epoch() > before.epoch()).into());
+        env.count("copies without room", (placement.lacks_room && !before.lacks_room).into());
         env.count("learners added", (placement.learner.is_some() && before.learner.is_none()).into());
         env.trace(format_args!("map {}: {}", new.revision, summary(shard, placement)));
     }

@@ -38,6 +38,11 @@ pub fn run_with_old_map(seed: u64, trace: bool) -> Result<Counters, String> {
     run_attack(seed, trace, old_map::attack)
 }
 
+/// The same as [`run`], on servers that have too little memory for most copies.
+pub fn run_with_little_memory(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_attack(seed, trace, nemesis::attack_with_little_memory)
+}
+
 fn run_attack(seed: u64, trace: bool, attack: fn(&mut World)) -> Result<Counters, String> {
     let attempt = || {
         let mut world = World::new(Plan { trace, ..Plan::draw(seed) });

@@ -25,6 +25,9 @@ struct Args {
     /// End each run with a power cut, after which the map's store is empty or holds an old map.
     #[arg(long)]
     old_map: bool,
+    /// Give the servers too little memory for most copies.
+    #[arg(long, conflicts_with = "old_map")]
+    little_memory: bool,
 }
 
 fn main() -> ExitCode {
@@ -35,16 +38,17 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| {}));
     }
 
+    let run = match (args.old_map, args.little_memory) {
+        (true, _) => embank_sim::run_with_old_map,
+        (_, true) => embank_sim::run_with_little_memory,
+        _ => embank_sim::run,
+    };
     let next = AtomicU64::new(seeds.start);
     let results = Mutex::new((Counters::new(), 0));
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
-            let result = if args.old_map {
-                embank_sim::run_with_old_map(seed, trace)
-            } else {
-                embank_sim::run(seed, trace)
-            };
+            let result = run(seed, trace);
             let (total, failed) = &mut *results.lock().expect("no panic escapes a run");
             match result {
                 Ok(counters) => {

@@ -66,6 +66,17 @@ pub(crate) fn attack(world: &mut World) {
     }
 }
 
+/// Gives each server about as much memory as the fullest one uses, and then attacks.
+pub(crate) fn attack_with_little_memory(world: &mut World) {
+    world.run_for(Duration::from_secs(4));
+    let used = (0..world.servers.len()).map(|server| world.memory_bytes(server)).max().unwrap_or(0);
+    for server in 0..world.servers.len() {
+        let percent = pick(&mut world.env.rng, &[50, 105, 120, 130, 160]);
+        world.inject(Fault::SetMemoryBudget(server, used * percent / 100));
+    }
+    attack(world);
+}
+
 fn choose_victim(world: &mut World) -> usize {
     let shard = world.env.rng.random_range(0..world.env.plan.settings.shards);
     let mut choices = world.holders(shard);

@@ -62,3 +62,11 @@ fn a_copy_that_fits_nowhere_waits_for_a_new_server_or_for_more_memory() {
 fn copying_without_asking_for_room_is_caught() {
     embank_planted::with(Bug::IgnoresFreeSpace, || lose_a_server(0, 6, 6, 77));
 }
+
+#[test]
+fn forty_random_seeds_with_little_memory_keep_the_promises() {
+    let run = |seed| {
+        embank_sim::run_with_little_memory(seed, false).unwrap_or_else(|why| panic!("seed {seed}: {why}"))
+    };
+    assert!((0..40).map(run).filter(|counters| counters.contains_key("copies without room")).count() > 5);
+}
