@@ -33,6 +33,13 @@ impl Core {
         self.config.bytes > 0
     }
 
+    /// Whether the optimizer may take a step on the row's copy. A table that other caches train too is not
+    /// exact anyway, so there an estimated state will do, and spares pulling two or three times the bytes.
+    #[inline]
+    pub fn can_step(&self, entry: &CacheEntry) -> bool {
+        entry.has_exact_state() || (entry.has_copy() && self.policy.caches() > 1)
+    }
+
     #[inline]
     pub fn shard_of(&self, id: RowId) -> ShardId {
         id.shard(self.shards)

@@ -44,8 +44,8 @@ bitflags::bitflags! {
         /// From the copy's [`CopyTerms`].
         const WATCHED = 1;
         const LATE = 1 << 1;
-        /// The copy has the row's optimizer state, so that steps can be taken on it.
-        const HAS_STATE = 1 << 2;
+        /// The copy has the row's own optimizer state, and not an estimate of it.
+        const EXACT_STATE = 1 << 2;
         /// The copy has not been served since it was read.
         const NEW = 1 << 3;
         /// The next gradient is computed on the copy. Otherwise it is taken to have missed nothing.
@@ -88,10 +88,10 @@ impl CacheEntry {
         self.copy != CopyState::Missing
     }
 
-    /// Whether the optimizer can take a step on the copy.
+    /// Whether a step on the copy is the step that the shard would take.
     #[inline]
-    pub fn has_state(&self) -> bool {
-        self.has_copy() && self.is(Flags::HAS_STATE)
+    pub fn has_exact_state(&self) -> bool {
+        self.has_copy() && self.is(Flags::EXACT_STATE)
     }
 
     /// Whether the row has updates that its shard may lack.

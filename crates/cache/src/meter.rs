@@ -109,11 +109,7 @@ impl Meter {
             let weight = plan.period as f32 / chance;
             self.probes
                 .insert((self.steps, id), Probe { weight, difference, own: Some(own), gradient: None });
-            wanted.entry(shard).or_default().add(WantedRow {
-                id,
-                held: None,
-                with_state: entry.has_pending(),
-            });
+            wanted.entry(shard).or_default().add(WantedRow { id, held: None, with_state: false });
         }
         let read = |shard, rows: WantedRowsBuilder| PendingRead {
             // No call cancels it, so each probe is sure to be answered or to end with the cache.

@@ -167,7 +167,7 @@ impl Cache {
                 entry.flags -= Flags::PROBED;
                 self.meter.handle_gradient(entry.id, gradient);
             }
-            if self.oscillation.wants(count) && entry.has_state() {
+            if self.oscillation.wants(count) && entry.has_copy() {
                 let squares = core.spec.optimizer.squares(&core.values.copy(slot)[dim..]);
                 self.oscillation.updated(entry, squares, gradient, batch.updates(i), lr);
             }

@@ -168,6 +168,18 @@ impl Optimizer {
         }
     }
 
+    /// Writes a state that gives steps of about the right length, from its mean [`Self::squares`] alone.
+    #[inline]
+    pub fn estimate_state(&self, squares: f32, state: &mut [f32]) {
+        state.fill(squares);
+        if let Self::Adam { .. } = self {
+            let (corrections, moments) = state.split_at_mut(2);
+            corrections.fill(1.0);
+            let means = moments.len() / 2;
+            moments[..means].fill(0.0);
+        }
+    }
+
     fn first_squares(&self) -> f32 {
         match *self {
             Self::Adagrad { initial_accumulator, .. } | Self::RowwiseAdagrad { initial_accumulator, .. } => {

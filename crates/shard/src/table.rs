@@ -9,7 +9,8 @@ use embank_store::{
     Row, RowCursor, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows,
 };
 use embank_wire::{
-    FoundRows, FoundRowsBuilder, LogIndex, Malformed, Push, PushedRow, WantedRow, WantedRows, frame,
+    FoundRows, FoundRowsBuilder, FoundState, LogIndex, Malformed, Push, PushedRow, WantedRow, WantedRows,
+    frame,
 };
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
@@ -150,8 +151,10 @@ impl ShardTable {
                 found.still_good(version, terms);
             } else {
                 let (values, state) = floats.split_at(self.spec.dim);
-                // One float of state is cheaper to send than to ask for.
-                let state = (with_state || state.len() <= 1).then_some(state);
+                let state = match with_state || state.len() <= 1 {
+                    true => FoundState::Whole(state),
+                    false => FoundState::MeanSquare(self.spec.optimizer.squares(state)),
+                };
                 found.row(version, budgets.terms(version, usage), values, state, mix(noise ^ id.0));
             }
         }

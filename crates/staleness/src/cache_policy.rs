@@ -129,9 +129,9 @@ impl CachePolicy {
         count >= 2 && self.caches > 1 && u32::from(steps_in_flight) >= allowed
     }
 
-    /// How a step at `lr` joins those that are `held`, if the cache has the row's optimizer state or has not.
+    /// How a step at `lr` joins those that are `held`, if it `can_step` on its copy or cannot.
     #[inline]
-    pub fn merge(&self, optimizer: &Optimizer, held: HeldSteps, lr: f32, has_state: bool) -> Merge {
+    pub fn merge(&self, optimizer: &Optimizer, held: HeldSteps, lr: f32, can_step: bool) -> Merge {
         let is_sum = held.steps() > 1 && !held.has_state();
         match optimizer {
             _ if held.steps() == 0 => Merge::Sum,
@@ -142,7 +142,7 @@ impl CachePolicy {
                     (lr - held.lr()).abs() <= self.staleness.tuning.window_lr_tolerance * held.lr();
                 if is_alike && self.caches > 1 { Merge::Sum } else { Merge::Impossible }
             }
-            _ if has_state => Merge::LocalStep,
+            _ if can_step => Merge::LocalStep,
             _ => Merge::Impossible,
         }
     }

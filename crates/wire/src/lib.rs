@@ -27,7 +27,7 @@ pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
 pub use frame::Malformed;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
-pub use pulled::{Found, FoundRows, FoundRowsBuilder, WantedRow, WantedRows, WantedRowsBuilder};
+pub use pulled::{Found, FoundRows, FoundRowsBuilder, FoundState, WantedRow, WantedRows, WantedRowsBuilder};
 pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt};
 pub use time::Time;
 pub use worker::{

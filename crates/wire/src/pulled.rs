@@ -15,7 +15,7 @@ pub struct WantedRow {
     pub id: RowId,
     /// The cache's copy. The row is then sent only if that is no longer good.
     pub held: Option<HeldCopy>,
-    /// Whether the cache needs the optimizer state too, to take steps on its copy.
+    /// Whether the cache needs the whole optimizer state too, to take exact steps on its copy.
     pub with_state: bool,
 }
 
@@ -116,8 +116,17 @@ pub enum Found<'a> {
     Unwritten,
     /// The held copy may still be used, though the row is now at `version`.
     StillGood { version: Version, terms: CopyTerms },
-    /// The row. `values` is for [`Format::decode`], and `state` for [`Format::decode_state`].
-    Row { version: Version, terms: CopyTerms, values: &'a [u8], state: Option<&'a [u8]> },
+    /// The row. `values` is for [`Format::decode`].
+    Row { version: Version, terms: CopyTerms, values: &'a [u8], state: FoundState<&'a [u8]> },
+}
+
+/// What comes with a row of its optimizer state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FoundState<Floats> {
+    /// All of it. In an answer, it is for [`Format::decode_state`].
+    Whole(Floats),
+    /// Only [`embank_rows::Optimizer::squares`], where the whole would take more room and was not asked for.
+    MeanSquare(f32),
 }
 
 impl Found<'_> {
@@ -142,7 +151,7 @@ const FOUND_FLAG_BITS: u32 = 4;
 pub struct FoundRows {
     /// For each row its version; and unless that is 0, its terms and flags.
     counts: Bytes,
-    /// For each row that is sent, its values and perhaps its state.
+    /// For each row that is sent, its values and its state.
     #[serde(with = "crate::zero_copy")]
     floats: Bytes,
 }
@@ -155,7 +164,11 @@ impl FoundRows {
 
     /// Each row. Stops early where malformed, so count them against the rows wanted.
     #[inline]
-    pub fn iter(&self, format: Format, spec: &TableSpec) -> impl Iterator<Item = Found<'_>> + use<'_> {
+    pub fn iter(
+        &self,
+        format: Format,
+        spec: &TableSpec,
+    ) -> impl Iterator<Item = Found<'_>> + Clone + use<'_> {
         let (values_bytes, state_bytes) =
             (format.row_bytes(spec.dim), format.state_bytes(spec.state_floats()));
         let (mut counts, mut floats) = (&self.counts[..], &self.floats[..]);
@@ -171,7 +184,10 @@ impl FoundRows {
                 return Some(Found::StillGood { version, terms });
             }
             let values = floats.split_off(..values_bytes)?;
-            let state = if flags & HAS_STATE == 0 { None } else { Some(floats.split_off(..state_bytes)?) };
+            let state = match flags & HAS_STATE {
+                0 => FoundState::MeanSquare(f32::from_le_bytes(floats.split_off(..4)?.try_into().ok()?)),
+                _ => FoundState::Whole(floats.split_off(..state_bytes)?),
+            };
             Some(Found::Row { version, terms, values, state })
         })
     }
@@ -211,12 +227,19 @@ impl FoundRowsBuilder {
         version: Version,
         terms: CopyTerms,
         values: &[f32],
-        state: Option<&[f32]>,
+        state: FoundState<&[f32]>,
         noise: u64,
     ) {
-        self.written(version, terms, HAS_VALUES | (HAS_STATE * u64::from(state.is_some())));
+        self.written(
+            version,
+            terms,
+            HAS_VALUES | (HAS_STATE * u64::from(matches!(state, FoundState::Whole(_)))),
+        );
         self.format.encode(values, noise, &mut self.floats);
-        self.format.encode_state(state.unwrap_or_default(), &mut self.floats);
+        match state {
+            FoundState::Whole(state) => self.format.encode_state(state, &mut self.floats),
+            FoundState::MeanSquare(squares) => self.floats.extend_from_slice(&squares.to_le_bytes()),
+        }
     }
 
     /// The rows, ready to send.
@@ -255,11 +278,11 @@ mod tests {
         let (version, terms) = (Version(300), CopyTerms { hold: u16::MAX, watched: true, late: true });
         let mut builder = FoundRowsBuilder::new(Format::F32, 1, 3);
         builder.unwritten();
-        builder.row(version, terms, &[1.0], Some(&[2.5]), 0);
-        builder.row(version, terms, &[3.0], None, 0);
+        builder.row(version, terms, &[1.0], FoundState::Whole(&[2.5]), 0);
+        builder.row(version, terms, &[3.0], FoundState::MeanSquare(0.5), 0);
         builder.still_good(version, terms);
         let found = builder.finish();
-        assert_eq!(found.floats.len(), 12);
+        assert_eq!(found.floats.len(), 16);
         assert_eq!(
             found.iter(Format::F32, &TableSpec { dim: 1, optimizer, init: Init::Zeros }).collect::<Vec<_>>(),
             [
@@ -268,9 +291,14 @@ mod tests {
                     version,
                     terms,
                     values: &1f32.to_le_bytes(),
-                    state: Some(&2.5f32.to_le_bytes())
+                    state: FoundState::Whole(&2.5f32.to_le_bytes())
                 },
-                Found::Row { version, terms, values: &3f32.to_le_bytes(), state: None },
+                Found::Row {
+                    version,
+                    terms,
+                    values: &3f32.to_le_bytes(),
+                    state: FoundState::MeanSquare(0.5)
+                },
                 Found::StillGood { version, terms },
             ]
         );

@@ -91,7 +91,7 @@ impl ReadPath {
             let shard = core.shard_of(entry.id);
             let want = &mut wants.shards[shard.0 as usize];
             let needs_state = needs_state(core, entry);
-            let is_usable = if needs_state { entry.has_state() } else { entry.has_copy() };
+            let is_usable = if needs_state { entry.has_exact_state() } else { entry.has_copy() };
             let is_requested = entry.is(if needs_state { Flags::STATE_REQUESTED } else { Flags::REQUESTED });
             let reason = match () {
                 () if !is_caching => &mut core.stats.misses_missing,
@@ -209,7 +209,7 @@ impl ReadPath {
                 for &slot in slots {
                     let with_state = needs_state(core, &core.directory[slot]);
                     let entry = &mut core.directory[slot];
-                    let is_usable = if with_state { entry.has_state() } else { entry.has_copy() };
+                    let is_usable = if with_state { entry.has_exact_state() } else { entry.has_copy() };
                     let surely_applied = if after_own_pushes { entry.in_flight } else { 0 };
                     let own_updates = entry.acknowledged.saturating_add(surely_applied);
                     let held = (is_conditional && is_usable)
@@ -229,9 +229,11 @@ impl ReadPath {
     }
 }
 
-/// Whether a step that pins the row must ask for its optimizer state: that is, unless the row only passes
-/// through, or the shard sends the state anyway. A row that is in two batches takes a step between them.
+/// Whether a step that pins the row must ask for its whole optimizer state. Only a lone cache does, and
+/// not for a row that passes through. A row that is in two batches takes a step between them.
 #[inline]
 fn needs_state(core: &Core, entry: &CacheEntry) -> bool {
-    core.spec.state_floats() > 1 && (entry.is_cached() || entry.pins > 1 || entry.has_pending())
+    core.policy.caches() <= 1
+        && core.spec.state_floats() > 1
+        && (entry.is_cached() || entry.pins > 1 || entry.has_pending())
 }

@@ -5,7 +5,7 @@
 
 use embank_planted::planted;
 use embank_rows::{Format, RowId, ShardId, TableSpec};
-use embank_wire::{Found, Time};
+use embank_wire::{Found, FoundState, Time};
 
 use crate::core::Core;
 use crate::directory::{AHEAD, Slot};
@@ -18,15 +18,17 @@ pub(crate) fn refresh<'a>(
     pushes: &PushStream,
     shard: ShardId,
     slots: &[Slot],
-    found: impl Iterator<Item = Found<'a>>,
+    found: impl Iterator<Item = Found<'a>> + Clone,
     as_of: Time,
 ) -> usize {
     let mut scratch = vec![0.0; core.spec.row_floats()];
     let pulled_before = core.stats.rows_pulled;
-    let mut taken = 0;
+    let (mut taken, mut ahead) = (0, found.clone().skip(AHEAD));
     for (&slot, found) in slots.iter().zip(found) {
         core.directory.prefetch_entry(slots.get(taken + AHEAD));
-        core.values.prefetch_copy(slots.get(taken + AHEAD));
+        if ahead.next().is_some_and(|later| !matches!(later, Found::StillGood { .. })) {
+            core.values.prefetch_copy(slots.get(taken + AHEAD));
+        }
         let is_good = refresh_one(core, pushes, slot, found, &mut scratch);
         let entry = &mut core.directory[slot];
         entry.flags -= Flags::REQUESTED | Flags::STATE_REQUESTED;
@@ -38,7 +40,7 @@ pub(crate) fn refresh<'a>(
     taken
 }
 
-/// Writes a row that came back new, and says whether its optimizer state came too.
+/// Writes a row that came back new, and says whether its optimizer state is exact.
 #[inline]
 pub(crate) fn decode_row(
     spec: &TableSpec,
@@ -54,7 +56,13 @@ pub(crate) fn decode_row(
         }
         Found::Row { values, state, .. } => {
             format.decode(values, &mut row[..spec.dim]);
-            Some(state.map(|state| format.decode_state(state, &mut row[spec.dim..])).is_some())
+            match state {
+                FoundState::Whole(state) => format.decode_state(state, &mut row[spec.dim..]),
+                FoundState::MeanSquare(squares) => {
+                    spec.optimizer.estimate_state(squares, &mut row[spec.dim..])
+                }
+            }
+            Some(matches!(state, FoundState::Whole(_)))
         }
         Found::StillGood { .. } => None,
     }
@@ -73,7 +81,7 @@ fn refresh_one(core: &mut Core, pushes: &PushStream, slot: Slot, found: Found, s
         Found::Unwritten => core.policy.unwritten_terms(),
         Found::StillGood { terms, .. } | Found::Row { terms, .. } => terms,
     });
-    let Some(has_state) = decode_row(spec, core.config.wire, entry.id, found, copy) else {
+    let Some(is_exact) = decode_row(spec, core.config.wire, entry.id, found, copy) else {
         stats.rows_checked += 1;
         if lag == 0 {
             entry.rebase(found.version());
@@ -84,12 +92,13 @@ fn refresh_one(core: &mut Core, pushes: &PushStream, slot: Slot, found: Found, s
     stats.rows_pulled += 1;
     stats.rows_unwritten += u64::from(found == Found::Unwritten);
     entry.rebase(found.version());
-    entry.flags.set(Flags::HAS_STATE, has_state);
+    entry.flags.set(Flags::EXACT_STATE, is_exact);
     entry.flags |= Flags::NEW;
     if !entry.has_pending() {
         return true;
     }
-    if has_state {
+    let can_step = is_exact || core.policy.caches() > 1;
+    if can_step {
         let mut apply_pending = || {
             if entry.in_flight > 0 {
                 pushes.replay(entry.last_pushed, spec, copy, scratch);
@@ -101,5 +110,5 @@ fn refresh_one(core: &mut Core, pushes: &PushStream, slot: Slot, found: Found, s
         apply_pending();
         planted!(Bug::OwnGradientTwice, apply_pending());
     }
-    has_state
+    can_step
 }

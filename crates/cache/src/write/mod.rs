@@ -125,11 +125,15 @@ impl WritePath {
         let expected_rows = slots.len() / self.shards.len();
         let mut drafts: Vec<Option<PushDraft>> = self.shards.iter().map(|_| None).collect();
         for (i, (&slot, gradient)) in slots.iter().zip(gradients.chunks_exact(core.spec.dim)).enumerate() {
+            core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));
             if let Some(&later) = slots.get(i + AHEAD)
-                && core.directory[later].is_cached()
+                && let entry = &core.directory[later]
+                && entry.is_cached()
             {
                 prefetch(core.values.copy(later));
-                prefetch(core.values.buffer(later));
+                if entry.buffered > 0 || entry.terms().hold > 1 || core.policy.is_alone() {
+                    prefetch(core.values.buffer(later));
+                }
             }
             let shard = core.shard_of(core.directory[slot].id).0 as usize;
             let stream = &mut self.shards[shard].stream;
@@ -309,7 +313,8 @@ fn step_row(
 ) {
     let (optimizer, RowUpdate { gradient, lr, .. }) = (core.spec.optimizer, step);
     let entry = &core.directory[slot];
-    let merge = core.policy.merge(&optimizer, entry.held, lr, entry.has_state());
+    let can_step = core.can_step(entry);
+    let merge = core.policy.merge(&optimizer, entry.held, lr, can_step);
     if merge == Merge::Impossible {
         draft.add_buffer(core, stream, slot, PushCause::AtBound);
     }
@@ -326,7 +331,7 @@ fn step_row(
     };
     if merge == Merge::LocalStep {
         entry.held.step(&optimizer, copy, buffer, gradient, lr);
-    } else if entry.has_state() && (entry.is_cached() || entry.pins > 1) {
+    } else if can_step && (entry.is_cached() || entry.pins > 1) {
         optimizer.step(copy, gradient, lr);
     } else {
         // Nobody will look at the copy again, or it cannot take the step.

@@ -9,7 +9,7 @@ use embank_rows::{Batch, Optimizer, RowId, ShardId, Version};
 use embank_staleness::{Staleness, Tuning};
 use rand::prelude::*;
 
-use crate::rig::{DIM, Rig, SHARDS, batch, fixed};
+use crate::rig::{DIM, Message, Packet, Rig, SHARDS, batch, fixed};
 
 const ROWWISE: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0 };
 const OPTIMIZERS: [Optimizer; 4] = [
@@ -159,6 +159,30 @@ fn a_row_that_one_of_several_caches_uses_alone_is_neither_pulled_again_nor_often
     }
     let stats = rig.workers[0].stats();
     assert!(stats.rows_pulled <= 3 && stats.rows_pushed < 80, "{stats:?}");
+}
+
+#[test]
+fn a_shared_table_pulls_one_float_of_optimizer_state_for_a_row_however_much_it_has() {
+    let [rowwise, elementwise, adam] = [2, 1, 3].map(|i| {
+        let staleness = Staleness { staleness_scale: Some(0.0), ..Staleness::default() };
+        let mut rig = Rig::new(OPTIMIZERS[i], staleness, &[CacheConfig::default(); 2]);
+        (0..8).for_each(|step| drop(rig.step(step % 2, &batch(0..100))));
+        let _lookup = rig.workers[0].begin_lookup(rig.now, &batch(0..100));
+        rig.collect();
+        for _ in 0..SHARDS {
+            let request = rig.network.pop_front().unwrap();
+            rig.deliver(request);
+        }
+        let bytes = |packet: &Packet| match &packet.message {
+            Message::Reply(embank_wire::ReplyBody::Rows(rows)) => rows.rows.bytes(),
+            _ => 0,
+        };
+        rig.network.iter().map(bytes).sum::<usize>()
+    });
+    assert!(
+        rowwise > 100 * 4 * DIM && [elementwise, adam] == [rowwise; 2],
+        "{rowwise}, {elementwise}, {adam}"
+    );
 }
 
 #[test]
