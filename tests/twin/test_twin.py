@@ -3,10 +3,12 @@
 import os
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
+import embank
 from harness import Cluster
 from twin.plan import OPTIMIZERS
 from twin.session import Session, Switches
@@ -32,7 +34,12 @@ def seeds() -> range:
 @pytest.mark.parametrize("seed", seeds())
 def test_embank_ends_with_the_weights_of_plain_pytorch(seed, tmp_path):
     with Cluster(tmp_path / "cluster", servers=3, shards=4) as cluster:
-        Session(seed, SWITCHES, cluster, tmp_path).run(ACTIONS_IN_A_RUN)
+        session = Session(seed, SWITCHES, cluster, tmp_path)
+        try:
+            session.run(ACTIONS_IN_A_RUN)
+        finally:
+            with suppress(embank.Error):  # After a failure, while there is still a cluster to flush to.
+                session.remote.client.close()
 
 
 @pytest.mark.parametrize("bug", ["acknowledged-but-dropped", "half-applied-push", "checkpoint-misses-rows"])
