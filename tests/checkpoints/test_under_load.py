@@ -27,11 +27,18 @@ IDS = np.random.default_rng(0).integers(2**64, size=ROWS, dtype=np.uint64)
 TRAINED = np.arange(0, ROWS, 400)
 
 
-def shard_of(ids: np.ndarray) -> np.ndarray:
-    z = ids + np.uint64(0x9E3779B97F4A7C15)
+def mix(numbers: np.ndarray) -> np.ndarray:
+    z = numbers + np.uint64(0x9E3779B97F4A7C15)
     z = (z ^ z >> 30) * np.uint64(0xBF58476D1CE4E5B9)
     z = (z ^ z >> 27) * np.uint64(0x94D049BB133111EB)
-    return ((z ^ z >> 31) >> 32) * SHARDS >> 32
+    return z ^ z >> 31
+
+
+def shard_of(table: str, ids: np.ndarray) -> np.ndarray:
+    salt = np.array([len(table)], np.uint64)
+    for byte in table.encode():
+        salt = mix(salt ^ np.uint64(byte))
+    return (mix(ids ^ salt) >> 32) * SHARDS >> 32
 
 
 class Steps:
@@ -81,7 +88,7 @@ def check(address: str, least: np.ndarray, most: np.ndarray) -> None:
     assert (versions == 1 + values.sum(axis=1)).all(), "values and versions are of different times"
     assert not np.delete(values, TRAINED, axis=0).any()
     for shard in range(SHARDS):
-        counts = values[TRAINED, :WORKERS][shard_of(IDS[TRAINED]) == shard]
+        counts = values[TRAINED, :WORKERS][shard_of("counts", IDS[TRAINED]) == shard]
         assert (counts == counts[0]).all(), "part of a push is there without the rest"
         assert (least <= counts[0]).all(), "an update acknowledged before the checkpoint is missing"
         assert (counts[0] <= most).all(), "an update was repeated, or sent after the checkpoint"

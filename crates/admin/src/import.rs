@@ -8,7 +8,9 @@ use embank_checkpoint::Location;
 use embank_checkpoint::export_index::{ExportIndex, IDS, INDEX, WEIGHTS, row_checksum};
 use embank_checkpoint::row_file::LOAD_BYTES;
 use embank_checkpoint::safetensors::{Tensor, Tensors};
-use embank_rows::{Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, largest_magnitude};
+use embank_rows::{
+    Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec, Version, largest_magnitude,
+};
 use embank_shard::{RowBlockBuilder, RowHeader};
 use embank_wire::Staleness;
 use embank_wire::transfer::Progress;
@@ -114,12 +116,12 @@ impl Transfers {
     ) -> Result<ImportSummary> {
         let spec = table.spec;
         self.load_tables(
-            &[table],
+            std::slice::from_ref(&table),
             SwapOptions { overwrite: options.overwrite, begins_history: false },
             |staged| {
                 let loaded = self.pool.run("import", chunks, MAX_RELAYED_SHARDS, |chunk, on_progress| {
                     let (ids, weights) = read(chunk)?;
-                    let checksum = self.send_to_shards(staged[0], spec, &ids, &weights)?;
+                    let checksum = self.send_to_shards(staged[0], &table, &ids, &weights)?;
                     on_progress(Progress { share: 1.0, bytes: weights.as_bytes().len() as u64 })?;
                     Ok((ids.len() as u64, checksum))
                 })?;
@@ -136,7 +138,14 @@ impl Transfers {
     }
 
     /// Sends each row to its shard, and returns the rows' checksum.
-    fn send_to_shards(&self, table: TableId, spec: TableSpec, ids: &[RowId], weights: &[f32]) -> Result<u64> {
+    fn send_to_shards(
+        &self,
+        table: TableId,
+        new: &NewTable<'_>,
+        ids: &[RowId],
+        weights: &[f32],
+    ) -> Result<u64> {
+        let (spec, salt) = (new.spec, ShardSalt::of_table(new.name));
         let mut blocks: Vec<_> = (0..self.shards).map(|_| RowBlockBuilder::default()).collect();
         let mut row = vec![0.0; spec.row_floats()];
         spec.optimizer.reset(&mut row[spec.dim..]);
@@ -147,7 +156,7 @@ impl Transfers {
             }
             checksum = checksum.wrapping_add(row_checksum(id.0, values.as_bytes()));
             row[..spec.dim].copy_from_slice(values);
-            let shard = id.shard(self.shards);
+            let shard = id.shard(salt, self.shards);
             let block = &mut blocks[shard.0 as usize];
             block.add(&RowHeader { id, version: Version(1), ..RowHeader::default() }, row.as_bytes());
             if block.bytes() >= LOAD_BYTES {

@@ -9,7 +9,7 @@ use embank_checkpoint::Location;
 use embank_checkpoint::manifest::Checkpoint;
 use embank_checkpoint::row_file;
 use embank_planted::planted;
-use embank_rows::{ShardId, TableId};
+use embank_rows::{ShardId, ShardSalt, TableId};
 use embank_wire::Cause;
 use embank_wire::transfer::{RestorePlan, RestoredTable, TransferRequest};
 
@@ -92,7 +92,12 @@ fn plan(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -
     RestorePlan {
         files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
         tables: tables
-            .map(|(table, &to)| RestoredTable { from: table.id, to, floats: table.spec.row_floats() as u32 })
+            .map(|(table, &to)| RestoredTable {
+                from: table.id,
+                to,
+                salt: ShardSalt::of_table(&table.name),
+                floats: table.spec.row_floats() as u32,
+            })
             .collect(),
         shards,
     }
@@ -114,7 +119,8 @@ mod tests {
     fn every_row_is_in_a_file_that_its_new_shard_reads() {
         for (old, new) in [(1, 1), (1, 7), (7, 1), (8, 3), (3, 8), (120, 121), (120, 60)] {
             for id in (0..20_000).map(RowId) {
-                assert!(overlapping(id.shard(new), new, old as usize).contains(&(id.shard(old).0 as usize)));
+                let [before, after] = [old, new].map(|shards| id.shard(ShardSalt::of_table("ads"), shards));
+                assert!(overlapping(after, new, old as usize).contains(&(before.0 as usize)));
             }
         }
         assert_eq!(overlapping(ShardId(5), 8, 8), 5..6);

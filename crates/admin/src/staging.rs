@@ -10,6 +10,7 @@ use crate::{Error, Result};
 const ATTEMPTS: usize = 20;
 
 /// Between a hidden table's name to be and the token of the call that is filling it.
+/// It begins with a space, where [`TableInfo::shard_salt`] stops reading.
 const LOADING: &str = " (loading ";
 
 /// A table to be loaded.

@@ -73,6 +73,7 @@ impl Cache {
             policy: CachePolicy::new(staleness),
             seed,
             shards,
+            shard_salt: table.shard_salt(),
             capacity,
             directory: Directory::new(capacity, seed),
             values: Values::new(&spec, capacity),

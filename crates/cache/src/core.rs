@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use embank_rows::{RowId, ShardId, TableSpec};
+use embank_rows::{RowId, ShardId, ShardSalt, TableSpec};
 use embank_staleness::CachePolicy;
 
 use crate::config::CacheConfig;
@@ -17,6 +17,7 @@ pub(crate) struct Core {
     pub policy: CachePolicy,
     pub seed: u64,
     pub shards: u32,
+    pub shard_salt: ShardSalt,
     /// How many slots fit in the cache's bytes.
     pub capacity: usize,
     pub directory: Directory,
@@ -42,7 +43,7 @@ impl Core {
 
     #[inline]
     pub fn shard_of(&self, id: RowId) -> ShardId {
-        id.shard(self.shards)
+        id.shard(self.shard_salt, self.shards)
     }
 
     pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {

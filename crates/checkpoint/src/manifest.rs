@@ -17,7 +17,7 @@ use crate::{Result, row_file};
 /// The folder that holds all row files.
 pub const ROWS: &str = "rows";
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// What one checkpoint holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

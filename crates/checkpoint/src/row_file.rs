@@ -103,7 +103,7 @@ pub fn restore(
     let visit = |file: &RowFile, table, block: RowBlock| {
         let Some(table) = plan.tables.iter().find(|restored| restored.from == table) else { return Ok(()) };
         let rows = block.rows(table.floats as usize).map_err(|why| location.damaged(&file.name, why))?;
-        let ours = rows.filter(|row| row.header.id.shard(plan.shards) == shard);
+        let ours = rows.filter(|row| row.header.id.shard(table.salt, plan.shards) == shard);
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
             bytes if bytes == block.bytes() => block.clone(),

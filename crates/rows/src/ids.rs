@@ -47,6 +47,19 @@ number! {
     ShardId(u32)
 }
 
+/// Makes each table spread its ids over the shards in its own way.
+///
+/// Many tables number their rows by popularity. Without a salt, the hottest row of each would be on the same shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSalt(u64);
+
+impl ShardSalt {
+    /// The salt of the table called `name`. A restore keeps a table's name, though not its id, and so keeps this.
+    pub fn of_table(name: &str) -> Self {
+        Self(name.bytes().fold(name.len() as u64, |hash, byte| mix(hash ^ u64::from(byte))))
+    }
+}
+
 /// A row's key. Every 64-bit value is allowed.
 #[derive(
     Clone,
@@ -69,10 +82,10 @@ number! {
 pub struct RowId(pub u64);
 
 impl RowId {
-    /// The shard, out of `shards`, that holds this row. Data on disk depends on it never changing.
+    /// The shard, out of `shards`, that holds this row of a table. Data on disk depends on it never changing.
     #[inline]
-    pub fn shard(self, shards: u32) -> ShardId {
-        ShardId((((mix(self.0) >> 32) * u64::from(shards)) >> 32) as u32)
+    pub fn shard(self, salt: ShardSalt, shards: u32) -> ShardId {
+        ShardId((((mix(self.0 ^ salt.0) >> 32) * u64::from(shards)) >> 32) as u32)
     }
 
     /// A hash of the id that is independent of its shard and of the hashes with other salts.
@@ -104,13 +117,22 @@ mod tests {
     #[test]
     fn placement_never_changes() {
         assert_eq!(mix(0), 0xe220_a839_7b1d_cdaf);
-        assert_eq!(RowId(0).shard(120), ShardId(105));
+        assert_eq!(RowId(0).shard(ShardSalt::of_table("ads"), 120), ShardId(44));
     }
 
     #[test]
     fn consecutive_ids_spread_evenly() {
-        let mut rows = [0; 120];
-        (0..1_200_000).for_each(|id| rows[RowId(id).shard(120).0 as usize] += 1);
+        let (mut rows, salt) = ([0; 120], ShardSalt::of_table("ads"));
+        (0..1_200_000).for_each(|id| rows[RowId(id).shard(salt, 120).0 as usize] += 1);
         assert!(rows.iter().all(|count| (9_500..10_500).contains(count)), "{rows:?}");
+    }
+
+    #[test]
+    fn the_first_rows_of_many_tables_spread_evenly() {
+        let mut rows = [0; 120];
+        for salt in (0..6_000).map(|table| ShardSalt::of_table(&format!("field-{table}"))) {
+            (0..20).for_each(|id| rows[RowId(id).shard(salt, 120).0 as usize] += 1);
+        }
+        assert!(rows.iter().all(|count| (880..1_120).contains(count)), "{rows:?}");
     }
 }

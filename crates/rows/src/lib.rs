@@ -17,7 +17,7 @@ mod table;
 
 pub use batch::Batch;
 pub use format::Format;
-pub use ids::{RowId, ShardId, TableId, Version, mix};
+pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;
 pub use local_steps::{HeldSteps, RowUpdate};

@@ -271,7 +271,7 @@ impl Shard {
             return Err(Refusal::Busy);
         }
         push.rows.check(&table.spec).map_err(invalid)?;
-        self.check_ids(table, push.rows.ids())
+        self.check_ids(id, push.rows.ids())
     }
 
     fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
@@ -287,14 +287,15 @@ impl Shard {
                 row.header.id
             })));
         }
-        self.check_ids(&self.tables[&id], rows.map(|row| row.header.id))
+        self.check_ids(id, rows.map(|row| row.header.id))
     }
 
-    fn check_ids(&self, table: &ShardTable, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
+    fn check_ids(&self, id: TableId, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
+        let (table, salt) = (&self.tables[&id], self.catalog.table(id).expect("it is listed").shard_salt());
         if table.rows.count() >= RowStore::MAX_ROWS {
             return Err(Refusal::Full(Full::Rows));
         }
-        match ids.find(|id| id.shard(self.config.shards) != self.config.shard) {
+        match ids.find(|id| id.shard(salt, self.config.shards) != self.config.shard) {
             Some(id) => Err(invalid(format_args!("row {id} belongs to another shard"))),
             None => Ok(()),
         }

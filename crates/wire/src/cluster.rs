@@ -1,6 +1,6 @@
 //! The names of a cluster's parts, and the two pieces of its map that travel furthest.
 
-use embank_rows::{Invalid, ShardId, TableId, TableSpec, number};
+use embank_rows::{Invalid, ShardId, ShardSalt, TableId, TableSpec, number};
 use embank_staleness::Staleness;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,13 @@ pub struct TableInfo {
 }
 
 impl TableInfo {
+    /// What decides, with a row's id, which shard holds the row.
+    ///
+    /// While a table is loading, its name is followed by a space and a token, which must make no difference.
+    pub fn shard_salt(&self) -> ShardSalt {
+        ShardSalt::of_table(self.name.split_once(' ').map_or(&self.name, |(name, _)| name))
+    }
+
     /// Names end up in commands and scripts, so this refuses any that could pass for a path or a flag.
     pub fn check_name(name: &str) -> Result<(), Invalid> {
         const MAX_BYTES: usize = 128;

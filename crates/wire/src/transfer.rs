@@ -4,7 +4,7 @@
 //! Each is safe to repeat. Work that outlasts a call is a *job*, which ends soon after its caller falls silent.
 
 use bytes::Bytes;
-use embank_rows::{TableId, number};
+use embank_rows::{ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
@@ -112,6 +112,8 @@ pub struct RestoredTable {
     pub from: TableId,
     /// The table that is being loaded.
     pub to: TableId,
+    /// What places its rows.
+    pub salt: ShardSalt,
     /// The floats in a row, with its optimizer's state.
     pub floats: u32,
 }

@@ -162,7 +162,10 @@ impl Oracle {
             return;
         }
         *noted = state.applied();
-        for (&(table, id), row) in self.rows.iter_mut().filter(|((_, id), _)| id.shard(shards) == shard) {
+        let is_here = |&(table, id): &(TableId, RowId)| {
+            state.catalog().table(table).is_some_and(|table| id.shard(table.shard_salt(), shards) == shard)
+        };
+        for (&(table, id), row) in self.rows.iter_mut().filter(|(key, _)| is_here(key)) {
             let budget =
                 state.budget_of(table, id).filter(|it| Some(it) != row.budgets.last().map(|it| &it.1));
             row.budgets.extend(budget.map(|budget| (now, budget)));

@@ -183,7 +183,7 @@ impl World {
     }
 
     fn read_row(&self, table: &TableInfo, id: embank_rows::RowId) -> (Version, Vec<f32>) {
-        let shard = id.shard(self.map.settings.shards);
+        let shard = id.shard(table.shard_salt(), self.map.settings.shards);
         let primary = self.map.placement(shard).active.and_then(|pair| self.replica_of(pair.primary, shard));
         let mut wanted = WantedRowsBuilder::new(1);
         wanted.add_id(id);

@@ -7,7 +7,7 @@ use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_staleness::{Staleness, Tuning};
 use embank_wire::{Refusal, RequestBody};
 
-use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed};
+use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed, shard_of};
 
 const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0 };
 
@@ -190,7 +190,7 @@ fn a_new_connection_throws_no_copy_away() {
 #[test]
 fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
-    let on = |shard| batch((0..100).filter(|&id| RowId(id).shard(SHARDS) == ShardId(shard)));
+    let on = |shard| batch((0..100).filter(|&id| shard_of(RowId(id)) == ShardId(shard)));
     rig.lookup(0, &batch(0..100));
     rig.stalled.insert(ShardId(0));
     assert!(rig.try_lookup(0, &on(0)).is_some());

@@ -17,6 +17,7 @@ use embank_wire::{
 };
 
 pub const SHARDS: u32 = 2;
+const TABLE_NAME: &str = "tally";
 pub const DIM: usize = 4;
 pub const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
 
@@ -63,6 +64,10 @@ impl Served {
     }
 }
 
+pub fn shard_of(id: RowId) -> ShardId {
+    id.shard(embank_rows::ShardSalt::of_table(TABLE_NAME), SHARDS)
+}
+
 pub fn batch(ids: impl IntoIterator<Item = u64>) -> Arc<Batch> {
     Arc::new(Batch::new(&ids.into_iter().map(RowId).collect::<Vec<_>>()))
 }
@@ -80,8 +85,14 @@ pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
 impl Rig {
     pub fn new(optimizer: Optimizer, staleness: Staleness, workers: &[CacheConfig]) -> Self {
         let spec = TableSpec { dim: DIM, optimizer, init: Init::Zeros };
-        let table =
-            TableInfo { id: TableId(1), name: "tally".into(), spec, staleness, revision: 1, loading: false };
+        let table = TableInfo {
+            id: TableId(1),
+            name: TABLE_NAME.into(),
+            spec,
+            staleness,
+            revision: 1,
+            loading: false,
+        };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };
         let shard = |id| {
@@ -241,7 +252,7 @@ impl Rig {
 
     /// A row's version, and how many of other workers' updates a copy of it may lack now.
     pub fn budget_of(&self, id: RowId) -> (Version, u32) {
-        self.shards[id.shard(SHARDS).0 as usize].budget_of(self.table.id, id).unwrap()
+        self.shards[shard_of(id).0 as usize].budget_of(self.table.id, id).unwrap()
     }
 
     /// A row as its shard has it.
@@ -257,7 +268,7 @@ impl Rig {
             confirm: false,
             rows: rows.finish(Format::F32),
         };
-        let found = self.shards[id.shard(SHARDS).0 as usize].read(self.table.id, &read).unwrap().rows;
+        let found = self.shards[shard_of(id).0 as usize].read(self.table.id, &read).unwrap().rows;
         let mut values = [0.0; DIM];
         let Some(Found::Row { version, values: encoded, .. }) =
             found.iter(Format::F32, &self.table.spec).next()

@@ -7,7 +7,7 @@ use embank_cache::{CacheConfig, Error, Lost};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_wire::{Full, Refusal, ServerId};
 
-use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed, tally};
+use crate::rig::{DIM, Rig, SGD, SHARDS, batch, fixed, shard_of, tally};
 
 fn uncached() -> CacheConfig {
     CacheConfig { bytes: 0, ..CacheConfig::default() }
@@ -79,7 +79,7 @@ fn pushes_of_a_forgotten_writer_are_reported_as_unknown_and_never_sent_again() {
     (0..3).for_each(|worker| rig.update(worker, &row));
     rig.holds_pushes = true;
     rig.update(0, &row);
-    rig.expire_writers(RowId(1).shard(SHARDS));
+    rig.expire_writers(shard_of(RowId(1)));
     rig.holds_pushes = false;
     assert!(matches!(rig.try_flush(0), Some(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1, .. })))));
     rig.update(0, &row);
@@ -141,7 +141,7 @@ fn giving_up_tells_what_was_never_sent_from_what_may_have_arrived() {
     rig.update(0, &row);
     rig.holds_pushes = true;
     (0..2).for_each(|_| rig.update(0, &row));
-    rig.workers[0].handle_reset(RowId(1).shard(SHARDS));
+    rig.workers[0].handle_reset(shard_of(RowId(1)));
     (0..3).for_each(|_| rig.update(0, &row));
     let lost = rig.workers[0].abandon().unwrap_err();
     assert_eq!((lost.refused, lost.unknown), (3, 2));

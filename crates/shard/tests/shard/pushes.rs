@@ -124,7 +124,9 @@ fn the_feed_lapses_over_a_time_when_too_many_workers_made_it_not_worth_keeping()
 fn entries_that_would_harm_the_shard_are_refused_before_the_log() {
     let mut logged = Logged::new(ShardConfig::new(ShardId(0), 2, 0), SGD, Staleness::default());
     let writer = logged.open(TABLE);
-    let [ours, theirs] = [0, 1].map(|shard| (0..).find(|&id| RowId(id).shard(2) == ShardId(shard)).unwrap());
+    let salt = embank_rows::ShardSalt::of_table(&format!("table-{TABLE}"));
+    let [ours, theirs] =
+        [0, 1].map(|shard| (0..).find(|&id| RowId(id).shard(salt, 2) == ShardId(shard)).unwrap());
     let check = |logged: &Logged, table, id, gradient| {
         logged.shard.check(&push(table, writer, 1, &[(id, 0, gradient)]))
     };
