@@ -89,8 +89,19 @@ torch-quality: setup ## Compare the example on 8 workers with plain PyTorch in o
 torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="--model dlrm --dim 64"
 	$(PY) examples/step_time.py $(ARGS)
 
+.PHONY: torch-convert
+torch-convert: setup ## Time a converted DLRM of 26 tables against the original, such as with ARGS="--batch 128"
+	$(PY) benchmarks/converted_step.py $(ARGS)
+
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
-	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices))
+	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer))
+
+# FBGEMM's binaries suit one version of PyTorch, which is why this is not part of `make test`.
+FBGEMM ?= fbgemm-gpu-nightly-cpu
+.PHONY: test-torchrec
+test-torchrec: setup .venv/test.installed ## Convert and train models of the real TorchRec
+	$(PY) -m pip install --quiet --no-deps --upgrade --target .tools/torchrec -r requirements/torchrec.txt $(FBGEMM)
+	PYTHONPATH=.tools/torchrec $(PY) -m pytest tests/pytorch/with_torchrec.py
 
 .PHONY: bench-failover bench-storage bench-checkpoint
 bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log

@@ -62,5 +62,11 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     assert torch and torch.origin
     [packages] = tmp_path.glob("clean/lib/python*/site-packages")
     (packages / "borrowed.pth").write_text(str(Path(torch.origin).parent.parent))
-    for document in "README.md", "docs/pytorch.md", "docs/checkpoints.md", "docs/tuning.md":
+    for document in (
+        "README.md",
+        "docs/pytorch.md",
+        "docs/checkpoints.md",
+        "docs/tuning.md",
+        "docs/converting.md",
+    ):
         assert str(packages) in run_code(*python_blocks(document), "print(embank.__file__)")

@@ -114,8 +114,9 @@ class Client:
         """Open a table, creating it if need be. Every worker may make the same call.
 
         If the table exists, the arguments that are left out keep their values. `dim`, `optimizer` and
-        `init` can never change; `staleness` can, between training runs. Opening a table again on the
-        same client gives the same cache.
+        `init` can never change, except that another `lr` becomes the default rate of this handle's updates.
+        `staleness` can change between training runs. Opening a table again on the same client gives the
+        same cache.
 
         Args:
             name: Letters, digits, `_`, `-` and `.`.
@@ -128,7 +129,14 @@ class Client:
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
-        info = self._existing(name)
+        info, lr = self._existing(name), None
+        if (
+            info
+            and isinstance(optimizer, type(info.optimizer))
+            and replace(optimizer, lr=info.optimizer.lr) == info.optimizer
+        ):
+            optimizer, lr = info.optimizer, optimizer.lr
+            _native.check_lr(lr)
         if info is None:
             if dim is None:
                 raise ValueError(f"there is no table called {name!r}; to create it, give its dim")
@@ -138,7 +146,7 @@ class Client:
         settings = {"dim": dim, "optimizer": optimizer, "init": init, "staleness": staleness}
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
         opened = self._connect().table(replace(info, **given))
-        table = Table(self, opened.info())
+        table = Table(self, opened.info(), lr)
         table._opened = opened
         return table
 
@@ -176,19 +184,30 @@ class Client:
         return _checkpoints.parse(self._transfers(progress).checkpoint(os.fspath(url), full))
 
     def restore(
-        self, url: Url, *, checkpoint: int | None = None, overwrite: bool = False, progress: bool = True
+        self,
+        url: Url,
+        *,
+        checkpoint: int | None = None,
+        tables: Sequence[str] | None = None,
+        overwrite: bool = False,
+        progress: bool = True,
     ) -> Checkpoint:
         """Load a checkpoint, by default the latest, from a cluster of any size.
 
         This starts a new history: open tables, this client's too, raise `HistoryChanged` until they are
         opened again. Tables that the checkpoint lacks keep their rows.
 
+        Given the names of some `tables`, it loads only those and starts no new history. Their old handles
+        raise `TableDropped`, as after an import, and the workers of other tables notice nothing.
+
         Raises:
             Refused: A file is missing or damaged, or one of the tables exists and `overwrite` is false.
                 The cluster is as it was.
         """
         checkpoint = _checkpoints.check_id(checkpoint)
-        return _checkpoints.parse(self._transfers(progress).restore(os.fspath(url), checkpoint, overwrite))
+        return _checkpoints.parse(
+            self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite)
+        )
 
     def export(self, name: str, url: Url, *, progress: bool = True) -> int:
         """Flush this client, write a table's ids and weights as safetensors, and return how many rows."""

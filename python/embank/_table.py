@@ -29,9 +29,10 @@ class Table:
     connects when it is first used, and is a worker of its own.
     """
 
-    def __init__(self, client: "Client", info: TableInfo) -> None:
+    def __init__(self, client: "Client", info: TableInfo, lr: float | None = None) -> None:
         self._client = client
         self._info = info
+        self._lr = lr
         self._opened: _native.Table | None = None
         self._updates = 0
         self._has_warned = False
@@ -58,8 +59,8 @@ class Table:
 
     @property
     def optimizer(self) -> Optimizer:
-        """The optimizer that the shards run."""
-        return self._info.optimizer
+        """The optimizer that the shards run, with the rate that this handle was opened with."""
+        return self._info.optimizer if self._lr is None else replace(self._info.optimizer, lr=self._lr)
 
     @property
     def init(self) -> Init:
@@ -113,7 +114,7 @@ class Table:
         Args:
             ids: The rows to update.
             gradients: Finite floats of shape `shape + (dim,)`.
-            lr: The rate for these updates, if not the table's own.
+            lr: The rate for these updates, if not the one that the table was opened with.
             loss: The loss whose gradients these are. With it, the cache measures what staleness costs and
                 saves as much traffic as `Staleness.max_cost` allows. Without it, it stays cautious.
 
@@ -161,7 +162,7 @@ class Table:
         self._updates += 1
         if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
             self._warn_of_oscillation()  # First, because a filter may turn the warning into an error.
-        return self._open(), batch._native, flat, not isinstance(ids, Batch), lr
+        return self._open(), batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
 
     def _warn_of_oscillation(self) -> None:
         if not self._has_warned and self.stats().oscillating_steps:
@@ -184,7 +185,7 @@ class Table:
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Table, (self._client, self._info)
+        return Table, (self._client, self._info, self._lr)
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> "Table":
         return self  # A copy of a model shares its rows, so it may as well share their cache.

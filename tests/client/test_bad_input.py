@@ -99,7 +99,7 @@ def test_a_name_cannot_be_a_path(client, bad):
 
 @pytest.mark.parametrize(
     "other",
-    [{"dim": 3}, {"optimizer": embank.Sgd(lr=0.5)}, {"optimizer": embank.Adam()}, {"init": embank.Normal()}],
+    [{"dim": 3}, {"optimizer": embank.Adam()}, {"init": embank.Normal()}],
 )
 def test_a_table_cannot_be_reopened_as_another(client, new_table, name, other):
     before = new_table().info

@@ -85,7 +85,7 @@ def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory
 
 
 def test_several_tables_are_flushed_and_read_with_one_frame_each(connect, name):
-    client, ids = connect(), np.arange(100)
+    client, ids = connect(flush_interval=1e9), np.arange(100)
     settings = {
         "optimizer": embank.Sgd(1.0),
         "init": embank.Zeros(),
@@ -95,6 +95,7 @@ def test_several_tables_are_flushed_and_read_with_one_frame_each(connect, name):
     for _ in range(2):  # The first round makes the writers.
         client.lookup_many([(table, ids) for table in tables])
         client.update_many([(table, ids, -np.ones((100, 2))) for table in tables], lr=[1, 2, None])
+        tables[0].read(ids)  # Once this is answered, every earlier frame has been counted.
         before = tables[0].stats().frames_sent
         client.flush(tables)
     read = client.read_many([(table, ids) for table in tables])
@@ -149,6 +150,16 @@ def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table
     assert created.optimizer == embank.Adam(lr=0.05)
     changed = client.table(name, staleness=replace(created.info.staleness, write_bound=3)).info
     assert (changed.read_bound, changed.write_bound) == (7, 3)
+
+
+def test_a_table_can_be_reopened_with_another_rate(new_table):
+    first, second = new_table(), new_table(optimizer=embank.Sgd(lr=0.25))
+    second.reopen()
+    for table in first, second:
+        table.update([1], [[1, 1]])
+    assert (first.lookup([1]).tolist(), second.optimizer.lr) == ([[-1.25, -1.25]], 0.25)
+    with pytest.raises(ValueError, match="lr"):
+        new_table(optimizer=embank.Sgd(lr=-1))
 
 
 def test_a_changed_constant_stays_with_the_table(client, new_table, name):

@@ -38,3 +38,12 @@ def make_table(shared_client: embank.Client) -> Iterator[Callable[..., embank.Ta
 def device() -> torch.device:
     """`make test-cuda` runs the same tests on a GPU."""
     return torch.device(os.environ.get("TEST_DEVICE", "cpu"))
+
+
+@pytest.fixture
+def client() -> Iterator[embank.Client]:
+    """A cluster of the test's own, without a cache, for tables that are named after their modules."""
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    with embank.local(cache=embank.CacheConfig(bytes=0)) as client:
+        yield client

@@ -37,6 +37,7 @@ CASES = {
     "embedding": (Embedding, {}, square),
     "embedding padded": (Embedding, {"padding_idx": 3}, square),
     "bag default": (EmbeddingBag, {}, square),
+    "bag of one": (EmbeddingBag, {"padding_idx": 3}, lambda: (random_ids(24, 1),)),
     "bag sum": (EmbeddingBag, {"mode": "sum"}, jagged),
     "bag mean": (EmbeddingBag, {"mode": "mean"}, int32),
     "bag max": (EmbeddingBag, {"mode": "max"}, jagged),
@@ -192,6 +193,8 @@ def test_mistakes_get_errors_that_say_what_to_do(make_table):
         EmbeddingBag(table, mode="median")
     with pytest.raises(ValueError, match="the last offset must be"):
         EmbeddingBag(table, include_last_offset=True)(torch.arange(4), torch.tensor([0, 3]))
+    with pytest.raises(RuntimeError, match="the module's dtype"):  # As PyTorch's does.
+        EmbeddingBag(table, mode="sum")(torch.arange(4), torch.tensor([0]), torch.ones(4).double())
     with pytest.raises(AttributeError, match=r"table\.read"):
         _ = Embedding(table, sparse=True, max_norm=None).weight
     with pytest.raises(TypeError, match=r"not torch\.float32"):

@@ -39,3 +39,14 @@ def loss_of(output: Tensor) -> Tensor:
 
 def assert_close(actual: Tensor, expected: Tensor) -> None:
     torch.testing.assert_close(actual.cpu(), expected.cpu(), rtol=1e-5, atol=1e-5)
+
+
+def assert_same_weights(converted: nn.Module, plain: nn.Module) -> None:
+    """Compares every table's rows, and every dense weight."""
+    for name, expected in plain.named_parameters():
+        module = converted.get_submodule(name.rpartition(".")[0])
+        if isinstance(module, embank.torch.Embedding | embank.torch.EmbeddingBag):
+            module.table.flush()
+            assert_close(torch.from_numpy(module.table.read(np.arange(len(expected)))[0]), expected)
+        else:
+            assert_close(converted.get_parameter(name), expected)

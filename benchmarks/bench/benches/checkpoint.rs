@@ -120,7 +120,7 @@ impl Bench {
         let copying = self.copy_files()?;
         self.operator.drop_table(TABLE)?;
         forget_cached(&self.folder.join("rows"))?;
-        let options = RestoreOptions { checkpoint: None, overwrite: false, relay: self.args.relay };
+        let options = RestoreOptions { relay: self.args.relay, ..RestoreOptions::default() };
         let (_, restoring) = timed(|| Ok(self.cluster.restore(&self.location()?, options)?))?;
         let speed = |seconds| format!("{:.0} ({:.2})", bytes as f64 / MIB / seconds, copying / seconds);
         let [copy, save, restore] = [copying, saving, restoring].map(speed);

@@ -13,15 +13,18 @@ use embank_rows::{ShardId, ShardSalt, TableId};
 use embank_wire::Cause;
 use embank_wire::transfer::{RestorePlan, RestoredTable, TransferRequest};
 
-use crate::Result;
 use crate::staging::{NewTable, SwapOptions};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
+use crate::{Error, Result};
 
 /// What to restore, and how.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RestoreOptions {
     /// The checkpoint's number. With none, the latest.
     pub checkpoint: Option<u64>,
+    /// The names of the only tables to load. These get new ids, which shuts out their old workers, so
+    /// no new history is needed and other tables' workers carry on.
+    pub tables: Option<Vec<String>>,
     /// Replace live tables that have the names of the checkpoint's.
     pub overwrite: bool,
     /// Pass the rows through the caller even if the servers could read them.
@@ -29,19 +32,26 @@ pub struct RestoreOptions {
 }
 
 impl Transfers {
-    /// Loads a checkpoint's tables and starts a new history. Other tables keep their rows.
+    /// Loads a checkpoint's tables and, if it loads all, starts a new history. Other tables keep their rows.
     ///
     /// Until the last moment the new rows lie beside the old, so an error leaves the cluster as it was.
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
-        let checkpoint = Checkpoint::load(location, options.checkpoint)?;
+        let mut checkpoint = Checkpoint::load(location, options.checkpoint)?;
+        if let Some(names) = &options.tables {
+            checkpoint.tables.retain(|table| names.contains(&table.name));
+            if let Some(name) = names.iter().find(|&name| checkpoint.tables.iter().all(|it| it.name != *name))
+            {
+                return Err(Error::Invalid(format!("checkpoint {} has no table {name:?}", checkpoint.id)));
+            }
+        }
         checkpoint.check_present(location)?;
         let tables: Vec<_> = (checkpoint.tables.iter())
             .map(|table| NewTable { name: &table.name, spec: table.spec, staleness: table.staleness })
             .collect();
         self.load_tables(
             &tables,
-            SwapOptions { overwrite: options.overwrite, begins_history: true },
+            SwapOptions { overwrite: options.overwrite, begins_history: options.tables.is_none() },
             |ids| {
                 let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
                 self.for_each_shard("restore", threads, |shard, on_progress| {

@@ -8,8 +8,8 @@ use crate::checkpoint::{TransferArgs, describe};
 
 /// Load a checkpoint into a cluster of any size
 ///
-/// This starts a new history: every running worker gets an error, and must open its tables again. Tables that
-/// the checkpoint lacks keep their rows. If it fails, the cluster stays as it was.
+/// Without --table this starts a new history: every running worker gets an error, and must open its tables
+/// again. Tables that the checkpoint lacks keep their rows. If it fails, the cluster stays as it was.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -19,6 +19,9 @@ pub(crate) struct Args {
     /// Which one [default: the latest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
+    /// Load only this table, and leave the other tables' workers running. May be repeated
+    #[arg(long = "table", value_name = "NAME")]
+    tables: Option<Vec<String>>,
     /// Replace live tables of the same names. The servers need memory for both until the end
     #[arg(long)]
     overwrite: bool,
@@ -32,10 +35,11 @@ pub(crate) struct Args {
     url: String,
 }
 
-pub(crate) fn run(Args { transfer, url, checkpoint, overwrite, relay }: Args) -> Result<()> {
+pub(crate) fn run(Args { transfer, url, checkpoint, tables, overwrite, relay }: Args) -> Result<()> {
     let location = Location::open(&url)?;
     transfer.run(|transfers| {
-        let restored = transfers.restore(&location, RestoreOptions { checkpoint, overwrite, relay })?;
+        let restored =
+            transfers.restore(&location, RestoreOptions { checkpoint, tables, overwrite, relay })?;
         Ok((format!("restored {}", describe(&restored)), json!(restored.summary())))
     })
 }

@@ -38,9 +38,11 @@ impl Transfers {
         py: Python<'_>,
         url: &str,
         checkpoint: Option<u64>,
+        tables: Option<Vec<String>>,
         overwrite: bool,
     ) -> PyResult<String> {
-        let (transfers, options) = (self.0.get()?, RestoreOptions { checkpoint, overwrite, relay: false });
+        let (transfers, options) =
+            (self.0.get()?, RestoreOptions { checkpoint, tables, overwrite, relay: false });
         detached(py, || Ok(json!(transfers.restore(&Location::open(url)?, options)?.summary()).to_string()))
     }
 

@@ -36,6 +36,12 @@ pub(crate) fn default_table<'py>(name: &str, dim: &Any<'py>) -> PyResult<Any<'py
     describe(py, name, spec, Staleness::default())
 }
 
+/// Refuses a learning rate that no update could have.
+#[pyfunction]
+pub(crate) fn check_lr(lr: f32) -> PyResult<()> {
+    embank_rows::check_lr(lr).map_err(|why| PyValueError::new_err(why.to_string()))
+}
+
 /// Reads a `TableInfo`.
 pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> {
     let name: String = field(info, "name")?;

@@ -40,7 +40,7 @@ mod _native {
         batch::Batch,
         checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
-        config::{default_table, defaults},
+        config::{check_lr, default_table, defaults},
         run_command,
         table::{Table, counters, flush, lookup, prefetch, read, update},
     };

@@ -4,19 +4,22 @@ A step has three parts. A module's ``forward`` pulls the distinct rows of its in
 them on the model's device; ``backward`` leaves their gradients with the module; and
 :meth:`Optimizer.step` pushes those to the shards, which own the optimizer's arithmetic::
 
-    bag = embank.torch.EmbeddingBag(table, mode="sum")
-    sparse = embank.torch.Optimizer(bag)
-    for ids, labels in embank.torch.prefetch(loader, {bag: lambda batch: batch[0]}):
-        loss(bag(ids), labels).backward()
-        sparse.step()
+    model = embank.torch.convert(model, client)
+    optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
+    for ids, labels in embank.torch.prefetch(loader, model):
+        optimizer.zero_grad()
+        loss(model(ids), labels).backward()
+        optimizer.step()
 """
 
 from embank.torch._checkpoint import resume, save
 from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
+from embank.torch._convert import convert
 from embank.torch._fingerprint import RowsMismatch, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer, clip_grad_norm_
 from embank.torch._prefetch import prefetch
+from embank.torch._table_checkpoint import restore_tables, save_tables
 
 __all__ = [
     "Embedding",
@@ -27,7 +30,10 @@ __all__ = [
     "RowsMismatch",
     "accept_current_rows",
     "clip_grad_norm_",
+    "convert",
     "prefetch",
+    "restore_tables",
     "resume",
     "save",
+    "save_tables",
 ]

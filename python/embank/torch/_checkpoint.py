@@ -12,22 +12,22 @@ import io
 import json
 import os
 import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
 import torch
 import torch.distributed as dist
 from torch import nn
 
-from embank import Checkpoint, Table, list_checkpoints, prune_checkpoints
+from embank import Table, prune_checkpoints
 from embank.torch import _fingerprint, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
-from embank.torch._table_module import TableModule
-
-T = TypeVar("T")
+from embank.torch._ranks import Ranks
+from embank.torch._table_checkpoint import reopen, restore_tables, save_tables
+from embank.torch._table_module import TableModule, table_modules
 
 _DENSE_FILE = "dense.pt"
 _RESTORED_FILE = "restored.json"
@@ -59,8 +59,8 @@ def save(
 
         embank.torch.save("runs/ads", {"model": model, "dense": dense, "step": step})
     """
-    tables, ranks = [it for module in _modules_of(state) for it in module.tables], _Ranks(group)
-    url = tables_url or _own_tables(folder)
+    models, ranks = _models_of(state), Ranks(group)
+    reference = save_tables(models, tables_url or _own_tables(folder), group=group)
     stateful: dict[str, Any] = {}
 
     def collect() -> None:
@@ -68,21 +68,16 @@ def save(
             stateful.update({key: it.state_dict() for key, it in state.items() if hasattr(it, "state_dict")})
 
     def write() -> None:
-        plain = {key: value for key, value in whole.items() if key not in stateful}
-        checkpoint = tables[0].client.checkpoint(url)
         saved = {
             "stateful": {key: whole[key] for key in stateful},
-            "plain": plain,
+            "plain": {key: value for key, value in whole.items() if key not in stateful},
             "id": uuid.uuid4().hex,
-            "url": tables_url,
-            "checkpoint": checkpoint.id,
-            "checkpoint_details": _details(checkpoint),
+            "tables": reference if tables_url else reference | {"url": None},
         }
         _replace_file(Path(folder) / _DENSE_FILE, saved)
         if not tables_url:
-            prune_checkpoints(url, keep=1)
+            prune_checkpoints(reference["url"], keep=1)
 
-    ranks.on_all(lambda: tables[0].client.flush(tables))
     ranks.on_all(collect)
     whole = _sharded.gather(dict(state) | stateful, keep=ranks.is_first)
     ranks.on_first(write)
@@ -101,9 +96,8 @@ def resume(
         folder: As given to :func:`save`. Only rank 0 reads it.
         state: The objects to load into, under the keys that they were saved with.
         tables: After a crash the cluster is ahead of the dense model, and you must choose.
-            ``"roll back"`` restores the tables too, so that no step counts twice: all that the
-            cluster had at the save, other jobs' as well. It starts a new history: any other worker
-            on the cluster, such as a survivor of the old job, gets :class:`embank.HistoryChanged`.
+            ``"roll back"`` restores the model's tables too, so that no step counts twice. Any other
+            worker of those tables, such as a survivor of the old job, gets an error.
             ``"keep going"`` leaves the tables as they are, which is instant; the steps since the
             save then reach the rows a second time.
         group: The ranks that train together. By default, all of ``torch.distributed``.
@@ -122,7 +116,7 @@ def resume(
     """
     if tables not in ("roll back", "keep going"):
         raise ValueError(f"tables must be 'roll back' or 'keep going', not {tables!r}")
-    modules, ranks = _modules_of(state), _Ranks(group)
+    models, ranks = _models_of(state), Ranks(group)
     path = Path(folder) / _DENSE_FILE
     contents = ranks.on_first(lambda: path.read_bytes() if path.exists() else None)
     if contents is None:
@@ -144,63 +138,17 @@ def resume(
             for key, target in targets.items():
                 target.load_state_dict(states[key])
 
-    def restore() -> None:
-        url, wanted = saved["url"] or _own_tables(folder), saved["checkpoint"]
-        for found in list_checkpoints(url):
-            if found.id == wanted and _details(found) != saved["checkpoint_details"]:
-                raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after {path} was saved")
-        client = modules[0].tables[0].client
-        client.restore(url, checkpoint=wanted, overwrite=True)
-        restored.write(_fingerprint.origins(client))
-
-    def reopen() -> None:
-        for module in modules:
-            module._gradients.clear()
-            for table in module.tables:
-                table.reopen()
-
     # The dense state first: if it does not fit this model, the cluster must stay as it is.
     ranks.on_all(load)
+    modules = table_modules(models)
     if tables == "roll back":
-        ranks.on_first(restore)
-    ranks.on_all(reopen)
+        restore_tables(
+            models, saved["tables"] | {"url": saved["tables"]["url"] or _own_tables(folder)}, group=group
+        )
+        ranks.on_first(lambda: restored.write(_fingerprint.origins(modules[0].tables[0].client)))
+    else:
+        ranks.on_all(lambda: reopen(modules))
     return dict(saved["plain"])
-
-
-class _Ranks:
-    """Runs steps in lockstep, so that a failure raises on every rank and hangs none."""
-
-    def __init__(self, group: dist.ProcessGroup | None) -> None:
-        self._group = group
-        self.is_first = not dist.is_initialized() or dist.get_rank(group) == 0
-
-    def on_first(self, action: Callable[[], T]) -> T | None:
-        """Runs ``action`` on rank 0, and returns its result everywhere."""
-        if not dist.is_initialized():
-            return action()
-        result: list[T | None] = [None]
-
-        def keep_result() -> None:
-            result[0] = action() if self.is_first else None
-
-        self.on_all(keep_result)
-        dist.broadcast_object_list(result, group=self._group, group_src=0)
-        return result[0]
-
-    def on_all(self, action: Callable[[], None]) -> None:
-        """Runs ``action`` on every rank, and returns once all have finished."""
-        if not dist.is_initialized():
-            return action()
-        own: Exception | None = None
-        try:
-            action()
-        except Exception as error:
-            own = error
-        errors: list[Exception | None] = [None] * dist.get_world_size(self._group)
-        dist.all_gather_object(errors, own, group=self._group)
-        for failure in (own, *errors):
-            if failure is not None:
-                raise failure
 
 
 class _Restored:
@@ -225,21 +173,12 @@ def _own_tables(folder: str | os.PathLike[str]) -> str:
     return str(Path(folder).absolute() / "tables")
 
 
-def _modules_of(state: Mapping[str, Any]) -> list[TableModule]:
-    models = [value for value in state.values() if isinstance(value, nn.Module)]
-    modules = [it for model in models for it in model.modules() if isinstance(it, TableModule)]
-    if not modules:
+def _models_of(state: Mapping[str, Any]) -> nn.Module:
+    models = nn.ModuleList(value for value in state.values() if isinstance(value, nn.Module))
+    if not any(isinstance(module, TableModule) for module in models.modules()):
         raise ValueError("state holds no model with an embank.torch module")
-    if len({module.tables[0].client.address for module in modules}) > 1:
-        raise ValueError("the tables of one save must be on one cluster")
-    for model in models:
-        _sharded.refuse_unsupported(model)
-    return modules
-
-
-def _details(checkpoint: Checkpoint) -> list[Any]:
-    """Tells a checkpoint from a later one that got its number, after its URL was emptied."""
-    return [checkpoint.created.timestamp(), checkpoint.tables, checkpoint.bytes]
+    _sharded.refuse_unsupported(models)
+    return models
 
 
 def _require_in_save(table: Table, saved: Fingerprint) -> None:

@@ -8,6 +8,7 @@ be passed on in this way, such as clipping, gets a warning.
 
 from __future__ import annotations
 
+import math
 import warnings
 from collections.abc import Sequence
 from typing import Any
@@ -63,6 +64,7 @@ class PendingGradients:
         self.names = list(names)
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
+        self.is_clipped_jointly = False
         self._running_passes: set[int] = set()
         self._anchor: _AnchorGradient | None = None
         self._versions: list[int] = []  # Of the gradients' tensors, when the last backward pass ended.
@@ -74,7 +76,7 @@ class PendingGradients:
     def clear(self) -> None:
         """Forgets the gradients, which were pushed or were dropped on purpose."""
         self._drop()
-        self._steps_missed = 0
+        self._steps_missed, self.is_clipped_jointly = 0, False
 
     def before_forward(self) -> None:
         """Drops what a backward pass left behind that failed halfway, as when memory ran out."""
@@ -114,6 +116,18 @@ class PendingGradients:
                 f"the gradients of model.parameters() were clipped or rescaled, but not those of the rows "
                 f"of {self.names}, which are not among them. Use embank.torch.clip_grad_norm_, or "
                 "rescale the parameters in the param_groups of embank.torch.Optimizer too."
+            )
+
+    def warn_if_clipped_by_rank(self) -> None:
+        """Warns of clipping by a norm that counts only this rank's rows, and so differs among the ranks."""
+        if self._anchor is None or self.is_clipped_jointly or self._versions == self._holder_versions():
+            return
+        # A GradScaler rescales by a power of two.
+        if abs(math.frexp(self._anchor.factor())[0] - 0.5) > 1e-3:
+            _warn(
+                "the gradients seem to have been clipped by a norm over the optimizer's param_groups. Each "
+                "rank has its own rows there, so the ranks' dense weights will drift apart. Use "
+                "embank.torch.clip_grad_norm_; in Lightning, call it from configure_gradient_clipping."
             )
 
     def note_step(self, parameters: set[int]) -> None:
@@ -175,8 +189,11 @@ class _AnchorGradient:
         return _is_plus_zero(now) and not _is_plus_zero(before)
 
     def was_rescaled(self) -> bool:
+        return abs(self.factor() - 1) > 1e-3
+
+    def factor(self) -> float:
         before, now = self._change()
-        return abs(now - before) > 1e-3 * abs(before)
+        return now / before if before else 1.0
 
     def _change(self) -> tuple[float, float]:
         now = self.parameter.grad

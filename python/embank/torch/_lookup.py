@@ -13,6 +13,7 @@ from torch import Tensor
 from embank import Batch, Client, Table
 
 Ids = NDArray[np.int64]
+ID_TYPES = torch.int32, torch.int64, torch.uint64
 
 
 @dataclass(eq=False)
@@ -72,7 +73,7 @@ def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinn
 
 def host_ids(input: Tensor) -> Ids:
     """``input`` as flat 64-bit ids in host memory. Ids on a GPU cost a synchronisation."""
-    if not isinstance(input, Tensor) or input.dtype not in (torch.int32, torch.int64, torch.uint64):
+    if not isinstance(input, Tensor) or input.dtype not in ID_TYPES:
         given = input.dtype if isinstance(input, Tensor) else type(input).__name__
         raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")
     return input.cpu().numpy().reshape(-1).astype(np.int64, copy=False)

@@ -20,7 +20,18 @@ _UNSUPPORTED: dict[str, tuple[object, str]] = {
 }
 
 
+def check_options(options: dict[str, Any]) -> None:
+    for name, value in options.items():
+        harmless, advice = _UNSUPPORTED[name]
+        if value != harmless:
+            raise ValueError(f"{name} is not supported: {advice}")
+
+
 class _OneTable(TableModule):
+    _takes_tensor = True
+    num_embeddings: int
+    """Only a converted module has it, for code that reads it. It limits nothing."""
+
     def __init__(
         self,
         table: Table,
@@ -31,12 +42,9 @@ class _OneTable(TableModule):
     ) -> None:
         super().__init__([table], padding_idx=padding_idx, device=device, dtype=dtype)
         options.pop("sparse", None)  # Only the rows in use ever get a gradient.
-        for name, value in options.items():
-            if name not in _UNSUPPORTED:
-                raise TypeError(f"{type(self).__name__} has no option {name!r}")
-            harmless, advice = _UNSUPPORTED[name]
-            if value != harmless:
-                raise ValueError(f"{name} is not supported: {advice}")
+        for name in options.keys() - _UNSUPPORTED.keys():
+            raise TypeError(f"{type(self).__name__} has no option {name!r}")
+        check_options(options)
 
     @property
     def table(self) -> Table:
@@ -87,7 +95,11 @@ class Embedding(_OneTable):
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, input: Tensor) -> Tensor:
         [(rows, indices)] = self._pull(self._ids_by_table(input))
-        return expand(rows, indices.view(input.shape)).to(self.anchor.dtype)
+        output = expand(rows, indices.view(input.shape)).to(self.anchor.dtype)
+        if self._pads_with_zeros or self.padding_idx is None:
+            return output
+        is_padding = to_device(input.eq(self.padding_idx), output.device).unsqueeze(-1)
+        return torch.where(is_padding, output.detach(), output)
 
 
 class EmbeddingBag(_OneTable):
@@ -143,6 +155,8 @@ class EmbeddingBag(_OneTable):
         if weights is not None:
             if weights.shape != input.shape:
                 raise ValueError(f"per_sample_weights must have the input's shape, {tuple(input.shape)}")
+            if weights.dtype != self.anchor.dtype and not torch.is_autocast_enabled(self.anchor.device.type):
+                raise RuntimeError(f"per_sample_weights must have the module's dtype, {self.anchor.dtype}")
             weights = to_device(weights, self.anchor.device).reshape(-1)
         [(rows, indices)] = self._pull(ids)
         padding = None if self.padding_idx is None else len(rows) - 1

@@ -9,23 +9,26 @@ from typing import Any
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
-from torch.distributed.tensor import DTensor
 
 from embank import Batch, Client, Table
 from embank._local import check_that_ranks_share
 from embank.torch._gradients import RowGradient, merge
 from embank.torch._lookup import to_host
+from embank.torch._sharded import gather, is_sharded
 from embank.torch._table_module import identity, table_modules
 
 
 class Optimizer(torch.optim.Optimizer):
-    """Pushes the gradients of every table in ``model``. Use it beside the dense optimizer.
+    """Pushes the gradients of every table in ``model``, and steps ``dense`` too if it is given one.
 
     The rule (SGD, Adagrad, ...) and its state belong to the table and run on the shards. Here each
-    table has a parameter group whose ``lr`` goes out with every push, so schedulers work.
+    table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
+    which ``OneCycleLR`` sets, has no effect.
 
     Args:
         model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
+        dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
+            and ``step``, ``zero_grad`` and ``state_dict`` cover both. Give schedulers the result.
         lr: Replaces the rates that the tables were created with.
         average: Divides gradients by the number of ranks, as DDP does with the dense ones. Turn
             it off if the loss is already divided by the global batch size.
@@ -40,6 +43,7 @@ class Optimizer(torch.optim.Optimizer):
         self,
         model: nn.Module,
         *,
+        dense: torch.optim.Optimizer | None = None,
         lr: float | None = None,
         average: bool = True,
         group: dist.ProcessGroup | None = None,
@@ -47,15 +51,24 @@ class Optimizer(torch.optim.Optimizer):
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules = table_modules(model)
+        held = {id(it) for group in dense.param_groups for it in group["params"]} if dense else set()
         by_identity: dict[object, _TableGradients] = {}
         for module in self._table_modules:
             module._gradients.has_optimizer = True
             for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
                 by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
-            by_identity[identity(module.tables[0])].anchors.append(module.anchor)
+            if id(module.anchor) not in held:
+                by_identity[identity(module.tables[0])].anchors.append(module.anchor)
         self._by_table = list(by_identity.values())
         self.tables = tuple(it.table for it in self._by_table)
-        super().__init__([it.parameter_group(lr) for it in self._by_table], {})
+        betas = dense.defaults.get("betas") if dense else None
+        defaults = {"betas": betas} if betas else {"momentum": 0.0}
+        super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
+        self.dense = dense
+        if dense is not None:
+            self._step_supports_amp_scaling = False  # GradScaler must unscale the dense gradients.
+            self._adopt(dense)
+            dense.register_load_state_dict_post_hook(self._adopt)
         self._average = average
         self._group = group
         if self._ranks() > 1:
@@ -89,10 +102,15 @@ class Optimizer(torch.optim.Optimizer):
         for module in self._table_modules:
             module._gradients.before_use()
             module._gradients.warn_if_left_unscaled()
+            if self.dense is not None and self._ranks() > 1:
+                module._gradients.warn_if_clipped_by_rank()
+            module._calls.ready = []  # Rows that were fetched ahead would lack this step.
         grad_scale = getattr(self, "grad_scale", None)
         divisor = self._divisor() * (1.0 if grad_scale is None else float(grad_scale))
         for client in dict.fromkeys(table.client for table in self.tables):
             self._push(client, divisor, None if loss is None else float(loss) / self._divisor())
+        if self.dense is not None:
+            self.dense.step()
         return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
@@ -101,14 +119,42 @@ class Optimizer(torch.optim.Optimizer):
             module._gradients.clear()
         super().zero_grad(set_to_none)
 
+    def add_param_group(self, param_group: dict[str, Any]) -> None:
+        if "table" in param_group:
+            return super().add_param_group(param_group)
+        if self.dense is None:
+            raise ValueError("only an Optimizer that was given `dense` takes other parameters")
+        self.dense.add_param_group(param_group)
+        self._adopt(self.dense)
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        groups, tables = state_dict["param_groups"], len(self._by_table)
+        saved = [group for group in groups if "table" in group]
+        if len(saved) != tables or (self.dense is None and len(groups) != tables):
+            raise ValueError(
+                f"the state dict's parameter groups are not those of this optimizer of {tables} tables"
+            )
+        if self.dense is not None:
+            self.dense.load_state_dict({"state": state_dict["state"], "param_groups": groups[:-tables]})
+        for ours, theirs in zip(self._table_groups(), saved, strict=True):
+            ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
+
     def flush(self) -> None:
         """Returns once every update that this worker has pushed is acknowledged."""
         self.tables[0].client.flush(self.tables)
 
+    def _adopt(self, dense: torch.optim.Optimizer) -> None:
+        """Shares the very objects, so that whatever a scheduler sets here reaches ``dense``."""
+        self.param_groups = dense.param_groups + self._table_groups()
+        self.state = dense.state
+
+    def _table_groups(self) -> list[dict[str, Any]]:
+        return self.param_groups[-len(self._by_table) :]
+
     def _push(self, client: Client, divisor: float, loss: float | None) -> None:
         due = [
             (it.table, *merged, float(group["lr"]))
-            for it, group in zip(self._by_table, self.param_groups, strict=True)
+            for it, group in zip(self._by_table, self._table_groups(), strict=True)
             if it.table.client is client and (merged := it.merged())
         ]
         gradients = to_host([gradient if divisor == 1 else gradient / divisor for _, _, gradient, _ in due])
@@ -160,15 +206,16 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     """
     for module in sparse._table_modules:
         module._gradients.before_use()
+        module._gradients.is_clipped_jointly = True
     dense = [parameter for parameter in model.parameters() if parameter.grad is not None]
     # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
-    sharded = [parameter for parameter in dense if isinstance(parameter, DTensor)]
-    plain = [parameter for parameter in dense if not isinstance(parameter, DTensor)]
+    sharded = [parameter for parameter in dense if is_sharded(parameter)]
+    plain = [parameter for parameter in dense if not is_sharded(parameter)]
     device = sparse._table_modules[0].anchor.device
 
     def squared_norm(gradients: Sequence[Any]) -> Tensor:
-        norm = nn.utils.get_total_norm(gradients)
-        return (norm.full_tensor() if isinstance(norm, DTensor) else norm).to(device, torch.float32).square()
+        norm: Tensor = gather(nn.utils.get_total_norm(gradients), keep=True)
+        return norm.to(device, torch.float32).square()
 
     rows = [merged[1] for it in sparse._by_table if (merged := it.merged())]
     of_rows = squared_norm(rows) / sparse._divisor() ** 2

@@ -48,6 +48,8 @@ def pool(
     padding: int | None = None,
 ) -> Tensor:
     """``functional.embedding_bag`` of flat ``indices`` and ``weights``, in bags of ``lengths``."""
+    if weights is None and len(lengths) == len(indices) and lengths.all():
+        return expand(rows, indices)  # Most fields of a click model have one id in every bag.
     weights = None if weights is None else weights.float()
     transpose = rows.is_cpu and mode != "max" and not (weights is not None and weights.requires_grad)
     pooled = functional.embedding_bag(

@@ -2,18 +2,21 @@
 
 from __future__ import annotations
 
+import sys
 from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.distributed.fsdp import FullyShardedDataParallel
-from torch.distributed.tensor import DTensor, distribute_tensor
-from torch.utils._pytree import tree_map_only
+from torch.utils._pytree import tree_map
+
+
+def is_sharded(value: object) -> bool:
+    return _is_instance(value, "torch.distributed.tensor", "DTensor")
 
 
 def refuse_unsupported(model: nn.Module) -> None:
     """The first FSDP's optimizer holds plain tensors, which nothing marks as shards."""
-    if any(isinstance(module, FullyShardedDataParallel) for module in model.modules()):
+    if any(_is_instance(it, "torch.distributed.fsdp", "FullyShardedDataParallel") for it in model.modules()):
         raise TypeError("FullyShardedDataParallel is not supported: shard the model with fully_shard")
 
 
@@ -23,11 +26,13 @@ def gather(state: Any, keep: bool) -> Any:
     The tensors are gathered one at a time, and only a rank that is to ``keep`` them holds on to them.
     """
 
-    def whole(shard: DTensor) -> Tensor | None:
-        tensor = shard.full_tensor()
+    def whole(value: Any) -> Any:
+        if not is_sharded(value):
+            return value
+        tensor = value.full_tensor()
         return tensor.cpu() if keep else None
 
-    return tree_map_only(DTensor, whole, state)
+    return tree_map(whole, state)
 
 
 def shard_for(target: Any, saved: Any) -> Any:
@@ -44,9 +49,16 @@ def shard_for(target: Any, saved: Any) -> Any:
 
 
 def _shard_like(saved: Any, like: Any) -> Any:
-    if isinstance(like, DTensor) and isinstance(saved, Tensor) and saved.shape == like.shape:
+    if is_sharded(like) and isinstance(saved, Tensor) and saved.shape == like.shape:
+        from torch.distributed.tensor import distribute_tensor
+
         return distribute_tensor(saved, like.device_mesh, like.placements)
     if isinstance(saved, dict) and isinstance(like, dict):
         for key in saved:  # In place, since a module's state dict has attributes too.
             saved[key] = _shard_like(saved[key], like.get(key))
     return saved
+
+
+def _is_instance(value: object, module: str, name: str) -> bool:
+    """These modules take a second to import, and a job that has not imported them shards nothing."""
+    return isinstance(value, getattr(sys.modules.get(module), name, ()))

@@ -32,6 +32,11 @@ class TableModule(nn.Module):
     follow ``to()``, ``requires_grad_()`` and ``zero_grad()``, and DDP has something to synchronise.
     """
 
+    _takes_tensor = False
+    """Whether ``forward``'s first argument is simply a tensor of ids."""
+    _pads_with_zeros = True
+    """If not, ``padding_idx`` is looked up like any other id."""
+
     def __init__(
         self,
         tables: Sequence[Table],
@@ -132,12 +137,21 @@ class TableModule(nn.Module):
         # have changed the rows, and the gradient must belong to the values that gave the loss.
         call = self._calls.find_earlier(ids) if is_in_backward() else None
         if call is None:
-            call = self._calls.take_expected(ids) or self._deduplicate(ids)
-            has_graph = torch.is_grad_enabled()
-            training, pinned = self.training and has_graph, self.anchor.is_cuda
-            fetch(self.tables[0].client, call.lookups, for_training=training, pinned=pinned)
-            self._calls.remember(call, self.training, has_graph and self.anchor.requires_grad)
+            training = self._is_training_call()
+            call = self._calls.take_ready(ids, training)
+            if call is None:
+                call = self._begin_call(ids)
+                fetch(self.tables[0].client, call.lookups, for_training=training, pinned=self.anchor.is_cuda)
+            self._calls.remember(call, self.training, torch.is_grad_enabled() and self.anchor.requires_grad)
+            for seen in list(self._calls.watchers.values()):
+                seen.append((self, [it.ids for it in call.lookups]))
         return [self._on_device(call, index) for index in range(len(self.tables))]
+
+    def _is_training_call(self) -> bool:
+        return self.training and torch.is_grad_enabled()
+
+    def _begin_call(self, ids: list[Ids]) -> Call:
+        return self._calls.take_expected(ids) or self._deduplicate(ids)
 
     def _expect(self, ids: list[Ids]) -> Call:
         self._calls.expected.append(self._deduplicate(ids))
@@ -145,14 +159,19 @@ class TableModule(nn.Module):
 
     def _deduplicate(self, ids_by_table: list[Ids]) -> Call:
         pairs = zip(self.tables, ids_by_table, strict=True)
-        return Call([Lookup.of(table, ids, self.padding_idx) for table, ids in pairs])
+        return Call(
+            [
+                Lookup.of(table, ids, self.padding_idx if self._pads_with_zeros else None)
+                for table, ids in pairs
+            ]
+        )
 
     def _on_device(self, call: Call, index: int) -> tuple[Tensor, Tensor]:
         lookup, anchor = call.lookups[index], self.anchor
         rows = track(
             lookup.rows.to(anchor.device, non_blocking=anchor.is_cuda), self, index, lookup.batch, call
         )
-        if self.padding_idx is not None:
+        if self.padding_idx is not None and self._pads_with_zeros:
             rows = nn.functional.pad(rows, (0, 0, 0, 1))
         return rows, to_device(torch.from_numpy(lookup.indices), anchor.device)
 
@@ -177,10 +196,14 @@ class TableModule(nn.Module):
 
 
 class _Calls:
-    """The calls of one module that have been prefetched, and those that a backward pass may repeat."""
+    """The calls of one module that have been guessed, and those that a backward pass may repeat."""
 
     def __init__(self, tables: int) -> None:
         self.expected: deque[Call] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
+        self.ready: list[tuple[int, bool, Call]] = []
+        """Calls whose rows are fetched already: who fetched them, whether for training, and the call."""
+        self.watchers: dict[int, list[Any]] = {}
+        """Lists that each call is added to, for those who are learning to guess them."""
         self.recent: list[Batch | None] = [None] * tables
         """For each table, ids that are in use, for its fingerprint."""
         self._earlier: WeakValueDictionary[int, Call] = WeakValueDictionary()
@@ -193,6 +216,13 @@ class _Calls:
             while self.expected.popleft() is not found:
                 pass
         return found
+
+    def take_ready(self, ids: list[Ids], for_training: bool) -> Call | None:
+        for _, training, call in self.ready:
+            if training == for_training and call.is_for(ids):
+                self.ready = [it for it in self.ready if it[2] is not call]
+                return call
+        return None
 
     def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
         """A call is remembered for as long as its autograd graph lives."""

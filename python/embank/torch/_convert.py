@@ -1,0 +1,249 @@
+"""Moves the embedding tables of an existing model to the cluster."""
+
+from __future__ import annotations
+
+import re
+import warnings
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypeVar
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import embank
+from embank import Client, Staleness, Table, _native
+from embank._config import Init, Optimizer
+from embank.torch._guess import FetchTogether
+from embank.torch._modules import Embedding, EmbeddingBag, check_options
+from embank.torch._ranks import Ranks
+from embank.torch._table_module import TableModule
+
+M = TypeVar("M", bound=nn.Module)
+Plain = nn.Embedding | nn.EmbeddingBag
+
+_ROWS_COMPARED = 256
+
+
+def convert(
+    model: M,
+    client: Client,
+    *,
+    optimizer: Optimizer | None = None,
+    include: Callable[[str, Any], bool] | None = None,
+    init: Init | None = None,
+    staleness: Staleness | None = None,
+    prefix: str = "",
+    if_exists: Literal["warn", "keep", "replace"] = "warn",
+    group: dist.ProcessGroup | None = None,
+) -> M:
+    """Moves every ``nn.Embedding`` and ``nn.EmbeddingBag`` of ``model`` to the cluster, with its weights.
+
+    That covers TorchRec's ``EmbeddingBagCollection`` and ``EmbeddingCollection``, which are made of them.
+    Each table is named after its module, such as ``emb_l.3``. Padding, tied weights, frozen weights, the
+    device and the dtype are kept. From its second call on, the model fetches the rows of all its tables in
+    one exchange with each server.
+
+    Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
+    have a table, the first gives its weights. Moving weights needs the operator's token.
+
+    Args:
+        model: It is changed in place.
+        client: The cluster to move the tables to.
+        optimizer: The rule for the rows. By default as for :meth:`embank.Client.table`.
+        include: Takes a module's name and the module, and says whether to move it. For example,
+            ``lambda name, module: module.num_embeddings > 1000`` leaves the small tables dense.
+        init: The first values of rows that the module has no weights for: all of them if it is on the
+            ``meta`` device, and otherwise those beyond ``num_embeddings``. By default the range that a
+            TorchRec config gives, or else as for :meth:`embank.Client.table`.
+        staleness: For all the tables.
+        prefix: Goes before each table's name, to tell models on one cluster apart.
+        if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
+            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``.
+        group: The ranks that train together. By default, all of ``torch.distributed``.
+
+    Returns:
+        ``model``, or its replacement if it is an embedding module itself.
+
+    Raises:
+        ValueError: A module cannot be moved without changing what the model computes. Nothing has changed.
+
+    Example::
+
+        model = embank.torch.convert(model, client, optimizer=embank.Adagrad(lr=0.05))
+        optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
+    """
+    if if_exists not in ("warn", "keep", "replace"):
+        raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
+    ranks, weights = Ranks(group), list[_Weight]()
+    ranks.on_all(lambda: weights.extend(_find_weights(model, include, prefix)))
+    ours = _names_to_create(ranks, weights)
+
+    def create() -> None:
+        for weight in weights:
+            if weight.name in ours:
+                _create(client, weight, optimizer, init or weight.init, if_exists)
+
+    ranks.on_all(create)
+    device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
+    replacements: dict[nn.Module, TableModule] = {}
+    for weight in weights:
+        table = client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, staleness=staleness)
+        replacements |= {plain: _replacement(plain, weight, table, device) for plain in weight.modules}
+    if model in replacements:
+        return replacements[model]  # type: ignore[return-value]
+    for parent in list(model.modules()):
+        for name, child in parent._modules.items():
+            if child in replacements:
+                parent._modules[name] = replacements[child]
+    # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
+    for parent in model.modules():
+        inside = [it for it in parent.modules() if isinstance(it, TableModule)]
+        if len(inside) > 1 and type(parent).forward is not nn.Module.forward:
+            FetchTogether(inside).attach(parent)
+    return model
+
+
+@dataclass
+class _Weight:
+    """One table to be: a parameter, and the modules that share it."""
+
+    name: str
+    parameter: torch.Tensor
+    init: Init | None
+    modules: list[Plain] = field(default_factory=list)
+
+
+def _find_weights(model: nn.Module, include: Callable[[str, Any], bool] | None, prefix: str) -> list[_Weight]:
+    weights: dict[int, _Weight] = {}
+    inits, users = _torchrec_inits(model), defaultdict(list)
+    for name, module in model.named_modules():
+        for parameter in module.parameters(recurse=False):
+            users[id(parameter)].append((name, module))
+        if isinstance(module, Plain) and (include is None or include(name, module)):
+            _check_movable(name, module)
+            table_name = prefix + (re.sub(r"[^\w.-]", "_", name) or "embedding")
+            weight = _Weight(table_name, module.weight, inits.get(module))
+            weights.setdefault(id(module.weight), weight).modules.append(module)
+    if not weights:
+        raise ValueError(f"{type(model).__name__} has no nn.Embedding or nn.EmbeddingBag to convert")
+    if len({weight.name for weight in weights.values()}) < len(weights):
+        raise ValueError("two modules' names differ only in characters that a table's name cannot have")
+    for key, weight in weights.items():
+        for name, module in users[key]:
+            if module not in weight.modules:
+                raise ValueError(
+                    f"the weight of {weight.name!r} is tied to {name!r}, which would stay behind. "
+                    "Convert both or, with `include`, neither."
+                )
+    return list(weights.values())
+
+
+def _check_movable(name: str, module: Plain) -> None:
+    base = nn.Embedding if isinstance(module, nn.Embedding) else nn.EmbeddingBag
+    problem = None
+    if type(module).forward is not base.forward:
+        problem = "has a forward of its own"
+    elif module._forward_hooks or module._forward_pre_hooks or module._backward_hooks:
+        problem = "has hooks"
+    elif type(module.weight) is not nn.Parameter or list(module.state_dict()) != ["weight"]:
+        problem = "has more than a plain weight"
+    try:
+        check_options({"max_norm": module.max_norm, "scale_grad_by_freq": module.scale_grad_by_freq})
+    except ValueError as error:
+        problem = f"cannot be kept as it is, since {error}"
+    if problem:
+        raise ValueError(f"the embedding {name!r} {problem}. Change it, or leave it out with `include`.")
+
+
+def _torchrec_inits(model: nn.Module) -> dict[nn.Module, Init]:
+    """TorchRec's collections keep their tables' initialisers in configs, beside the plain modules."""
+    inits: dict[nn.Module, Init] = {}
+    for parent in model.modules():
+        for configs, tables in (
+            ("embedding_bag_configs", "embedding_bags"),
+            ("embedding_configs", "embeddings"),
+        ):
+            if hasattr(parent, configs) and isinstance(
+                modules := getattr(parent, tables, None), nn.ModuleDict
+            ):
+                for it in getattr(parent, configs)():
+                    inits[modules[it.name]] = embank.Uniform(
+                        it.get_weight_init_min(), it.get_weight_init_max()
+                    )
+    return inits
+
+
+def _names_to_create(ranks: Ranks, weights: list[_Weight]) -> set[str]:
+    """The tables that no lower rank has."""
+    first: dict[str, tuple[int, tuple[int, ...]]] = {}
+    for rank, shapes in enumerate(ranks.gather({it.name: tuple(it.parameter.shape) for it in weights})):
+        for name, shape in shapes.items():
+            if first.setdefault(name, (rank, shape))[1] != shape:
+                raise ValueError(
+                    f"the ranks have different tables called {name!r}. If each has tables of its own, "
+                    "give each its own `prefix`."
+                )
+    return {name for name, (rank, _) in first.items() if rank == ranks.rank}
+
+
+def _create(
+    client: Client, weight: _Weight, optimizer: Optimizer | None, init: Init | None, if_exists: str
+) -> None:
+    name, dim = weight.name, weight.parameter.shape[1]
+    exists = client._existing(name) is not None
+    if weight.parameter.is_meta:
+        if exists and if_exists == "replace":
+            client.drop_table(name)
+        client.table(name, dim, optimizer=optimizer, init=init)
+    elif if_exists == "replace" or not exists:
+        optimizer = optimizer or _native.default_table(name, dim).optimizer
+        options: dict[str, Any] = {"optimizer": optimizer, "init": init, "overwrite": if_exists == "replace"}
+        with suppress(embank.TableExists):  # A worker that is not one of the ranks was quicker.
+            client.import_table(name, weight.parameter, progress=False, **options)
+    if exists and if_exists == "warn" and not _is_untouched(client.table(name, dim), weight.parameter):
+        warnings.warn(
+            f"the table {name!r} exists, so the model gets its rows and not the module's weights. Pass "
+            'if_exists="keep" if the job is carrying on, "replace" to start afresh, or another prefix.',
+            RuntimeWarning,
+            stacklevel=5,
+        )
+
+
+def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
+    """Whether the table is as converting ``weight`` would make it."""
+    table.flush()
+    with suppress(embank.Denied):
+        rows = 0 if weight.is_meta else len(weight)
+        if table.client.table_stats(table.name) != (rows, rows):
+            return False
+        if weight.is_meta:
+            return True
+        ids = np.linspace(0, rows - 1, _ROWS_COMPARED).astype(np.int64)
+        return np.array_equal(table.read(ids)[0], weight.detach()[ids].float().cpu().numpy())
+    return False
+
+
+def _replacement(plain: Plain, weight: _Weight, table: Table, device: torch.device) -> TableModule:
+    parameter = weight.parameter
+    options: dict[str, Any] = {
+        "padding_idx": plain.padding_idx,
+        "device": device if parameter.is_meta else parameter.device,
+        "dtype": parameter.dtype,
+    }
+    module: Embedding | EmbeddingBag
+    if isinstance(plain, nn.EmbeddingBag):
+        module = EmbeddingBag(
+            table, mode=plain.mode, include_last_offset=plain.include_last_offset, **options
+        )
+    else:
+        module = Embedding(table, **options)
+        # PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
+        if plain.padding_idx is not None and not parameter.is_meta:
+            module._pads_with_zeros = len(weight.modules) == 1 and not parameter[plain.padding_idx].any()
+    module.num_embeddings = plain.num_embeddings
+    return module.requires_grad_(parameter.requires_grad).train(plain.training)

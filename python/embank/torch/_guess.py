@@ -1,0 +1,202 @@
+"""Learns where a batch keeps each module's ids, so that their rows can be fetched before the call.
+
+One step is watched, and the ids of each call are searched for in the batch's tensors. What is found
+is only ever a guess: a module uses rows that were fetched ahead only if it is then given the very
+same ids, so a wrong guess costs time and nothing else.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from embank.torch._gradients import is_in_backward
+from embank.torch._lookup import ID_TYPES, Ids, fetch
+from embank.torch._table_module import TableModule
+
+Path = tuple[Any, ...]
+"""The keys that lead from a batch to one of its parts."""
+
+Request = tuple[TableModule, list[Ids]]
+"""A module, and its ids for each of its tables."""
+
+# Runs of columns are searched for only in a tensor that is narrow enough to hold one column for each field.
+_MAX_COLUMNS = 1024
+
+
+@dataclass(frozen=True, eq=False)
+class _Recipe:
+    """A module's input is ``part[index] + offset``, of the batch's part at ``path``."""
+
+    module: TableModule
+    path: Path
+    index: tuple[Any, ...] = ()
+    offset: Ids | None = None
+
+    def ids(self, parts: _Parts) -> list[Ids] | None:
+        with suppress(LookupError, TypeError, ValueError):  # This batch is of another form.
+            if not self.module._takes_tensor:
+                return self.module._ids_by_table(parts.all[self.path])
+            found = parts.array(self.path)[self.index]
+            return [(found if self.offset is None else found + self.offset).reshape(-1)]
+        return None
+
+    def gives(self, parts: _Parts, wanted: list[Ids]) -> bool:
+        ids = self.ids(parts)
+        return ids is not None and all(map(np.array_equal, ids, wanted))
+
+
+class Guesser:
+    """Guesses the calls that a batch will lead to, from the calls that earlier batches led to."""
+
+    def __init__(self, modules: Sequence[TableModule]) -> None:
+        self._modules = list(modules)
+        self._recipes: list[_Recipe] = []
+        self._seen: list[Request] = []
+        self._misses = 0
+
+    def guess(self, batch: Any) -> list[Request]:
+        parts = _Parts(batch)
+        return [(it.module, ids) for it in self._recipes if (ids := it.ids(parts)) is not None]
+
+    def start_watching(self) -> None:
+        self._seen = []
+        for module in self._modules:
+            module._calls.watchers[id(self)] = self._seen
+
+    def stop_watching(self, batch: Any, guessed: list[Request]) -> None:
+        """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
+        for module in self._modules:
+            module._calls.watchers.pop(id(self), None)
+        seen, self._seen = self._seen, []
+        if not seen or (len(seen) == len(guessed) and all(map(_is_same, seen, guessed))):
+            return
+        self._misses += 1
+        # Ids that the model computes are never found, so search less and less often.
+        if self._misses.bit_count() == 1:
+            parts = _Parts(batch)
+            self._recipes = [recipe for request in seen if (recipe := self._search(parts, *request))]
+
+    def _search(self, parts: _Parts, module: TableModule, ids: list[Ids]) -> _Recipe | None:
+        known = [recipe for recipe in self._recipes if recipe.module is module]
+        found = next((recipe for recipe in known if recipe.gives(parts, ids)), None)
+        if found or not len(ids[0]):
+            return found
+        if not module._takes_tensor:
+            return next((it for path in parts.all if (it := _Recipe(module, path)).gives(parts, ids)), None)
+        shifted = None
+        for path in parts.id_tensors():
+            for index in _slices(parts.array(path).shape, len(ids[0])):
+                candidate = parts.array(path)[index]
+                difference = np.atleast_1d(ids[0].reshape(np.shape(candidate)) - candidate)
+                if not difference.any():
+                    return _Recipe(module, path, index)
+                # Many models keep all their fields in one table, and add each field's first row.
+                if shifted is None and len(difference) > 1 and (difference == difference[0]).all():
+                    shifted = _Recipe(module, path, index, difference[0])
+        return shifted
+
+
+class FetchTogether:
+    """Hooks that fetch the rows of all of a model's modules at the start of its ``forward``.
+
+    Otherwise modules that are called one after the other would each wait for the servers in turn.
+    """
+
+    def __init__(self, modules: Sequence[TableModule]) -> None:
+        self._modules, self._guesser = list(modules), Guesser(modules)
+        self._guessed: list[Request] | None = None
+
+    def attach(self, model: nn.Module) -> None:
+        model.register_forward_pre_hook(self._before, with_kwargs=True)
+        model.register_forward_hook(self._after, with_kwargs=True, always_call=True)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _before(self, _model: nn.Module, args: Any, kwargs: Any) -> None:
+        # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
+        if is_in_backward() or all(module._calls.ready for module in self._modules):
+            return
+        self._guessed = self._guesser.guess((args, kwargs))
+        self._guesser.start_watching()
+        served = {module for module in self._modules if module._calls.ready}
+        for training in True, False:
+            calls = [
+                (module, module._begin_call(ids))
+                for module, ids in self._guessed
+                if module not in served and module._is_training_call() == training
+            ]
+            if calls:
+                first, lookups = calls[0][0], [it for _, call in calls for it in call.lookups]
+                fetch(first.tables[0].client, lookups, for_training=training, pinned=first.anchor.is_cuda)
+            for module, call in calls:
+                module._calls.ready.append((id(self), training, call))
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _after(self, _model: nn.Module, args: Any, kwargs: Any, _output: Any) -> None:
+        for module in self._modules:
+            module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
+        guessed, self._guessed = self._guessed, None
+        if guessed is not None:
+            self._guesser.stop_watching((args, kwargs), guessed)
+
+
+class _Parts:
+    """Every tensor and container in a batch, by its path."""
+
+    def __init__(self, batch: Any) -> None:
+        self.all = dict(_walk(batch, ()))
+        self._arrays: dict[Path, Ids] = {}
+
+    def id_tensors(self) -> list[Path]:
+        return [path for path, it in self.all.items() if isinstance(it, Tensor) and it.dtype in ID_TYPES]
+
+    def array(self, path: Path) -> Ids:
+        """A tensor on a GPU is copied only once, however many modules take their ids from it."""
+        if path not in self._arrays:
+            tensor = self.all[path]
+            if not isinstance(tensor, Tensor) or tensor.dtype not in ID_TYPES:
+                raise TypeError("not ids")
+            self._arrays[path] = tensor.cpu().numpy().astype(np.int64, copy=False)
+        return self._arrays[path]
+
+
+def _walk(part: Any, path: Path) -> Iterator[tuple[Path, Any]]:
+    children: Any = ()
+    if hasattr(part, "weights_or_none") and hasattr(part, "to_dict"):  # TorchRec's KeyedJaggedTensor.
+        children = ((name, feature.values()) for name, feature in part.to_dict().items())
+    elif isinstance(part, Mapping):
+        children = part.items()
+    elif isinstance(part, list | tuple):
+        # A long list of numbers or strings holds no tensors.
+        children = enumerate(part) if len(part) <= _MAX_COLUMNS else ()
+    elif dataclasses.is_dataclass(part):
+        children = ((field.name, getattr(part, field.name)) for field in dataclasses.fields(part))
+    elif not isinstance(part, Tensor):
+        return
+    yield path, part
+    for key, child in children:
+        yield from _walk(child, (*path, key))
+
+
+def _slices(shape: tuple[int, ...], size: int) -> Iterator[tuple[Any, ...]]:
+    """The indices that take ``size`` ids from a tensor: all of it, a row, or one or more columns."""
+    total = int(np.prod(shape))
+    if total == size:
+        yield ()
+    elif len(shape) >= 2 and total:
+        if total == size * shape[0] and shape[0] <= _MAX_COLUMNS:
+            yield from ((row,) for row in range(shape[0]))
+        width, rest = divmod(size * shape[1], total)
+        if not rest and shape[1] <= _MAX_COLUMNS:
+            yield from (np.s_[:, first : first + width] for first in range(shape[1] - width + 1))
+
+
+def _is_same(one: Request, other: Request) -> bool:
+    return one[0] is other[0] and all(map(np.array_equal, one[1], other[1]))

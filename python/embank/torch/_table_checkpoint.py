@@ -1,0 +1,95 @@
+"""Saving and restoring a model's tables, beside whatever saves its dense weights."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import torch.distributed as dist
+from torch import nn
+
+from embank import Checkpoint, Table, list_checkpoints
+from embank.torch._fingerprint import RowsMismatch
+from embank.torch._ranks import Ranks
+from embank.torch._table_module import TableModule, table_modules
+
+
+def save_tables(
+    model: nn.Module, url: str | os.PathLike[str], *, group: dist.ProcessGroup | None = None
+) -> dict[str, Any]:
+    """Flushes every rank, and then checkpoints the cluster. Every rank must call it.
+
+    Use it with ``torch.distributed.checkpoint`` or Lightning; :func:`save` does all of it for you. Take the
+    model's state dict *after* this call, so that it describes the rows that were saved.
+
+    Args:
+        model: Any module that holds ``embank.torch`` modules.
+        url: As for :meth:`embank.Client.checkpoint`. Only the rows that changed since the last checkpoint
+            there are written.
+        group: The ranks that train together. By default, all of ``torch.distributed``.
+
+    Returns:
+        A few strings and numbers that name the checkpoint. Keep them with the dense state, for
+        :func:`restore_tables`.
+    """
+    tables, ranks = _tables_of(table_modules(model)), Ranks(group)
+    client, location = tables[0].client, os.fspath(url)
+    if "://" not in location:
+        location = os.path.abspath(location)
+    ranks.on_all(lambda: client.flush(tables))
+    checkpoint = ranks.on_first(lambda: client.checkpoint(location))
+    assert checkpoint is not None
+    return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint)}
+
+
+def restore_tables(
+    model: nn.Module, saved: Mapping[str, Any], *, group: dist.ProcessGroup | None = None
+) -> None:
+    """Rolls the model's tables back to what :func:`save_tables` saved. Every rank must call it.
+
+    Load the model's state dict afterwards, which checks that the rows are its own. Other workers of these
+    tables, such as survivors of a crashed job, get an error. Other tables and their workers are left alone.
+
+    Raises:
+        RowsMismatch: The checkpoint lacks one of the tables, or another has taken its place.
+    """
+    modules, ranks = table_modules(model), Ranks(group)
+    client = _tables_of(modules)[0].client
+    # A rank may have tables of its own.
+    names = set().union(*ranks.gather({table.name for table in _tables_of(modules)}))
+
+    def restore() -> None:
+        url, wanted = saved["url"], saved["checkpoint"]
+        found = next((it for it in list_checkpoints(url) if it.id == wanted), None)
+        if found and _details(found) != saved["details"]:
+            raise RowsMismatch(f"checkpoint {wanted} in {url} was replaced after the model was saved")
+        if found and (missing := names - found.tables.keys()):
+            raise RowsMismatch(f"checkpoint {wanted} in {url} lacks the tables {sorted(missing)}")
+        # With nobody else to spare, a new history is the surest way to shut out the old workers.
+        is_alone = found and names == found.tables.keys() | {it.name for it in client.tables()}
+        client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
+
+    ranks.on_first(restore)
+    ranks.on_all(lambda: reopen(modules))
+
+
+def reopen(modules: Iterable[TableModule]) -> None:
+    for module in modules:
+        module._gradients.clear()
+        for table in module.tables:
+            table.reopen()
+
+
+def _tables_of(modules: Iterable[TableModule]) -> list[Table]:
+    tables = [table for module in modules for table in module.tables]
+    if len({table.client.address for table in tables}) > 1:
+        raise ValueError("the tables of one save must be on one cluster")
+    return tables
+
+
+def _details(checkpoint: Checkpoint) -> str:
+    """Tells a checkpoint from a later one that got its number, after its URL was emptied."""
+    return (
+        f"{checkpoint.created.isoformat()}, {sum(checkpoint.tables.values())} rows, {checkpoint.bytes} bytes"
+    )

@@ -1,0 +1,268 @@
+"""A converted model trains as it did before, and its tables share their exchanges."""
+
+import copy
+from dataclasses import dataclass
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
+
+import embank
+import embank.torch
+from embank.torch import Optimizer, convert, prefetch
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+SGD = embank.Sgd(0.5)
+
+
+class Mixed(nn.Module):
+    """Has every kind of embedding that converting must keep as it is."""
+
+    def __init__(self):
+        super().__init__()
+        self.padded = nn.Embedding(ROWS, 4, padding_idx=-1)
+        self.overwritten = nn.Embedding(ROWS, 4, padding_idx=0)
+        nn.init.normal_(self.overwritten.weight)
+        self.bags = nn.ModuleList(
+            nn.EmbeddingBag(ROWS, 4, mode=it, padding_idx=3) for it in ("sum", "mean", "max")
+        )
+        self.tied = nn.EmbeddingBag(ROWS, 4, include_last_offset=True)
+        self.tied.weight = self.padded.weight
+        self.frozen = nn.Embedding.from_pretrained(torch.randn(ROWS, 4))
+        self.alias = self.frozen
+        self.top = nn.Linear(4, 2)
+
+    def forward(self, ids):
+        single = (
+            self.padded(ids[:, 0])
+            + self.overwritten(ids[:, 1])
+            + self.frozen(ids[:, 2]) * self.alias(ids[:, 3])
+        )
+        offsets = torch.arange(0, ids.numel() + 1, ids.shape[1], device=ids.device)
+        pooled = sum(bag(ids[:, 1:3]) for bag in self.bags) + self.tied(ids.flatten(), offsets)
+        return self.top(single * pooled)
+
+
+def train(model, optimizer, batches):
+    for ids in batches:
+        optimizer.zero_grad()
+        loss_of(model(ids)).backward()
+        optimizer.step()
+
+
+@pytest.mark.parametrize("rule", ["sgd", "adagrad"])
+def test_a_converted_model_ends_with_the_weights_of_the_original(client, device, rule):
+    make, ours = {
+        "sgd": (lambda it: torch.optim.SGD(it, 0.1), embank.Sgd(0.1)),
+        "adagrad": (lambda it: torch.optim.Adagrad(it, 0.05, eps=1e-3), embank.Adagrad(0.05, eps=1e-3)),
+    }[rule]
+    plain = Mixed().to(device)
+    first, model = copy.deepcopy(plain), convert(copy.deepcopy(plain), client, optimizer=ours)
+    assert not any(isinstance(it, nn.Embedding | nn.EmbeddingBag) for it in model.modules())
+    assert {it.name for it in client.tables()} == {
+        "padded",
+        "overwritten",
+        "frozen",
+        "bags.0",
+        "bags.1",
+        "bags.2",
+    }
+    batches = random_ids(60, 16, 4).to(device)
+    train(plain, make(plain.parameters()), batches)
+    train(model, Optimizer(model, dense=make(model.parameters())), batches)
+    assert_same_weights(model, plain)
+    assert (plain.overwritten.weight - first.overwritten.weight).abs().mean() > 0.005
+    assert_close(model.eval()(batches[0]), plain(batches[0]))
+
+
+def test_a_filter_leaves_small_tables_dense(client):
+    model = nn.ModuleDict({"small": nn.Embedding(3, 4), "large": nn.Embedding(300, 4).to(torch.bfloat16)})
+    convert(model, client, include=lambda _, module: module.num_embeddings > 10, prefix="job.")
+    assert [type(it) for it in model.values()] == [nn.Embedding, embank.torch.Embedding]
+    assert [it.name for it in client.tables()] == ["job.large"]
+    assert (model["large"](torch.tensor(1)).dtype, model["large"].num_embeddings) == (torch.bfloat16, 300)
+
+
+def test_a_table_on_the_meta_device_starts_from_an_initialiser(client):
+    huge = nn.Embedding(10**12, 64, device="meta", padding_idx=0)
+    model = convert(huge, client, optimizer=SGD, init=embank.Uniform(2, 2))
+    ids = torch.tensor([0, 10**12 - 1])
+    model(ids).sum().backward()
+    Optimizer(model).step()
+    assert model(ids)[:, 0].tolist() == [0, 1.5]
+
+
+class Scaled(nn.Embedding):
+    def forward(self, input):
+        return 2 * super().forward(input)
+
+
+def tied_to_a_linear_layer():
+    model = nn.Sequential(nn.Embedding(5, 4), nn.Linear(4, 5))
+    model[1].weight = model[0].weight
+    return model
+
+
+def hooked():
+    (module := nn.Embedding(5, 4)).register_forward_hook(lambda _, __, output: 2 * output)
+    return module
+
+
+@pytest.mark.parametrize(
+    ("make", "says"),
+    [
+        (lambda: Scaled(5, 4), "forward of its own"),
+        (lambda: nn.Embedding(5, 4, max_norm=1), "max_norm"),
+        (lambda: nn.utils.parametrizations.weight_norm(nn.Embedding(5, 4)), "plain weight"),
+        (hooked, "hooks"),
+        (tied_to_a_linear_layer, "tied to '1.1'"),
+    ],
+)
+def test_a_module_that_would_compute_something_else_is_refused(client, make, says):
+    model = nn.Sequential(nn.Embedding(5, 4), make())
+    with pytest.raises(ValueError, match=says):
+        convert(model, client)
+    assert (type(model[0]), client.tables()) == (nn.Embedding, [])
+
+
+def test_converting_again_keeps_trained_rows_and_says_so(client):
+    plain, ids = nn.Embedding(ROWS, 4), torch.arange(ROWS)
+    model = convert(plain, client, optimizer=SGD)
+    convert(plain, client, optimizer=SGD)  # Nothing to say, as the rows are still its weights.
+    with pytest.warns(RuntimeWarning, match="if_exists"):
+        convert(nn.Embedding(ROWS, 4), client, optimizer=SGD)
+    train(model, Optimizer(model), [ids])
+    trained = model(ids)
+    with pytest.warns(RuntimeWarning, match="if_exists"):
+        assert_close(convert(plain, client, optimizer=SGD)(ids), trained)
+    assert_close(convert(plain, client, if_exists="keep")(ids), trained)
+    assert_close(convert(plain, client, if_exists="replace")(ids), plain.weight)
+
+
+@dataclass
+class Sample:
+    ids: dict
+
+
+def hashed(batch, field):
+    return batch[:, field] * 7 % ROWS
+
+
+# How to make a batch from ids of shape (samples, 3), and how to take one field's ids from it.
+LAYOUTS = {
+    "columns": (lambda ids: ids, lambda batch, field: batch[:, field]),
+    "runs of columns": (
+        lambda ids: ids.repeat_interleave(2, 1).roll(1, 1),
+        lambda batch, field: batch[:, 2 * field : 2 * field + 2],
+    ),
+    "rows": (lambda ids: ids.t().contiguous().int(), lambda batch, field: batch[field].long()),
+    "lists": (lambda ids: [it[it > 9] for it in ids.t()], lambda batch, field: batch[field]),
+    "a dataclass": (lambda ids: Sample(dict(enumerate(ids.t()))), lambda batch, field: batch.ids[field]),
+    "offsets": (lambda ids: ids // 2, lambda batch, field: batch + torch.tensor([0, 10, field + 20])),
+    "hashed": (lambda ids: ids, hashed),
+}
+
+
+class Fields(nn.Module):
+    def __init__(self, take):
+        super().__init__()
+        self.tables, self.take = nn.ModuleList(nn.Embedding(ROWS, 4) for _ in range(3)), take
+
+    def forward(self, batch):
+        return sum(it(self.take(batch, field)).view(-1, 4).mean(0) for field, it in enumerate(self.tables))
+
+
+def count_calls(client, method, monkeypatch):
+    """The number of tables in each call, as a list that goes on growing."""
+    calls, original = [], getattr(client, method)
+    monkeypatch.setattr(
+        client, method, lambda wanted, **out: calls.append(len(wanted)) or original(wanted, **out)
+    )
+    return calls
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_after_the_first_step_all_tables_share_one_exchange_and_are_prefetched(client, monkeypatch, layout):
+    make, take = LAYOUTS[layout]
+    plain, batches = Fields(take), [make(ids) for ids in random_ids(12, 16, 3)]
+    model = convert(copy.deepcopy(plain), client, optimizer=SGD)
+    lookups, prefetches, reads = (
+        count_calls(client, f"{it}_many", monkeypatch) for it in ("lookup", "prefetch", "read")
+    )
+    train(plain, torch.optim.SGD(plain.parameters(), 0.5), batches)
+    train(model, Optimizer(model), prefetch(batches, model))
+    assert_close(model.eval()(batches[0]), plain(batches[0]))
+    expected = ([1] * 36, [], [1] * 3) if layout == "hashed" else ([1] * 3 + [3] * 11, [3] * 10, [3])
+    assert (lookups, prefetches, reads) == expected
+    assert_same_weights(model, plain)
+
+
+def test_a_wrong_guess_changes_no_result_and_is_corrected(client, monkeypatch):
+    plain, batches = Fields(LAYOUTS["columns"][1]), random_ids(12, 16, 3)
+    batches[0] = batches[0, :, :1]  # Any column might be any table's.
+    batches = [*batches, batches[1, :5], batches[2, :1]]
+    model = convert(copy.deepcopy(plain), client, optimizer=SGD)
+    lookups = count_calls(client, "lookup_many", monkeypatch)
+    train(plain, torch.optim.SGD(plain.parameters(), 0.5), batches)
+    train(model, Optimizer(model), batches)
+    assert_same_weights(model, plain)
+    assert lookups == [1, 1, 1, 3, 1, 1] + [3] * 12
+
+
+def test_rows_that_were_fetched_ahead_do_not_outlive_a_step(client):
+    class TwoSteps(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.tables = nn.ModuleList(nn.Embedding(ROWS, 4) for _ in range(2))
+
+        def forward(self, ids, optimizer):
+            train(lambda ids: self.tables[0](ids) * self.tables[1](ids), optimizer, [ids, ids])
+
+    plain = TwoSteps()
+    model = convert(copy.deepcopy(plain), client, optimizer=SGD)
+    for ids in random_ids(4, 8):
+        plain(ids, torch.optim.SGD(plain.parameters(), 0.5))
+        model(ids, Optimizer(model))
+    assert_same_weights(model, plain)
+
+
+def test_a_converted_model_compiles(client):
+    plain, batches = Mixed(), random_ids(10, 16, 4)
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.1))
+    train(plain, torch.optim.SGD(plain.parameters(), 0.1), batches)
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
+    train(torch.compile(model, backend="aot_eager"), optimizer, batches)
+    assert_same_weights(model, plain)
+
+
+def seeded(seed):
+    torch.manual_seed(seed)
+    return Mixed(), torch.randint(ROWS, (20, 16, 4), generator=torch.Generator().manual_seed(9))
+
+
+def convert_and_train_under_ddp(table, rank):
+    model, batches = seeded(rank)  # As with DDP's dense weights, rank 0's must win.
+    parallel = nn.parallel.DistributedDataParallel(convert(model, table.client, optimizer=embank.Sgd(0.1)))
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
+    for ids in batches:
+        optimizer.zero_grad()
+        parallel(ids.chunk(4)[rank]).square().mean().backward()
+        optimizer.step()
+        optimizer.flush()
+        dist.barrier()
+    return model.eval()(batches[0])
+
+
+def test_four_ranks_match_the_original_on_their_joint_batch(client, tmp_path):
+    plain, batches = seeded(0)
+    optimizer = torch.optim.SGD(plain.parameters(), 0.1)
+    for ids in batches:
+        optimizer.zero_grad()
+        plain(ids).square().mean().backward()
+        optimizer.step()
+    for output in on_ranks(4, convert_and_train_under_ddp, client.table("unused", 1), tmp_path):
+        assert_close(output, plain(batches[0]))

@@ -1,0 +1,99 @@
+"""One object steps the dense weights and the rows, wherever PyTorch's own optimizers go."""
+
+import copy
+
+import pytest
+import torch
+from ranks import on_ranks
+from torch import nn
+from twins import ROWS, assert_same_weights, loss_of, random_ids
+
+import embank
+from embank.torch import Optimizer, convert
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+def new_model():
+    torch.manual_seed(0)
+    return nn.Sequential(nn.EmbeddingBag(ROWS, 8), nn.Linear(8, 8), nn.Tanh(), nn.Linear(8, 2))
+
+
+@pytest.fixture
+def pair(client, device):
+    """A plain model and its converted twin."""
+    return new_model().to(device), convert(new_model().to(device), client, optimizer=embank.Sgd(0.5))
+
+
+def step(model, ids, *optimizers):
+    model.zero_grad()
+    loss_of(model(ids)).backward()
+    for optimizer in optimizers:
+        optimizer.step()
+
+
+@pytest.mark.parametrize("rule", [torch.optim.AdamW, torch.optim.SGD])
+def test_one_cycle_sets_the_rates_and_momenta_before_and_after_a_reload(pair, device, rule):
+    def one_cycle(optimizer, max_lr, **options):
+        return torch.optim.lr_scheduler.OneCycleLR(optimizer, max_lr, total_steps=20, **options)
+
+    def start(model):
+        optimizer = Optimizer(model, dense=rule(model.parameters()))
+        return optimizer, one_cycle(optimizer, [0.01, 2.0])
+
+    plain, model = pair
+    dense, rows = rule(plain[1:].parameters()), torch.optim.SGD(plain[0].parameters())
+    theirs = dense, rows, one_cycle(dense, 0.01), one_cycle(rows, 2.0, cycle_momentum=False)
+    ours = start(model)
+    for number, ids in enumerate(random_ids(19, 6, 3).to(device)):
+        step(plain, ids, *theirs)
+        step(model, ids, *ours)
+        if number == 8:
+            saved, ours = copy.deepcopy([it.state_dict() for it in ours]), start(model)
+            for it, state in zip(ours, saved, strict=True):
+                it.load_state_dict(state)
+    assert_same_weights(model, plain)
+
+
+def test_one_cycle_takes_an_optimizer_of_the_rows_alone(pair):
+    sparse = Optimizer(pair[1])
+    torch.optim.lr_scheduler.OneCycleLR(sparse, 2.5, total_steps=20)
+    assert sparse.param_groups[0]["lr"] == pytest.approx(0.1)
+
+
+def test_a_scaler_clipping_and_late_parameters_cover_both_kinds(pair, device):
+    batches = random_ids(12, 6, 3).to(device)
+    for model in pair:
+        optimizer = torch.optim.SGD(model[:2].parameters(), 0.5)
+        optimizer = optimizer if model is pair[0] else Optimizer(model, dense=optimizer)
+        optimizer.add_param_group({"params": model[3].parameters(), "lr": 0.1})
+        scaler = torch.amp.GradScaler(device.type)
+        for number, ids in enumerate(batches):
+            optimizer.zero_grad()
+            scaler.scale(loss_of(model(ids)) * (1e38 if number == 4 else 1)).backward()
+            if number % 2:
+                scaler.unscale_(optimizer)
+                nn.utils.clip_grad_norm_(
+                    [it for group in optimizer.param_groups for it in group["params"]], 0.1
+                )
+            scaler.step(optimizer)
+            scaler.update()
+    assert_same_weights(pair[1], pair[0])
+
+
+def clip_in_both_ways(table, rank):
+    model = nn.parallel.DistributedDataParallel(convert(new_model(), table.client))
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
+    model(torch.tensor([[rank]])).sum().backward()
+    embank.torch.clip_grad_norm_(model, optimizer, 0.1)
+    optimizer.step()
+    optimizer.zero_grad()
+    model(torch.tensor([[rank]])).sum().backward()
+    nn.utils.clip_grad_norm_([it for group in optimizer.param_groups for it in group["params"]], 0.1)
+    with pytest.warns(RuntimeWarning, match="drift apart"):
+        optimizer.step()
+
+
+def test_clipping_by_each_ranks_own_norm_brings_a_warning(client, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONWARNINGS", "error::RuntimeWarning")
+    on_ranks(2, clip_in_both_ways, client.table("unused", 1), tmp_path)

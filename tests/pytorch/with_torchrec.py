@@ -1,0 +1,93 @@
+"""Models of the real TorchRec, converted. `make test-torchrec` installs it and runs these."""
+
+import copy
+
+import pytest
+import torch
+import torchrec
+from torchrec.datasets.utils import Batch
+from torchrec.models.dlrm import DLRM, DLRMTrain
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
+
+import embank
+import embank.torch
+from embank.torch import Optimizer, convert, prefetch
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+# Two features share a table, and one feature is in two tables.
+FEATURES = {"users": ["user"], "products": ["item", "seen"], "more": ["seen"]}
+SAMPLES = 8
+
+
+def configs(kind, rows=ROWS, features=FEATURES, **options):
+    return [kind(rows, 4, name, feature_names=names, **options) for name, names in features.items()]
+
+
+def random_features():
+    lengths = torch.randint(4, (3 * SAMPLES,))
+    ids = random_ids(int(lengths.sum()))
+    return torchrec.KeyedJaggedTensor(["seen", "user", "item"], ids, torch.rand(len(ids)), lengths)
+
+
+def assert_trains_alike(client, monkeypatch, plain, batches, loss):
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
+    lookups, lookup_many = [], client.lookup_many
+    monkeypatch.setattr(client, "lookup_many", lambda it, out: lookups.append(it) or lookup_many(it, out=out))
+    first = copy.deepcopy(plain)
+    for each, loader in (plain, batches), (model, prefetch(batches, model)):
+        optimizer = torch.optim.SGD(each.parameters(), 0.5)
+        optimizer = optimizer if each is plain else Optimizer(each, dense=optimizer)
+        for batch in loader:
+            lookups.clear()
+            optimizer.zero_grad()
+            loss(each(batch)).backward()
+            optimizer.step()
+    assert len(lookups) == 1, "the last step's tables did not share an exchange"
+    assert_same_weights(model, plain)
+    assert not any(map(torch.equal, plain.parameters(), first.parameters()))
+
+
+def test_dlrm(client, monkeypatch):
+    features = {"users": ["user"], "products": ["item", "seen"]}
+    tables = torchrec.EmbeddingBagCollection(configs(torchrec.EmbeddingBagConfig, features=features))
+    plain = DLRMTrain(DLRM(tables, 3, [8, 4], [8, 1]))
+    batches = [
+        Batch(torch.rand(SAMPLES, 3), random_features(), torch.randint(2, (SAMPLES,))) for _ in range(30)
+    ]
+    assert_trains_alike(client, monkeypatch, plain, batches, lambda output: output[0])
+
+
+@pytest.mark.parametrize("pooling", ["SUM", "MEAN", "weighted"])
+def test_a_collection_of_bags(client, monkeypatch, pooling):
+    kind = torchrec.PoolingType[pooling.replace("weighted", "SUM")]
+    plain = torchrec.EmbeddingBagCollection(
+        configs(torchrec.EmbeddingBagConfig, pooling=kind), pooling == "weighted"
+    )
+    batches = [random_features() for _ in range(30)]
+    assert_trains_alike(client, monkeypatch, plain, batches, lambda pooled: loss_of(pooled.values()))
+
+
+def test_a_collection_of_sequences(client, monkeypatch):
+    plain = torchrec.EmbeddingCollection(configs(torchrec.EmbeddingConfig))
+    batches = [random_features() for _ in range(30)]
+    assert_trains_alike(
+        client, monkeypatch, plain, batches, lambda it: loss_of(torch.cat([it[key].values() for key in it]))
+    )
+
+
+def test_tables_on_the_meta_device_start_as_their_configs_say(client):
+    tables = configs(torchrec.EmbeddingBagConfig, 10**12, weight_init_min=2.0, weight_init_max=2.0)
+    model = convert(torchrec.EmbeddingBagCollection(tables, device=torch.device("meta")), client)
+    features = random_features()
+    assert_close(model(features)["user"], 2.0 * features["user"].lengths().unsqueeze(1).expand(-1, 4))
+
+
+def test_embanks_own_collection_takes_a_real_jagged_tensor(client):
+    plain = torchrec.EmbeddingBagCollection(
+        configs(torchrec.EmbeddingBagConfig, features={"products": ["item", "seen"]})
+    )
+    client.import_table("products", plain.embedding_bags["products"].weight, optimizer=embank.Sgd(1.0))
+    ours = embank.torch.EmbeddingBagCollection(dict.fromkeys(["item", "seen"], client.table("products")))
+    for features in prefetch([random_features() for _ in range(4)], ours):
+        assert_close(ours(features).values(), plain(features).values())
