@@ -17,8 +17,8 @@ help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' $(MAKEFILE_LIST) | expand -t 16
 
 setup: .venv/setup.installed ## Build the package, the `embank` command and the benchmark into .venv
-	$(PY) -m maturin develop --quiet --profile $(PROFILE)
-	cd benchmarks/python && $(PY) -m maturin develop --quiet --profile $(PROFILE)
+	PIP_QUIET=1 $(PY) -m maturin develop --profile $(PROFILE)
+	cd benchmarks/python && PIP_QUIET=1 $(PY) -m maturin develop --profile $(PROFILE)
 
 demo: setup ## Train a click model for a minute on a cluster that loses a server halfway
 	$(PY) examples/demo.py
@@ -161,7 +161,7 @@ $(PY):
 
 .venv/test.installed: .venv/setup.installed
 .venv/%.installed: requirements/%.txt | $(PY)
-	$(PY) -m pip install --quiet --disable-pip-version-check -r requirements/$*.txt
+	$(PY) -m pip install --disable-pip-version-check -r requirements/$*.txt
 	touch $@
 
 # The package's own `etcd` is a wrapper, and killing it would leave the server running.

@@ -29,12 +29,13 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 15. [pytorch](pytorch.md): making a remote table behave like a parameter.
 16. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
 17. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
-18. [security](security.md): TLS, tokens and strangers.
-19. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+18. [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
+19. [security](security.md): TLS, tokens and strangers.
+20. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**
 
-20. [benchmark](benchmark.md): how to count, and what fooled us.
-21. [baseline](baseline.md): the first whole run, which later speed is held against.
-22. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
-23. [audit](audit.md): refuting the promises from outside, and what that found.
+21. [benchmark](benchmark.md): how to count, and what fooled us.
+22. [baseline](baseline.md): the first whole run, which later speed is held against.
+23. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+24. [audit](audit.md): refuting the promises from outside, and what that found.

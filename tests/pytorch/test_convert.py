@@ -1,7 +1,11 @@
 """A converted model trains as it did before, and its tables share their exchanges."""
 
 import copy
+import os
+import subprocess
+import sys
 from dataclasses import dataclass
+from pathlib import Path
 
 import pytest
 import torch
@@ -230,13 +234,21 @@ def test_rows_that_were_fetched_ahead_do_not_outlive_a_step(client):
     assert_same_weights(model, plain)
 
 
-def test_a_converted_model_compiles(client):
-    plain, batches = Mixed(), random_ids(10, 16, 4)
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize("backend", ["aot_eager", "inductor"])
+def test_a_converted_model_compiles_to_one_graph_and_is_prefetched(client, device, monkeypatch, backend):
+    plain, batches = Mixed().to(device), [*random_ids(10, 16, 4).to(device), random_ids(7, 4).to(device)]
     model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.1))
+    prefetches = count_calls(client, "prefetch_many", monkeypatch)
     train(plain, torch.optim.SGD(plain.parameters(), 0.1), batches)
     optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
-    train(torch.compile(model, backend="aot_eager"), optimizer, batches)
+    torch.compiler.reset()
+    compiled = torch.compile(model, backend=backend, fullgraph=True)
+    train(compiled, optimizer, prefetch(batches, compiled))
     assert_same_weights(model, plain)
+    assert prefetches == [8] * 9
+    with torch.no_grad():
+        assert_close(compiled(batches[0]), plain(batches[0]))
 
 
 def seeded(seed):
@@ -266,3 +278,13 @@ def test_four_ranks_match_the_original_on_their_joint_batch(client, tmp_path):
         optimizer.step()
     for output in on_ranks(4, convert_and_train_under_ddp, client.table("unused", 1), tmp_path):
         assert_close(output, plain(batches[0]))
+
+
+def test_the_movielens_example_learns_and_matches_pytorch(tmp_path):
+    pairs = torch.randint(1, 200, (20_000, 2)).tolist()
+    lines = [f"{user}::{film}::{2 + 2 * ((user + film) % 2)}::978300760\n" for user, film in pairs]
+    (tmp_path / "ratings.dat").write_text("".join(lines))
+    command = [sys.executable, Path(__file__).parents[2] / "examples/movielens.py", tmp_path]
+    output = subprocess.check_output(command, text=True, env=os.environ | {"OMP_NUM_THREADS": "1"})
+    theirs, ours = (float(line.split()[-1]) for line in output.splitlines())
+    assert ours == pytest.approx(theirs, abs=1e-4) and ours < 0.5

@@ -42,6 +42,19 @@ def test_autograd_grad_stores_no_gradient(table, model):
     assert pushed(table) == 1
 
 
+def test_a_compiled_models_gradient_is_a_parameters_too(table, model):
+    torch.compiler.reset()
+    compiled = torch.compile(model, backend="aot_eager", fullgraph=True)
+    (100 * compiled(ONE)).sum().backward()
+    model.zero_grad()
+    torch.autograd.grad(10 * compiled(ONE).sum(), list(model.parameters()))
+    with embank.torch.accept_current_rows():
+        teacher = torch.compile(copy.deepcopy(model), backend="aot_eager", fullgraph=True)
+    (compiled(ONE) + 1000 * teacher(ONE)).sum().backward()
+    Optimizer(model).step()
+    assert pushed(table) == 1
+
+
 def test_a_backward_pass_for_some_inputs_reaches_the_rows_if_it_names_their_module(table, model):
     (10 * model(ONE)).sum().backward(inputs=list(model[1].parameters()))
     model(ONE).sum().backward(inputs=list(model.parameters()))

@@ -76,6 +76,34 @@ def test_outputs_and_weights_match_pytorch_over_100_steps(make_table, device, ru
     assert [row for row, version in enumerate(versions_of(table)) if version] == trained
 
 
+@pytest.mark.parametrize("case", CASES)
+def test_a_compiled_module_matches_pytorch_with_no_graph_break(make_table, device, case):
+    module_type, options, draw = CASES[case]
+    table = make_table()
+    ours = module_type(table, **options).to(device)
+    theirs = (plain_embedding if module_type is Embedding else plain_bag)(table, **options)
+    padding_row = theirs.weight[3].detach().clone()
+    if "padding_idx" in options:
+        theirs.weight.data[3] = 0
+    torch.compiler.reset()
+    compiled = torch.compile(ours, backend="aot_eager", fullgraph=True)
+    for _ in range(10):
+        inputs = draw()
+        for module, optimizer in (
+            (compiled, Optimizer(ours)),
+            (theirs, torch.optim.SGD(theirs.parameters(), 0.1)),
+        ):
+            optimizer.zero_grad()
+            loss_of(module(*inputs)).backward()
+            optimizer.step()
+    if "padding_idx" in options:
+        theirs.weight.data[3] = padding_row
+    assert_close(weight_of(table), theirs.weight)
+    if len(inputs) == 2:
+        with pytest.raises(ValueError, match="must rise"):
+            compiled(inputs[0], inputs[1].flip(0))
+
+
 def test_per_sample_weights_get_their_gradient(make_table, device):
     table = make_table()
     ids, offsets, weights = weighted()

@@ -234,22 +234,28 @@ def is_in_backward() -> bool:
 class _Track(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, anchor: Tensor, rows: Tensor, source: tuple[Any, ...]) -> Tensor:
-        ctx.source, ctx.smallest = source, max(_ANCHOR_GRADIENT, torch.finfo(anchor.dtype).tiny)
+        ctx.source, ctx.dtype = source, anchor.dtype
         return rows.detach()
 
     @staticmethod
     def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None, None]:
         module, index, batch, _ = ctx.source
         gradient = gradient.detach()
-        if _will_accumulate(ctx.next_functions[0][0]):
+        if will_accumulate(ctx.next_functions[0][0]):
             module._gradients.accumulate(module, index, batch, gradient.contiguous())
-        # NaN after an overflow. DDP averages the anchor's gradient with the dense ones, so every
-        # rank's GradScaler sees an overflow that only this rank's rows had. Otherwise the ranks'
-        # scales would part, and their dense weights with them.
-        return gradient.sum().mul_(0).sub_(ctx.smallest).reshape(1), None, None
+        return anchor_gradient(gradient, ctx.dtype), None, None
 
 
-def _will_accumulate(anchor_node: Any) -> bool:
+def anchor_gradient(of_rows: Tensor, dtype: torch.dtype) -> Tensor:
+    """Next to nothing, or NaN after an overflow.
+
+    DDP averages it with the dense gradients, so every rank's ``GradScaler`` sees an overflow that only
+    this rank's rows had. Otherwise the ranks' scales would part, and their dense weights with them.
+    """
+    return of_rows.sum().mul_(0).sub_(max(_ANCHOR_GRADIENT, torch.finfo(dtype).tiny)).reshape(1)
+
+
+def will_accumulate(anchor_node: Any) -> bool:
     """False under ``autograd.grad``, which returns gradients and stores none."""
     try:
         return bool(torch._C._will_engine_execute_node(anchor_node))

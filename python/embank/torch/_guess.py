@@ -118,8 +118,16 @@ class FetchTogether:
         model.register_forward_pre_hook(self._before, with_kwargs=True)
         model.register_forward_hook(self._after, with_kwargs=True, always_call=True)
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _before(self, _model: nn.Module, args: Any, kwargs: Any) -> None:
+        if not torch.compiler.is_compiling():  # This would break the graph, so there each table asks alone.
+            self._start(args, kwargs)
+
+    def _after(self, _model: nn.Module, args: Any, kwargs: Any, _output: Any) -> None:
+        if not torch.compiler.is_compiling():
+            self._finish(args, kwargs)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _start(self, args: Any, kwargs: Any) -> None:
         # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
         if is_in_backward() or all(module._calls.ready for module in self._modules):
             return
@@ -139,7 +147,7 @@ class FetchTogether:
                 module._calls.ready.append((id(self), training, call))
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
-    def _after(self, _model: nn.Module, args: Any, kwargs: Any, _output: Any) -> None:
+    def _finish(self, args: Any, kwargs: Any) -> None:
         for module in self._modules:
             module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
         guessed, self._guessed = self._guessed, None

@@ -81,7 +81,7 @@ def host_ids(input: Tensor) -> Ids:
 
 def to_device(tensor: Tensor, device: torch.device) -> Tensor:
     """Copies without waiting for the GPU. The caller may overwrite ``tensor`` as soon as this returns."""
-    if device.type == "cuda" and tensor.is_cpu:
+    if device.type == "cuda" and tensor.is_cpu and not torch.compiler.is_compiling():
         # A copy from pageable memory would wait for all that the GPU has queued. One straight from the
         # caller's pinned memory would read it later, when it may hold the next batch.
         staged = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu", pin_memory=True)

@@ -6,9 +6,11 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.nn import functional
 
 from embank import Table
 from embank.torch._lookup import Ids, host_ids, to_device
+from embank.torch._operator import traceable_lookup
 from embank.torch._pooling import bag_lengths, expand, pool
 from embank.torch._table_module import TableModule
 
@@ -92,14 +94,21 @@ class Embedding(_OneTable):
     ) -> None:
         super().__init__(table, padding_idx, device, dtype, options)
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(self, input: Tensor) -> Tensor:
-        [(rows, indices)] = self._pull(self._ids_by_table(input))
-        output = expand(rows, indices.view(input.shape)).to(self.anchor.dtype)
+        if torch.compiler.is_compiling():
+            output = traceable_lookup(self, input)[0].view(*input.shape, self.embedding_dim)
+        else:
+            output = self._eager_forward(input)
+        output = output.to(self.anchor.dtype)
         if self._pads_with_zeros or self.padding_idx is None:
             return output
         is_padding = to_device(input.eq(self.padding_idx), output.device).unsqueeze(-1)
         return torch.where(is_padding, output.detach(), output)
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _eager_forward(self, input: Tensor) -> Tensor:
+        [(rows, indices)] = self._pull(self._ids_by_table(input))
+        return expand(rows, indices.view(input.shape))
 
 
 class EmbeddingBag(_OneTable):
@@ -142,15 +151,12 @@ class EmbeddingBag(_OneTable):
         self.mode = mode
         self.include_last_offset = include_last_offset
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def forward(
         self,
         input: Tensor,
         offsets: Tensor | None = None,
         per_sample_weights: Tensor | None = None,
     ) -> Tensor:
-        ids = self._ids_by_table(input)
-        lengths = bag_lengths(input, offsets, self.include_last_offset)
         weights = per_sample_weights
         if weights is not None:
             if weights.shape != input.shape:
@@ -158,11 +164,28 @@ class EmbeddingBag(_OneTable):
             if weights.dtype != self.anchor.dtype and not torch.is_autocast_enabled(self.anchor.device.type):
                 raise RuntimeError(f"per_sample_weights must have the module's dtype, {self.anchor.dtype}")
             weights = to_device(weights, self.anchor.device).reshape(-1)
-        [(rows, indices)] = self._pull(ids)
-        padding = None if self.padding_idx is None else len(rows) - 1
-        return pool(rows, indices, lengths, mode=self.mode, weights=weights, padding=padding).to(
-            self.anchor.dtype
-        )
+        forward = self._traceable_forward if torch.compiler.is_compiling() else self._eager_forward
+        return forward(input, offsets, weights).to(self.anchor.dtype)
 
     def extra_repr(self) -> str:
         return f"{super().extra_repr()}, mode={self.mode!r}"
+
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def _eager_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
+        ids, lengths = self._ids_by_table(input), bag_lengths(input, offsets, self.include_last_offset)
+        [(rows, indices)] = self._pull(ids)
+        padding = None if self.padding_idx is None else len(rows) - 1
+        return pool(rows, indices, lengths, mode=self.mode, weights=weights, padding=padding)
+
+    def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
+        rows, is_padding = traceable_lookup(self, input, (offsets, self.include_last_offset))
+        positions = torch.arange(1, len(rows) + 1, device=rows.device)
+        return functional.embedding_bag(
+            positions.masked_fill(is_padding, 0).view(input.shape),
+            functional.pad(rows, (0, 0, 1, 0)),
+            None if offsets is None else offsets.to(rows.device, torch.int64),
+            mode=self.mode,
+            per_sample_weights=None if weights is None else weights.float().view(input.shape),
+            include_last_offset=self.include_last_offset,
+            padding_idx=None if self.padding_idx is None else 0,
+        )

@@ -22,7 +22,10 @@ MAX_PREFETCH_DEPTH = 8
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
-_CALL_NUMBERS = count()
+_CALL_NUMBERS, _KEYS = count(), count()
+
+MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
+"""Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
 
 
 class TableModule(nn.Module):
@@ -59,6 +62,7 @@ class TableModule(nn.Module):
         self._gradients = PendingGradients([table.name for table in tables])
         self._calls = _Calls(len(tables))
         self._pickled_with: list[_fingerprint.Fingerprint] = []
+        self._register()
 
     def prefetch(self, input: Any) -> None:
         """Starts to fetch the rows of a later ``forward(input)``, and returns at once.
@@ -107,6 +111,10 @@ class TableModule(nn.Module):
         state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
         return state | {"_pickled_with": self._pickled_with or self._fingerprints()}
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)  # type: ignore[no-untyped-call]
+        self._register()
+
     def __deepcopy__(self, memo: dict[int, Any]) -> TableModule:
         if _fingerprint.current_check():
             warnings.warn(
@@ -118,8 +126,12 @@ class TableModule(nn.Module):
             )
         twin = memo[id(self)] = type(self).__new__(type(self))
         state = super().__getstate__()  # type: ignore[no-untyped-call]
-        twin.__setstate__(copy.deepcopy(state, memo))  # type: ignore[no-untyped-call]
+        twin.__setstate__(copy.deepcopy(state, memo))
         return twin
+
+    def _register(self) -> None:
+        self._key = next(_KEYS)
+        MODULES[self._key] = self
 
     def _ids_by_table(self, input: Any) -> list[Ids]:
         """The flat ids that ``forward(input)`` looks up in each of ``self.tables``."""
@@ -130,6 +142,12 @@ class TableModule(nn.Module):
 
         With a ``padding_idx``, the last row is the padding's and is zero.
         """
+        has_graph = torch.is_grad_enabled() and self.anchor.requires_grad
+        call = self._call_for(ids, self._is_training_call(), has_graph)
+        return [self._on_device(call, index) for index in range(len(self.tables))]
+
+    def _call_for(self, ids: list[Ids], training: bool, has_graph: bool) -> Call:
+        """The call with its rows, which are fetched unless they are at hand."""
         if self._pickled_with:
             self._check_unpickled()
         self._gradients.before_forward()
@@ -137,15 +155,14 @@ class TableModule(nn.Module):
         # have changed the rows, and the gradient must belong to the values that gave the loss.
         call = self._calls.find_earlier(ids) if is_in_backward() else None
         if call is None:
-            training = self._is_training_call()
             call = self._calls.take_ready(ids, training)
             if call is None:
                 call = self._begin_call(ids)
                 fetch(self.tables[0].client, call.lookups, for_training=training, pinned=self.anchor.is_cuda)
-            self._calls.remember(call, self.training, torch.is_grad_enabled() and self.anchor.requires_grad)
+            self._calls.remember(call, self.training, has_graph)
             for seen in list(self._calls.watchers.values()):
                 seen.append((self, [it.ids for it in call.lookups]))
-        return [self._on_device(call, index) for index in range(len(self.tables))]
+        return call
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()

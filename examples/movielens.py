@@ -1,0 +1,83 @@
+"""Trains a plain PyTorch model on real data, before and after converting it, and compares the two.
+
+    python examples/movielens.py ml-1m
+
+The folder is MovieLens-1M, from https://grouplens.org/datasets/movielens/1m/. The model is a matrix
+factorisation that predicts whether a user gives a film four stars or more.
+"""
+
+import argparse
+import copy
+import sys
+from pathlib import Path
+
+import torch
+from torch import Tensor, nn
+
+import embank
+import embank.torch
+
+DIM, BATCH, LR = 16, 1024, 0.05
+
+
+class Factorisation(nn.Module):
+    def __init__(self, users: int, films: int) -> None:
+        super().__init__()
+        self.users, self.films = nn.Embedding(users, DIM), nn.Embedding(films, DIM)
+        self.user_bias, self.film_bias = nn.Embedding(users, 1), nn.Embedding(films, 1)
+        self.bias = nn.Parameter(torch.zeros(1))
+        for table in self.children():
+            nn.init.normal_(table.weight, std=0.05)
+
+    def forward(self, ids: Tensor) -> Tensor:
+        user, film = ids[:, 0], ids[:, 1]
+        biases = (self.user_bias(user) + self.film_bias(film)).squeeze(1)
+        return (self.users(user) * self.films(film)).sum(1) + biases + self.bias
+
+
+def read(file: Path) -> tuple[Tensor, Tensor]:
+    """Each rating's user and film, and its label, in a random order."""
+    ratings = torch.tensor([list(map(int, line.split("::"))) for line in file.read_text().splitlines()])
+    ratings = ratings[torch.randperm(len(ratings))]
+    return ratings[:, :2], (ratings[:, 2] >= 4).float()
+
+
+def train(model: nn.Module, optimizer: torch.optim.Optimizer, loader, epochs: int) -> None:
+    for _ in range(epochs):
+        for ids, labels in loader:
+            optimizer.zero_grad()
+            nn.functional.binary_cross_entropy_with_logits(model(ids), labels).backward()
+            optimizer.step()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("folder", type=Path, help="the folder that holds ratings.dat")
+    parser.add_argument("--epochs", type=int, default=2)
+    options = parser.parse_args()
+    if not (file := options.folder / "ratings.dat").exists():
+        sys.exit(f"error: {file} does not exist")
+    torch.manual_seed(0)
+    ids, labels = read(file)
+    split = len(ids) * 9 // 10
+    loader = list(zip(ids[:split].split(BATCH), labels[:split].split(BATCH), strict=True))
+
+    @torch.no_grad()
+    def report(name: str, model: nn.Module) -> None:
+        loss = nn.functional.binary_cross_entropy_with_logits(model(ids[split:]), labels[split:])
+        print(f"{name:10} held-out log loss {loss:.5f}")
+
+    plain = Factorisation(*(ids.max(0).values + 1).tolist())
+    model = copy.deepcopy(plain)
+    train(plain, torch.optim.Adagrad(plain.parameters(), LR), loader, options.epochs)
+    report("PyTorch", plain)
+
+    with embank.local() as client:
+        model = embank.torch.convert(model, client, optimizer=embank.Adagrad(LR))
+        optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adagrad(model.parameters(), LR))
+        train(model, optimizer, embank.torch.prefetch(loader, model), options.epochs)
+        report("embank", model)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,98 @@
+"""The lookup as a ``torch.library`` operator, so that ``torch.compile`` needs no graph break for it.
+
+The number of distinct rows depends on the ids, and a compiled graph wants shapes that follow from its
+inputs' shapes. So the operator returns a vector for every id, and the graph pools those.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from embank.torch._gradients import anchor_gradient, will_accumulate
+from embank.torch._lookup import host_ids, to_device
+from embank.torch._pooling import bag_lengths
+from embank.torch._table_module import MODULES, TableModule
+
+# A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.
+_OPTIONS: dict[str, Any] = (
+    {"tags": [torch.Tag.cudagraph_unsafe]} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
+)
+
+
+def traceable_lookup(
+    module: TableModule, ids: Tensor, bags: tuple[Tensor | None, bool] | None = None
+) -> tuple[Tensor, Tensor]:
+    """Returns float32 of shape ``(ids.numel(), dim)``, and which of those ids are padding.
+
+    ``bags`` are the offsets and ``include_last_offset``, if they are to be checked.
+    """
+    offsets, include_last_offset = bags or (None, None)
+    training, dim = module._is_training_call(), module.tables[0].dim
+    rows, is_padding, _ = _lookup(
+        module.anchor, ids, offsets, include_last_offset, module._key, dim, training
+    )
+    return rows, is_padding
+
+
+@torch.library.custom_op("embank::lookup", mutates_args=(), **_OPTIONS)
+def _lookup(
+    anchor: Tensor,
+    ids: Tensor,
+    offsets: Tensor | None,
+    include_last_offset: bool | None,
+    key: int,
+    dim: int,
+    training: bool,
+) -> tuple[Tensor, Tensor, Tensor]:
+    if include_last_offset is not None:
+        bag_lengths(ids, offsets, include_last_offset)
+    [lookup] = MODULES[key]._call_for([host_ids(ids)], training, has_graph=False).lookups
+    rows = torch.nn.functional.pad(lookup.rows.to(anchor.device, non_blocking=anchor.is_cuda), (0, 0, 0, 1))
+    indices = to_device(torch.from_numpy(lookup.indices), anchor.device)
+    # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
+    return rows.index_select(0, indices), indices == len(lookup.batch), torch.from_numpy(lookup.ids.copy())
+
+
+@_lookup.register_fake
+def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, _training: bool) -> Any:
+    count = ids.numel()
+    rows, is_padding = (
+        anchor.new_empty(count, dim, dtype=torch.float32),
+        anchor.new_empty(count, dtype=torch.bool),
+    )
+    return rows, is_padding, torch.empty(count, dtype=torch.int64, device="cpu")
+
+
+@torch.library.custom_op("embank::lookup_backward", mutates_args=(), **_OPTIONS)
+def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype) -> Tensor:
+    """Returns the anchor's gradient, which is also what keeps the compiler from dropping the call."""
+    module, flat = MODULES[key], [host_ids(ids)]
+    inputs = (node for node, _ in torch._C._current_autograd_node().next_functions)
+    if all(will_accumulate(node) for node in inputs if getattr(node, "variable", None) is module.anchor):
+        [lookup] = (module._calls.find_earlier(flat) or module._deduplicate(flat)).lookups
+        indices = to_device(torch.from_numpy(lookup.indices), gradient.device)
+        of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
+            0, indices, gradient
+        )
+        module._gradients.accumulate(module, 0, lookup.batch, of_rows[:-1])
+    return anchor_gradient(gradient, dtype).to(dtype)
+
+
+@_lookup_backward.register_fake
+def _(gradient: Tensor, _ids: Tensor, _key: int, dtype: torch.dtype) -> Tensor:
+    return gradient.new_empty(1, dtype=dtype)
+
+
+def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
+    ctx.key, ctx.dtype = inputs[4], inputs[0].dtype
+    ctx.save_for_backward(output[2])
+
+
+def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:
+    return _lookup_backward(gradient, ctx.saved_tensors[0], ctx.key, ctx.dtype), *[None] * 6
+
+
+_lookup.register_autograd(_backward, setup_context=_save_for_backward)
