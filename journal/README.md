@@ -30,12 +30,14 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 16. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
 17. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
 18. [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
-19. [security](security.md): TLS, tokens and strangers.
-20. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+19. [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
+20. [security](security.md): TLS, tokens and strangers.
+21. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**
 
-21. [benchmark](benchmark.md): how to count, and what fooled us.
-22. [baseline](baseline.md): the first whole run, which later speed is held against.
-23. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
-24. [audit](audit.md): refuting the promises from outside, and what that found.
+22. [benchmark](benchmark.md): how to count, and what fooled us.
+23. [baseline](baseline.md): the first whole run, which later speed is held against.
+24. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+25. [audit](audit.md): refuting the promises from outside, and what that found.
+26. [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.

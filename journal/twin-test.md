@@ -46,7 +46,8 @@ With local steps, and caching and prefetch on, 300 of 300 seeds pass. With both 
 
 ## What it catches
 
-Each bug was put in on purpose, and run against the 12 seeds of `make test`. The last three lines run in `make test` itself.
+Each bug was put in on purpose, and run against the 12 seeds of `make test`. Those after the third were tried before local
+steps, with caching off. The last three are planted, and `make test` checks that they are still caught.
 
 | Bug | Seeds that fail |
 |---|--:|
