@@ -6,38 +6,39 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 
 **The idea: a cache on every worker**
 
-1. [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
-2. [feed](feed.md): shards announce the rows that have moved, against asking at every use.
-3. [cache-policy](cache-policy.md): which rows the cache keeps.
-4. [max-age](max-age.md): how long a gradient may wait.
-5. [worker-speed](worker-speed.md): what a step costs the worker.
-6. [client](client.md): one lock, one thread, one frame a step.
+- [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
+- [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
+- [feed](feed.md): shards announce the rows that have moved, against asking at every use.
+- [cache-policy](cache-policy.md): which rows the cache keeps.
+- [max-age](max-age.md): how long a gradient may wait.
+- [worker-speed](worker-speed.md): what a step costs the worker.
+- [client](client.md): one lock, one thread, one frame a step.
 
 **Keeping the rows**
 
-7. [storage](storage.md): the index and rows in memory, the log and segments on disk.
-8. [replication](replication.md): why two copies and a coordinator, and what the simulator found.
-9. [control-plane](control-plane.md): where the map lives, and how long a failover takes.
-10. [server](server.md): the server's threads, and what a row and a frame cost it.
-11. [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
-12. [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
-13. [no-room](no-room.md): copies that fit on no server, how many shards to have, and forgetting a machine.
-14. [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
+- [storage](storage.md): the index and rows in memory, the log and segments on disk.
+- [replication](replication.md): why two copies and a coordinator, and what the simulator found.
+- [control-plane](control-plane.md): where the map lives, and how long a failover takes.
+- [server](server.md): the server's threads, and what a row and a frame cost it.
+- [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
+- [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
+- [no-room](no-room.md): copies that fit on no server, how many shards to have, and forgetting a machine.
+- [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 
 **Using it and running it**
 
-15. [pytorch](pytorch.md): making a remote table behave like a parameter.
-16. [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
-17. [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
-18. [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
-19. [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
-20. [security](security.md): TLS, tokens and strangers.
-21. [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+- [pytorch](pytorch.md): making a remote table behave like a parameter.
+- [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
+- [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
+- [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
+- [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
+- [security](security.md): TLS, tokens and strangers.
+- [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**
 
-22. [benchmark](benchmark.md): how to count, and what fooled us.
-23. [baseline](baseline.md): the first whole run, which later speed is held against.
-24. [scale](scale.md): a thousand processes, and why frames bind rather than rows.
-25. [audit](audit.md): refuting the promises from outside, and what that found.
-26. [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
+- [benchmark](benchmark.md): how to count, and what fooled us.
+- [baseline](baseline.md): the first whole run, which later speed is held against.
+- [scale](scale.md): a thousand processes, and why frames bind rather than rows.
+- [audit](audit.md): refuting the promises from outside, and what that found.
+- [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.

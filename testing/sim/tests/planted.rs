@@ -71,7 +71,7 @@ fn updates_in_flight_that_are_left_out_of_the_write_bound_are_caught() {
 }
 
 #[test]
-fn an_own_gradient_that_is_previewed_twice_is_caught() {
+fn an_own_gradient_that_is_applied_twice_is_caught() {
     assert_caught(Bug::OwnGradientTwice, &["own updates:"]);
 }
 

@@ -81,7 +81,10 @@ fn refresh_one(core: &mut Core, pushes: &PushStream, slot: Slot, found: Found, s
         Found::Unwritten => core.policy.unwritten_terms(),
         Found::StillGood { terms, .. } | Found::Row { terms, .. } => terms,
     });
-    let Some(is_exact) = decode_row(spec, core.config.wire, entry.id, found, copy) else {
+    // A row whose updates are all still in the cache is at version 0, and so is its copy.
+    let is_unchanged = found == Found::Unwritten && entry.is_cached() && entry.has_exact_state();
+    let decoded = if is_unchanged { None } else { decode_row(spec, core.config.wire, entry.id, found, copy) };
+    let Some(is_exact) = decoded else {
         stats.rows_checked += 1;
         if lag == 0 {
             entry.rebase(found.version());
