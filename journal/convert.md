@@ -27,6 +27,8 @@ classes, and we imitate nothing.
   module. embank's `Embedding` always gave zeros, so a converted one looks that row up and masks its gradient.
 - Subclasses, hooks, parametrisations and weights tied to a linear layer would be lost in silence, so they raise before any table is made.
 - A table that exists is kept, with a warning. Replacing it would wipe a job that restarts, and raising would stop it.
+- Our first try of Lightning on two ranks failed. It builds the module before it has a process group, so both ranks imported the same table, and each import ends
+  the one before it. A worker whose import was ended now waits for the other's. Every test had either one process or a process group.
 
 ## Figures
 
@@ -47,7 +49,10 @@ The first two lines are medians of seven alternating rounds, with ratios of 1.28
 training steps, and their times are rough: an earlier run of the third line gave 66 and 100 ms.
 
 The models needed no change, and their scripts three lines: a client, `convert`, and `Optimizer(dense=...)`. The four ranks are under DDP; we did not run
-DLRM's own model-parallel mode.
+DLRM's own model-parallel mode. `examples/movielens.py` on MovieLens-1M, under Adagrad with the default cache and prefetch, ends at a held-out log loss of
+0.52951 both before and after converting.
+
+No GPU could be had, so there are no figures for one. `make torch-convert ARGS="--dim 64 --batch 8192 --prefetch 1"` is the measurement to make.
 
 - **The aim, at most 1.5 times the original's step with 26 tables, holds at a batch of 2,048 and not at 128.** What remains is a fixed cost for each
   table, about half of it in Python and half in the exchange, which has a request for each table and shard.

@@ -22,8 +22,8 @@ Version 0.1 matched `nn.Embedding` to 1e-5 in every test, and still gave users w
   model had one table, opened once.
 - **They ran on a CPU,** where a copy is complete when its call returns, and the one check of offsets lay in the CPU's own branch.
 
-Of the 70 cases in `test_gradients.py`, `test_loading.py`, `test_sharded.py` and `test_devices.py` at the time, 59 fail on the old
-code on a CPU. The others guard against overcorrecting, or can only fail on a GPU.
+Of the 69 cases in `test_gradients.py`, `test_loading.py`, `test_sharded.py` and `test_devices.py` at the time, 58 fail on the old
+code on a CPU, though some of those only because its error was worded differently. The others guard against overcorrecting, or can only fail on a GPU.
 
 ## The gradient: follow the anchor
 
@@ -61,6 +61,15 @@ What remains: a worker's token cannot read the counts, so training that touches 
 
 We first let `resume("keep going")` refuse a table that had been rolled back and then trained on, guessing that nobody mixes the two.
 The twin test did so on two of its first seeds. Rolling back now notes the tables' new ids beside the save.
+
+## CUDA: by reading only
+
+Reading the code showed four faults. A caller's pinned offsets and weights were copied to the GPU later, when the buffer might hold the next batch. A prefetch
+uploaded indices on its own stream, which `forward` did not wait for. The last offset was checked only on the CPU. And the rows of eight past calls stayed on the device.
+
+One rule removes the second and the fourth: a lookup stays in host memory, and only `forward` uploads, on the stream that will use the result. The caller's tensors are
+staged in our own pinned memory, and offsets are checked on the host. **We asked twice for a GPU and got none,** so neither the races nor their fixes have been seen on one.
+`test_devices.py` holds a test for each, which `make test-cuda` runs. Those for offsets and for kept rows fail on the old code on a CPU too.
 
 ## Siblings that the search found
 

@@ -4,6 +4,7 @@ import copy
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -288,3 +289,16 @@ def test_the_movielens_example_learns_and_matches_pytorch(tmp_path):
     output = subprocess.check_output(command, text=True, env=os.environ | {"OMP_NUM_THREADS": "1"})
     theirs, ours = (float(line.split()[-1]) for line in output.splitlines())
     assert ours == pytest.approx(theirs, abs=1e-4) and ours < 0.5
+
+
+def test_workers_without_a_process_group_may_convert_at_once(client):
+    """Lightning's ranks do, if they convert in `__init__`."""
+    plain, ids = nn.Sequential(*(nn.Embedding(20_000, 16) for _ in range(4))), random_ids(5)
+
+    def work(_):
+        with embank.connect(client.address) as own:
+            return torch.cat([module(ids) for module in convert(copy.deepcopy(plain), own)])
+
+    with ThreadPoolExecutor(6) as pool:
+        for output in pool.map(work, range(6)):
+            assert_close(output, torch.cat([module(ids) for module in plain]))

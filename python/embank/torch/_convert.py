@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import time
 import warnings
 from collections import defaultdict
 from collections.abc import Callable
@@ -27,6 +28,7 @@ M = TypeVar("M", bound=nn.Module)
 Plain = nn.Embedding | nn.EmbeddingBag
 
 _ROWS_COMPARED = 256
+_FIRST_WAIT_S = 30.0
 
 
 def convert(
@@ -203,8 +205,7 @@ def _create(
     elif if_exists == "replace" or not exists:
         optimizer = optimizer or _native.default_table(name, dim).optimizer
         options: dict[str, Any] = {"optimizer": optimizer, "init": init, "overwrite": if_exists == "replace"}
-        with suppress(embank.TableExists):  # A worker that is not one of the ranks was quicker.
-            client.import_table(name, weight.parameter, progress=False, **options)
+        _import(client, weight, options)
     if exists and if_exists == "warn" and not _is_untouched(client.table(name, dim), weight.parameter):
         warnings.warn(
             f"the table {name!r} exists, so the model gets its rows and not the module's weights. Pass "
@@ -212,6 +213,22 @@ def _create(
             RuntimeWarning,
             stacklevel=5,
         )
+
+
+def _import(client: Client, weight: _Weight, options: dict[str, Any]) -> None:
+    """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
+    wait_s = _FIRST_WAIT_S
+    while True:
+        with suppress(embank.Conflict, embank.TableDropped):
+            with suppress(embank.TableExists):
+                client.import_table(weight.name, weight.parameter, progress=False, **options)
+            return
+        deadline = time.monotonic() + wait_s
+        while time.monotonic() < deadline:
+            if client._existing(weight.name):
+                return
+            time.sleep(0.05)
+        wait_s *= 2  # The other worker has died, or its import takes longer than that.
 
 
 def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
