@@ -54,8 +54,8 @@ DLRM's own model-parallel mode. `examples/movielens.py` on MovieLens-1M, under A
 
 No GPU could be had, so there are no figures for one. `make torch-convert ARGS="--dim 64 --batch 8192 --prefetch 1"` is the measurement to make.
 
-- **The aim, at most 1.5 times the original's step with 26 tables, holds at a batch of 2,048 and not at 128.** What remains is a fixed cost for each
-  table, about half of it in Python and half in the exchange, which has a request for each table and shard.
+- **The aim, at most 1.5 times the original's step with 26 tables, holds at a batch of 2,048, and not at 512 or 128.** At a load of about 20 the ratios were 1.27, 1.53
+  and 2.10. Timed by phase at batch 128, the one exchange takes 3.5 ms (6.6 ms at 512), the 26 calls of `forward` 2.8 ms and the push 1.1 ms.
 - The losses differ where the original is chaotic. Multiplying its first weights by 1 + 1e-7 x noise moved DLRM's at batch 128 to between 0.070 and 0.085 in five tries, with
   single steps 0.2 apart, and DeepFM's on four ranks from 0.6902 to 0.6892. The converted DLRM drifts from the original at the same pace.
 - DeepFM on four ranks first ended at 0.733, against 0.690 with caching off. That was the cache of version 0.1, and it went with the change to local steps.

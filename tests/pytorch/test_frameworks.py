@@ -18,7 +18,7 @@ from twins import ROWS, assert_close, assert_same_weights
 import embank
 import embank.torch
 
-pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:::lightning.*")
 
 SGD = embank.Sgd(0.5)
 
