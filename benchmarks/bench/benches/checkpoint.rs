@@ -160,7 +160,7 @@ impl Bench {
                 (all_during, all_around) = (all_during + during, all_around + (before + after) / 2.0);
                 before = after;
             }
-            // Single figures swing, as the servers' own segments come and go.
+            // Single figures swing, as the servers' own flushes come and go.
             println!("under load         {:.0}% kept over all", 100.0 * all_during / all_around);
             anyhow::Ok(())
         };
@@ -229,7 +229,7 @@ impl Bench {
         Ok(copy_with(&[])?.min(copy_with(&["iflag=direct", "oflag=direct"])?))
     }
 
-    /// Servers go on writing a segment for a while after a load, and that would slow whatever came next.
+    /// Servers go on saving rows for a while after a load, and that would slow whatever came next.
     fn wait_until_idle(&self) -> Result<()> {
         let mut written = f64::MIN;
         while self.servers_total("io", "wchar:")? - written > 4.0 * MIB {

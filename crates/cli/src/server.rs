@@ -25,7 +25,7 @@ Examples:
   embank server --data /var/lib/embank --coordinator a:7400,b:7400 --listen 0.0.0.0:7401 \\
       --token-file token --tls-ca ca.pem --tls-cert node.pem --tls-key node.key")]
 pub(crate) struct Args {
-    /// The folder for its identity, logs and segments
+    /// The folder for its identity, logs and extents
     #[arg(long, env = "EMBANK_DATA", value_name = "DIR")]
     data: PathBuf,
     /// Every coordinator's HOST:PORT, with commas

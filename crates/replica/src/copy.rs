@@ -12,7 +12,7 @@ use embank_wire::{LogIndex, Time};
 use crate::Core;
 use crate::interface::time_for;
 use crate::message::{Ack, Chunk, Content};
-use crate::state::BLOCKS_AT_ONCE;
+use crate::saving::BLOCKS_AT_ONCE;
 
 #[derive(Default)]
 pub(crate) struct Copier {

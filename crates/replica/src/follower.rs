@@ -64,7 +64,7 @@ impl Follower {
 
     pub fn advance(&mut self, core: &mut Core) {
         if let Some(end) = self.copy_end.take_if(|end| *end <= core.log.tip()) {
-            core.state.finish_copy(end, &mut core.log, &mut core.out);
+            core.state.finish_copy(end, &mut core.log);
         }
         let ack = Ack {
             session: self.session,
@@ -161,7 +161,7 @@ impl Follower {
         let is_wanted = core.state.held() == RowsHeld::Missing && chunk.position >= core.log.base();
         if chunk.copy > self.copy && chunk.number == 0 && is_wanted {
             (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
-            core.state.begin_copy(chunk.position, &mut core.out);
+            core.state.begin_copy(chunk.position, &core.log, &mut core.out);
         }
         if !core.headroom.memory {
             core.state.abandon_copy(&mut core.out);

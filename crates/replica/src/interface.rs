@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embank_rows::ShardId;
+use embank_shard::SaveConfig;
 use embank_store::Command;
 use embank_wire::{Refusal, Reply, ServerId};
 
@@ -24,10 +25,12 @@ pub struct ReplicaConfig {
     pub recent_bytes: usize,
     /// The size of a message of log entries, and of a block of rows.
     pub batch_bytes: usize,
-    /// No segment is written until the log has grown by this much, and by as much as the rows take.
+    /// The changed rows are saved each time that the log has grown by this share of the rows' size.
+    pub log_share: f64,
+    /// They are saved no more often than each time that it has grown by about this much.
     pub min_log_bytes: u64,
-    /// The least pace of a segment. It goes faster if it must, to stay ahead of the log.
-    pub segment_bytes_per_s: u64,
+    /// The least pace at which rows are saved. It is higher if it must be, to keep the log short.
+    pub save_bytes_per_s: u64,
     /// The pace of a copy to another server.
     pub copy_bytes_per_s: u64,
     /// A writer that is silent for this long is closed. Its worker loses nothing by that.
@@ -43,10 +46,21 @@ impl Default for ReplicaConfig {
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
             batch_bytes: 1 << 20,
+            log_share: 0.2,
             min_log_bytes: 128 << 20,
-            segment_bytes_per_s: 16 << 20,
+            save_bytes_per_s: 16 << 20,
             copy_bytes_per_s: 200 << 20,
             writer_expiry: Duration::from_secs(120),
+        }
+    }
+}
+
+impl ReplicaConfig {
+    pub(crate) fn save_config(&self) -> SaveConfig {
+        SaveConfig {
+            block_bytes: self.batch_bytes,
+            min_extent_bytes: self.min_log_bytes / 8,
+            ..SaveConfig::default()
         }
     }
 }
@@ -107,8 +121,8 @@ pub struct ReplicaStats {
     pub digests_compared: u64,
     /// Those that differed. Each made this replica discard its rows and take a new copy.
     pub digests_mismatched: u64,
-    /// Segments finished, copies from the primary included.
-    pub segments_written: u64,
+    /// Bytes written to extents, copies from the primary included.
+    pub bytes_saved: u64,
     /// Bytes of rows sent to other servers.
     pub bytes_copied: u64,
     /// Bytes added to the log.

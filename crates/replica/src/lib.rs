@@ -24,6 +24,7 @@ mod primary;
 mod progress;
 mod queue;
 mod reads;
+mod saving;
 mod service;
 mod state;
 mod writes;
@@ -102,7 +103,7 @@ impl Replica {
     ) -> Self {
         let mut out =
             Outbox { shard: shard.shard, outputs: Default::default(), stats: ReplicaStats::default() };
-        let (log, state) = (Log::new(&found), AppliedState::new(shard, &found, &mut out));
+        let (log, state) = (Log::new(&found), AppliedState::new(shard, &config, &found, &mut out));
         let (settings, headroom) = (ClusterSettings::new(0, 0), Headroom::AMPLE);
         let core = Core {
             me,
@@ -236,7 +237,7 @@ impl Replica {
                     primary.followers().for_each(|progress| progress.cursor.handle_records(from, &records));
                 }
             }
-            segment => core.state.handle_segment(now, segment, &core.log, &mut core.out),
+            other => core.state.handle_extents(now, other, &mut core.out),
         }
     }
 
@@ -283,7 +284,7 @@ impl Replica {
         if let Some(at) = core.state.save(now, &mut core.log, &core.config, core.headroom, &mut core.out) {
             core.wake_by(at);
         }
-        core.log.trim(unneeded.min(core.state.segment()), &mut core.out);
+        core.log.trim(unneeded.min(core.state.saved()), &mut core.out);
         let applied = core.state.shard().map_or(unneeded, Shard::applied);
         core.log.evict(unneeded.min(applied), core.queue_limit(core.config.recent_bytes));
     }

@@ -151,7 +151,7 @@ impl Log {
         self.forget_after(tip.index);
     }
 
-    /// Discards the log and the segment, and starts again after `base`, which is committed.
+    /// Discards the log and the extents, and starts again after `base`, which is committed.
     pub fn reset(&mut self, base: Position, out: &mut Outbox) {
         self.write(out);
         out.disk(Command::Reset { after: (base.epoch, base.index) });

@@ -232,7 +232,7 @@ fn lease_end(backup: &Progress) -> Option<Time> {
 /// How long to wait for a holder that was replaced before copying the rows. If it was only paused, restarted or
 /// cut off, it needs just the log. Waiting for half the time of the copy makes either guess cost little.
 fn copy_delay(core: &Core) -> Duration {
-    let bytes = core.state.shard().map_or(0, |shard| shard.segment_bytes());
+    let bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
     (time_for(bytes as usize, core.config.copy_bytes_per_s) / 2)
         .min(core.settings.failure_timeout * COPY_DELAY_TIMEOUTS)
 }

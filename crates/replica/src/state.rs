@@ -1,43 +1,36 @@
-//! A replica's rows: loading them, applying the log to them, and saving them as segments.
+//! A replica's rows: loading them, applying the log to them, and saving them in extents.
 //!
-//! The rows come from a segment and the log since. Starting up and taking a copy from the primary
+//! The rows come from the extents and the log since. Starting up and taking a copy from the primary
 //! therefore end in the same way, with a replay.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use embank_placement::RowsHeld;
-use embank_rows::mix;
-use embank_shard::{Loader, LogEntry, Scan, Shard, ShardConfig};
-use embank_store::{Command, Completion, Recovered, SegmentSpan};
+use embank_shard::{Loader, LogEntry, SaveConfig, Saver, Shard, ShardConfig};
+use embank_store::{Command, Completion, Manifest, Recovered};
 use embank_wire::{LogIndex, Time};
 
-use crate::interface::{Outbox, ReplicaConfig, time_for};
+use crate::interface::{Outbox, ReplicaConfig};
 use crate::log::{Log, LogCursor, record_bytes};
 use crate::message::Headroom;
+use crate::saving::{BLOCKS_AT_ONCE, Pacer, SaveQueue};
 
-/// How long to wait after the disk had no room for a segment.
-const RETRY_SEGMENT: Duration = Duration::from_secs(5);
-/// How many blocks of rows may be on their way to or from a disk. A busy one takes them a sync at a time.
-pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
 const SHORT_TURN_BYTES: usize = 256 << 10;
 const MAX_EXPECTED_DIGESTS: usize = 64;
 
 pub(crate) struct AppliedState {
     settings: ShardConfig,
+    save_config: SaveConfig,
     rows: Rows,
-    /// The position of the segment on disk. The log after it is needed for a restart.
-    segment: LogIndex,
-    /// How many bytes had been logged, `inherited_bytes` included, when that segment was finished.
-    logged_at_segment: u64,
+    /// The position of the manifest on disk. The log after it is needed for a restart.
+    saved: LogIndex,
     /// The size of the log that was found at the start.
     inherited_bytes: u64,
-    /// When the next block of a local segment may be written.
-    next_block: Time,
-    /// No segment starts before this, because the last one found the disk full.
-    retry_at: Time,
-    /// Segment commands that the disk has not answered, and how many of those we have given up on.
+    /// How many bytes had been logged, `inherited_bytes` included, when the rows last began anew.
+    logged_at_start: u64,
+    queue: SaveQueue,
+    /// Commands on extents that the disk has not answered, and how many of those we have given up on.
     outstanding: u64,
     stale: u64,
     pub cursor: LogCursor,
@@ -50,7 +43,8 @@ enum Rows {
     Missing,
     /// A copy is arriving. It goes to the disk and into memory at once.
     Arriving {
-        loader: Loader,
+        /// `None` until the first block has come.
+        loader: Option<Loader>,
         position: LogIndex,
         consistent_at: Option<LogIndex>,
     },
@@ -61,41 +55,33 @@ enum Rows {
     Present {
         shard: Shard,
         caught_up: bool,
-        saving: Option<Saving>,
+        pacer: Box<Pacer>,
     },
 }
 
-/// A local segment under way.
-struct Saving {
-    /// `None` once the last block is written.
-    scan: Option<Scan>,
-    position: LogIndex,
-    /// [`Log::appended_bytes`] at the last block.
-    log_bytes: u64,
-}
-
 impl AppliedState {
-    pub fn new(settings: ShardConfig, found: &Recovered, out: &mut Outbox) -> Self {
+    pub fn new(settings: ShardConfig, config: &ReplicaConfig, found: &Recovered, out: &mut Outbox) -> Self {
         let mut state = Self {
             settings,
+            save_config: config.save_config(),
             rows: Rows::Missing,
-            segment: LogIndex(0),
-            logged_at_segment: 0,
+            saved: LogIndex(0),
             inherited_bytes: found.log_bytes,
-            next_block: Time::default(),
-            retry_at: Time::default(),
+            logged_at_start: 0,
+            queue: SaveQueue::default(),
             outstanding: 0,
             stale: 0,
             cursor: LogCursor::default(),
             digest: None,
             expected: VecDeque::new(),
         };
-        if let Some(SegmentSpan { position, consistent_at }) = found.segment {
-            state.segment = position;
-            state.rows = Rows::Loading { loader: Loader::new(settings), consistent_at };
-            (0..BLOCKS_AT_ONCE).for_each(|_| state.command(Command::LoadSegment, out));
+        if let Some(Manifest { position, consistent_at, header, .. }) = found.manifest.clone()
+            && let Ok(loader) = Loader::new(settings, state.save_config, header)
+        {
+            (state.saved, state.rows) = (position, Rows::Loading { loader, consistent_at });
+            (0..BLOCKS_AT_ONCE).for_each(|_| state.command(Command::LoadBlock, out));
         } else if found.base.1 == LogIndex(0) {
-            state.rows = Rows::present(Shard::new(settings));
+            state.begin_empty();
         }
         state
     }
@@ -118,31 +104,33 @@ impl AppliedState {
 
     pub fn memory_bytes(&self) -> u64 {
         match &self.rows {
-            Rows::Missing => 0,
-            Rows::Arriving { loader, .. } | Rows::Loading { loader, .. } => loader.memory_bytes(),
+            Rows::Missing | Rows::Arriving { loader: None, .. } => 0,
+            Rows::Arriving { loader: Some(loader), .. } | Rows::Loading { loader, .. } => {
+                loader.memory_bytes()
+            }
             Rows::Present { shard, .. } => shard.memory_bytes(),
         }
     }
 
     /// The log up to here is not needed for a restart.
-    pub fn segment(&self) -> LogIndex {
-        self.segment
+    pub fn saved(&self) -> LogIndex {
+        self.saved
     }
 
     /// Forgets the rows and whatever was being done with them.
     pub fn discard(&mut self, out: &mut Outbox) {
-        out.disk(Command::AbandonSegment);
-        (self.rows, self.segment, self.stale) = (Rows::Missing, LogIndex(0), self.outstanding);
-        self.digest = None;
+        out.disk(Command::AbandonExtents);
+        (self.rows, self.saved, self.stale) = (Rows::Missing, LogIndex(0), self.outstanding);
+        (self.queue, self.digest) = Default::default();
         self.expected.clear();
     }
 
     /// Forgets the rows after the log was reset. A log that starts at the beginning needs none.
     pub fn restart(&mut self, log: &Log, out: &mut Outbox) {
         self.discard(out);
-        self.logged_at_segment = self.inherited_bytes + log.appended_bytes;
+        self.logged_at_start = self.logged(log);
         if log.base() == LogIndex(0) {
-            self.rows = Rows::present(Shard::new(self.settings));
+            self.begin_empty();
         }
     }
 
@@ -188,7 +176,7 @@ impl AppliedState {
         shard.applied() < log.committed
     }
 
-    /// Starts or continues a local segment. Returns when it next wants to, if that depends on time.
+    /// Saves some rows, if it is time. Returns when it next wants to, if that depends on time.
     pub fn save(
         &mut self,
         now: Time,
@@ -197,69 +185,52 @@ impl AppliedState {
         headroom: Headroom,
         out: &mut Outbox,
     ) -> Option<Time> {
-        let Rows::Present { shard, caught_up: true, saving } = &mut self.rows else { return None };
-        let log_bytes = self.inherited_bytes + log.appended_bytes;
-        if saving.is_none() {
-            // On a full disk a segment is the only way to make room, so it is worth trying early.
-            let worth = if headroom.disk { shard.segment_bytes() } else { 0 }.max(config.min_log_bytes);
-            let grown = log_bytes - self.logged_at_segment;
-            // So that a server's shards, and a shard's two copies, do not all write at once.
-            let jitter = mix(self.settings.hash_seed ^ u64::from(self.settings.shard.0)) % (worth / 2 + 1);
-            if grown < worth + jitter || now < self.retry_at {
-                return None;
-            }
-            let position = shard.applied();
-            *saving = Some(Saving { scan: Some(shard.scan()), position, log_bytes });
-            out.disk(Command::BeginSegment { position });
+        let (logged, mut wake) = (self.logged(log), None);
+        // The queue may have been full, so it is emptied first.
+        self.send_saves(now, log, out);
+        if let Rows::Present { shard, caught_up: true, pacer } = &mut self.rows {
+            wake = pacer.advance(now, shard, logged, !headroom.disk, config, &mut self.queue);
         }
-        let saving = saving.as_mut()?;
-        let scan = saving.scan.as_mut().filter(|_| self.outstanding < BLOCKS_AT_ONCE)?;
-        // Two bytes of segment for each byte of log bound the log, whatever the load.
-        if now < self.next_block && 2 * (log_bytes - saving.log_bytes) < config.batch_bytes as u64 {
-            return Some(self.next_block);
-        }
-        saving.log_bytes = log_bytes.min(saving.log_bytes + config.batch_bytes as u64 / 2);
-        let command = if let Some(block) = shard.next_block(scan, config.batch_bytes) {
-            self.next_block = now + time_for(block.len(), config.segment_bytes_per_s);
-            Command::WriteBlock(block)
-        } else {
-            saving.scan = None;
-            log.write(out);
-            Command::FinishSegment { consistent_at: shard.applied() }
-        };
-        self.command(command, out);
-        Some(now)
+        self.send_saves(now, log, out);
+        wake
     }
 
     /// Starts on a copy whose scan began at `position`.
-    pub fn begin_copy(&mut self, position: LogIndex, out: &mut Outbox) {
+    pub fn begin_copy(&mut self, position: LogIndex, log: &Log, out: &mut Outbox) {
         self.discard(out);
-        self.rows = Rows::Arriving { loader: Loader::new(self.settings), position, consistent_at: None };
-        out.disk(Command::BeginSegment { position });
+        self.rows = Rows::Arriving { loader: None, position, consistent_at: None };
+        self.logged_at_start = self.logged(log);
     }
 
     /// Adds a block to the copy, or gives the copy up if the block makes no sense.
     pub fn add_block(&mut self, block: Bytes, out: &mut Outbox) {
-        let Rows::Arriving { loader, consistent_at: None, .. } = &mut self.rows else { return };
-        match loader.add(&block) {
-            Ok(()) => self.command(Command::WriteBlock(block), out),
-            Err(_) => self.discard(out),
+        let Rows::Arriving { loader, position, consistent_at: None } = &mut self.rows else { return };
+        let is_sound = match loader {
+            Some(loader) => loader.add_copied(&block).map(|it| self.queue.add_block(it, block)).is_ok(),
+            None => {
+                *loader = Loader::new(self.settings, self.save_config, block).ok();
+                loader.as_ref().is_some_and(|loader| loader.position() == *position)
+            }
+        };
+        if !is_sound {
+            self.discard(out);
         }
     }
 
     /// Ends the copy. The log must reach `end`, where the scan ended.
-    pub fn finish_copy(&mut self, end: LogIndex, log: &mut Log, out: &mut Outbox) {
-        if let Rows::Arriving { consistent_at: consistent_at @ None, .. } = &mut self.rows {
+    pub fn finish_copy(&mut self, end: LogIndex, log: &mut Log) {
+        if let Rows::Arriving { loader: Some(loader), consistent_at: consistent_at @ None, .. } =
+            &mut self.rows
+        {
             *consistent_at = Some(end);
             log.commit(end);
-            log.write(out);
-            self.command(Command::FinishSegment { consistent_at: end }, out);
+            self.queue.add_manifest(loader.manifest(end));
         }
     }
 
     /// How many blocks of the arriving copy the disk has yet to take, or `None` if none is arriving.
     pub fn copy_backlog(&self) -> Option<u64> {
-        matches!(self.rows, Rows::Arriving { .. }).then_some(self.outstanding - self.stale)
+        matches!(self.rows, Rows::Arriving { .. }).then_some(self.queue.backlog())
     }
 
     /// Forgets what a former primary was sending: digests, and a copy unless all of it is here.
@@ -275,46 +246,29 @@ impl AppliedState {
         }
     }
 
-    /// Takes the answer to a segment command.
-    pub fn handle_segment(&mut self, now: Time, completion: Completion, log: &Log, out: &mut Outbox) {
+    /// Takes the answer to a command on extents.
+    pub fn handle_extents(&mut self, now: Time, completion: Completion, out: &mut Outbox) {
         self.outstanding -= 1;
         if self.stale > 0 {
             self.stale -= 1;
             return;
         }
-        let log_bytes = self.inherited_bytes + log.appended_bytes;
-        match (completion, std::mem::replace(&mut self.rows, Rows::Missing)) {
-            (Completion::BlockWritten, rows) => self.rows = rows,
-            (Completion::Block(block), Rows::Loading { mut loader, consistent_at }) => {
-                match loader.add(&block) {
-                    Ok(()) => {
-                        self.rows = Rows::Loading { loader, consistent_at };
-                        self.command(Command::LoadSegment, out);
-                    }
+        match (completion, &mut self.rows) {
+            (Completion::Block(extent, block), Rows::Loading { loader, .. }) => {
+                match loader.add_saved(extent, &block) {
+                    Ok(()) => self.command(Command::LoadBlock, out),
                     Err(_) => self.discard(out),
                 }
             }
-            (Completion::SegmentEnd, Rows::Loading { loader, consistent_at }) => {
-                self.finish_loading(loader, consistent_at, out)
+            (Completion::AllLoaded, _) => self.finish_loading(out),
+            (Completion::Saved, _) => {
+                if let Some(position) = self.queue.handle_saved(out) {
+                    self.saved = position;
+                    self.finish_loading(out);
+                }
             }
-            (
-                Completion::SegmentFinished,
-                Rows::Arriving { loader, position, consistent_at: Some(consistent_at) },
-            ) => {
-                (self.segment, self.logged_at_segment) = (position, log_bytes);
-                out.stats.segments_written += 1;
-                self.finish_loading(loader, consistent_at, out);
-            }
-            (Completion::SegmentFinished, Rows::Present { shard, caught_up, saving: Some(saving) }) => {
-                (self.segment, self.logged_at_segment) = (saving.position, log_bytes);
-                out.stats.segments_written += 1;
-                self.rows = Rows::Present { shard, caught_up, saving: None };
-            }
-            (Completion::SegmentAbandoned, Rows::Present { shard, caught_up, .. }) => {
-                (self.retry_at, self.stale) = (now + RETRY_SEGMENT, self.outstanding);
-                self.rows = Rows::Present { shard, caught_up, saving: None };
-            }
-            // A damaged segment, or no room for a copy. The log is still good, and must be kept.
+            (Completion::NoRoom, Rows::Present { .. }) => self.queue.handle_no_room(now),
+            // A damaged extent, or no room for a copy. The log is still good, and must be kept.
             _ => self.discard(out),
         }
     }
@@ -323,28 +277,50 @@ impl AppliedState {
         assert!(self.stale <= self.outstanding, "only unanswered commands are given up on");
         if let Some(shard) = self.shard() {
             assert!(shard.applied() <= log.committed, "only committed entries are applied");
-            assert!(log.base() <= self.segment, "the log reaches back to the segment, for a restart");
-            assert!(self.segment <= shard.applied(), "a segment holds only what was applied");
+            assert!(log.base() <= self.saved, "the log reaches back to the manifest, for a restart");
+            assert!(self.saved <= shard.applied(), "extents hold only what was applied");
             shard.check_invariants();
         }
     }
 
-    fn finish_loading(&mut self, loader: Loader, consistent_at: LogIndex, out: &mut Outbox) {
-        self.stale = self.outstanding;
-        match loader.finish(consistent_at) {
-            Ok(shard) => self.rows = Rows::present(shard),
-            Err(_) => self.discard(out),
+    fn begin_empty(&mut self) {
+        let shard = Shard::new(self.settings);
+        self.present(Saver::new(self.save_config, &shard), shard);
+    }
+
+    /// Starts the replay, if the rows were loading or all of a copy is here.
+    fn finish_loading(&mut self, out: &mut Outbox) {
+        match std::mem::replace(&mut self.rows, Rows::Missing) {
+            Rows::Loading { loader, consistent_at }
+            | Rows::Arriving { loader: Some(loader), consistent_at: Some(consistent_at), .. } => {
+                self.stale = self.outstanding;
+                match loader.finish(consistent_at) {
+                    Ok((shard, saver)) => self.present(saver, shard),
+                    Err(_) => self.discard(out),
+                }
+            }
+            other => self.rows = other,
+        }
+    }
+
+    fn present(&mut self, saver: Saver, shard: Shard) {
+        let seed = self.settings.hash_seed ^ u64::from(self.settings.shard.0);
+        let pacer = Box::new(Pacer::new(saver, seed, self.logged_at_start));
+        self.rows = Rows::Present { shard, caught_up: false, pacer };
+    }
+
+    fn logged(&self, log: &Log) -> u64 {
+        self.inherited_bytes + log.appended_bytes
+    }
+
+    fn send_saves(&mut self, now: Time, log: &mut Log, out: &mut Outbox) {
+        if let Some(command) = self.queue.poll(now, log, out) {
+            self.command(command, out);
         }
     }
 
     fn command(&mut self, command: Command, out: &mut Outbox) {
         self.outstanding += 1;
         out.disk(command);
-    }
-}
-
-impl Rows {
-    fn present(shard: Shard) -> Self {
-        Self::Present { shard, caught_up: false, saving: None }
     }
 }

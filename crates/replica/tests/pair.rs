@@ -256,7 +256,7 @@ fn the_disk_does_not_grow_with_the_length_of_training() {
     let mut pair = Pair::new();
     let writer = pair.open();
     let mut most = [0; 2];
-    // No time passes, so only the growth of the log can drive the segments.
+    // No time passes, so only the growth of the log can drive the flushes.
     for sequence in 1..=40_000 {
         pair.push(writer, sequence, 1.0);
         let used = pair.replicas.iter_mut().map(|(_, disk)| disk.fs_mut().used_bytes()).max().unwrap();

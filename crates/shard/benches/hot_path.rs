@@ -56,9 +56,11 @@ fn main() {
     reads("read, still good", &shard, Format::F32, Some(Version(1)), |n| mix(n) % rows);
     reads("read, never written", &shard, Format::F32, None, |n| rows + n);
 
-    let (mut scan, mut loader, mut spent) = (shard.scan(), Loader::new(config), [0.0; 2]);
+    let (mut scan, mut spent) = (shard.scan(), [0.0; 2]);
+    let header = shard.next_block(&mut scan, 0).expect("a scan starts with its header");
+    let mut loader = Loader::new(config, Default::default(), header).expect("the header is sound");
     while let Some(block) = timed(&mut spent[0], || shard.next_block(&mut scan, 1 << 20)) {
-        timed(&mut spent[1], || loader.add(&block)).expect("the block is sound");
+        timed(&mut spent[1], || loader.add_copied(&block)).expect("the block is sound");
     }
     println!("{:36} {:6.1}\n{:36} {:6.1}", "scan", spent[0] / rows as f64, "load", spent[1] / rows as f64);
     println!("{bytes_a_row:.1} bytes a row at {rows} rows");

@@ -1,4 +1,4 @@
-//! A block of whole rows: the one format of segments, copies to a new replica, checkpoints and restores.
+//! A block of whole rows: the one format of extents, copies to a new replica, checkpoints and restores.
 //!
 //! Rows lie in a block as they do in memory, so making one is little more than a copy. Whatever carries a
 //! block checksums it.
@@ -16,6 +16,7 @@ pub struct RowBlock {
     #[serde(with = "embank_wire::zero_copy")]
     rows: Bytes,
     /// For each row that is marked as having a window, that window's header and floats.
+    #[serde(with = "embank_wire::zero_copy")]
     windows: Bytes,
 }
 
@@ -62,6 +63,10 @@ impl RowBlock {
             let (header, floats) = RowHeader::ref_from_prefix(row).expect("a row is longer than its header");
             BlockRow { header, floats }
         }))
+    }
+
+    pub(crate) fn bytes_without_windows(&self) -> usize {
+        self.rows.len()
     }
 
     /// Its windows, of so many `floats`, in the order of the rows that are marked as having one.

@@ -25,3 +25,26 @@ impl ShardConfig {
         Self { shard, shards, hash_seed, feed_ids: 1 << 18, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
     }
 }
+
+/// How a shard's rows are laid out on its disk. It changes no result, so replicas may differ in it.
+#[derive(Clone, Copy, Debug)]
+pub struct SaveConfig {
+    /// About the size of a block of rows.
+    pub block_bytes: usize,
+    /// A full extent holds a 64th of the rows, or this much if that is more.
+    pub min_extent_bytes: u64,
+    /// Extents are compacted while their outdated copies of rows take more than this share of the rows' size.
+    pub garbage_share: f64,
+}
+
+impl Default for SaveConfig {
+    fn default() -> Self {
+        Self { block_bytes: 1 << 20, min_extent_bytes: 16 << 20, garbage_share: 0.4 }
+    }
+}
+
+impl SaveConfig {
+    pub(crate) fn extent_bytes(&self, rows_bytes: u64) -> u64 {
+        (rows_bytes / 64).max(self.min_extent_bytes)
+    }
+}

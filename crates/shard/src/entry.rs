@@ -1,7 +1,7 @@
 //! The entries that a shard's log holds.
 
 use bytes::Bytes;
-use embank_rows::TableId;
+use embank_rows::{RowId, TableId};
 use embank_wire::{Catalog, Malformed, Push, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ pub enum LogEntry {
     /// Whole rows for a table that is being restored or imported. Of two copies of a row the higher version
     /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
+    /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, at version 0.
+    Remove { table: TableId, ids: Vec<RowId> },
 }
 
 impl LogEntry {

@@ -5,14 +5,18 @@
 //!
 //! Two ways lead out of it while pushes go on, and neither copies the table:
 //! a [`Scan`] is fuzzy and needs the log to make it exact; a [`Snapshot`] is exact by itself.
+//! A [`Saver`] scans just the rows that its disk lacks.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod block;
 mod config;
 mod copy_on_write;
 mod entry;
+mod extents;
 mod feed;
+mod loader;
 mod planted_bugs;
+mod saver;
 mod scan;
 mod shard;
 mod sizes;
@@ -21,10 +25,12 @@ mod table;
 mod writers;
 
 pub use block::{BlockRow, RowBlock, RowBlockBuilder};
-pub use config::ShardConfig;
+pub use config::{SaveConfig, ShardConfig};
 pub use embank_store::RowHeader;
 pub use entry::LogEntry;
-pub use scan::{Loader, Scan};
+pub use loader::Loader;
+pub use saver::{SaveStep, Saver};
+pub use scan::Scan;
 pub use shard::{Shard, TableStats};
 pub use snapshot::{Snapshot, SnapshotError};
 pub use writers::{WriterState, is_repeated_push};

@@ -9,144 +9,126 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embank_rows::TableId;
-use embank_store::RowCursor;
-use embank_wire::{Catalog, LogIndex, Malformed, frame};
+use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
+use embank_wire::{Catalog, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
-use crate::config::ShardConfig;
 use crate::shard::Shard;
-use crate::table::PushStats;
+use crate::table::{PushStats, Tombstone};
 use crate::writers::Writers;
 
-/// Segments hold these, so new variants go at the end.
+/// Extents hold these, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
-enum Block {
+pub(crate) enum Block {
     Header(ScanHeader),
     Rows(TableId, RowBlock),
+    Tombstones(TableId, Vec<Tombstone>),
 }
 
 /// All replicated state but the rows.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ScanHeader {
-    position: LogIndex,
-    catalog: Catalog,
-    writers: Writers,
-    push_stats: Vec<(TableId, PushStats)>,
+    pub position: LogIndex,
+    pub catalog: Catalog,
+    pub writers: Writers,
+    pub push_stats: Vec<(TableId, PushStats)>,
 }
 
 /// How far a fuzzy scan has come.
 pub struct Scan {
-    head: Option<ScanHeader>,
-    /// Rows made after the start are left to the replay.
-    cursors: VecDeque<(TableId, RowCursor)>,
+    header: Option<Bytes>,
+    walk: Walk,
 }
 
 impl Scan {
-    /// How many rows are still to come.
+    /// At most how many rows are still to come.
     pub fn rows_left(&self) -> u64 {
-        self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()
+        self.walk.rows_left()
     }
 }
 
 impl Shard {
     /// Starts a fuzzy scan at [`Self::applied`].
     pub fn scan(&self) -> Scan {
-        assert!(self.is_consistent(), "only an exact state is scanned");
-        let cursors = self.tables.iter().map(|(&id, table)| (id, table.rows.scan())).collect();
-        Scan { head: Some(self.head()), cursors }
+        Scan { header: Some(self.header()), walk: Walk::new(self, Selection::ALL, |_| true) }
     }
 
     /// The next block of this shard's `scan`, of about `max_bytes`. When there is none, the scan has ended
     /// at [`Self::applied`].
     pub fn next_block(&self, scan: &mut Scan, max_bytes: usize) -> Option<Bytes> {
-        if let Some(head) = scan.head.take() {
-            return Some(Block::Header(head).encode(0));
-        }
-        loop {
-            let (id, cursor) = scan.cursors.front_mut()?;
-            // The replay drops a table that has gone, so its rows will not be missed.
-            if let Some(table) = self.tables.get(id).filter(|_| !cursor.is_done()) {
-                let rows = table.copy(cursor, max_bytes);
-                let bytes = rows.bytes();
-                return Some(Block::Rows(*id, rows).encode(bytes));
-            }
-            scan.cursors.pop_front();
-        }
+        scan.header.take().or_else(|| {
+            let (table, rows) = scan.walk.next_rows(self, max_bytes, |_| {})?;
+            Some(Block::Rows(table, rows).encode())
+        })
     }
 
-    pub(crate) fn head(&self) -> ScanHeader {
-        ScanHeader {
+    /// The block with all replicated state but the rows.
+    pub(crate) fn header(&self) -> Bytes {
+        let header = ScanHeader {
             position: self.applied,
             catalog: self.catalog.clone(),
             writers: self.writers.clone(),
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats)).collect(),
+        };
+        Block::Header(header).encode()
+    }
+}
+
+/// A walk over some of a shard's rows. Those that are made after its start are left to the replay.
+pub(crate) struct Walk {
+    selection: Selection,
+    cursors: VecDeque<(TableId, RowCursor)>,
+}
+
+impl Walk {
+    /// A walk over the `selection` of rows in each table that `is_wanted`.
+    pub fn new(shard: &Shard, selection: Selection, is_wanted: impl Fn(&RowStore) -> bool) -> Self {
+        assert!(shard.is_consistent(), "only an exact state is scanned");
+        let tables = shard.tables.iter().filter(|(_, table)| is_wanted(&table.rows));
+        Self { selection, cursors: tables.map(|(&id, table)| (id, table.rows.scan())).collect() }
+    }
+
+    /// At most how many rows it has still to look at.
+    pub fn rows_left(&self) -> u64 {
+        self.cursors.iter().map(|(_, cursor)| cursor.rows_left()).sum()
+    }
+
+    /// The next rows, perhaps none yet, which count as saved in `extent` from now on.
+    pub fn save_rows(&mut self, shard: &mut Shard, extent: ExtentId, max_bytes: usize) -> Option<Block> {
+        let mut slots = Vec::new();
+        let (id, rows) = self.next_rows(shard, max_bytes, |slot| slots.push(slot))?;
+        let table = shard.tables.get_mut(&id).expect("its rows were just taken");
+        slots.into_iter().for_each(|slot| table.rows.mark_saved(slot, extent));
+        Some(Block::Rows(id, rows))
+    }
+
+    fn next_rows(
+        &mut self,
+        shard: &Shard,
+        max_bytes: usize,
+        on_row: impl FnMut(Slot),
+    ) -> Option<(TableId, RowBlock)> {
+        loop {
+            let (id, cursor) = self.cursors.front_mut()?;
+            // The replay drops a table that has gone, so its rows will not be missed.
+            if let Some(table) = shard.tables.get(id).filter(|_| !cursor.is_done()) {
+                return Some((*id, table.copy(cursor, &self.selection, max_bytes, on_row)));
+            }
+            self.cursors.pop_front();
         }
     }
 }
 
 impl Block {
-    fn encode(&self, rows_bytes: usize) -> Bytes {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Rows(_, rows) if rows.bytes() == 0)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let rows_bytes = if let Self::Rows(_, rows) = self { rows.bytes() } else { 0 };
         let mut bytes = Vec::with_capacity(rows_bytes + 32);
         frame::serialize(self, &mut bytes);
         bytes.into()
-    }
-}
-
-/// Builds a shard from the blocks of a scan, as they come from a disk or a peer.
-pub struct Loader {
-    shard: Shard,
-    has_head: bool,
-}
-
-impl Loader {
-    /// Ready for the first block.
-    pub fn new(config: ShardConfig) -> Self {
-        Self { shard: Shard::new(config), has_head: false }
-    }
-
-    /// Takes the scan's next block. After an error the loader is of no further use.
-    pub fn add(&mut self, block: &[u8]) -> Result<(), Malformed> {
-        match frame::deserialize(block)? {
-            Block::Header(head) if !self.has_head => self.begin(head),
-            Block::Header(_) => Err(Malformed::Content("a scan has one head")),
-            Block::Rows(id, rows) => {
-                let table =
-                    self.shard.tables.get_mut(&id).ok_or(Malformed::Content("rows of no known table"))?;
-                table.load(&rows, None)
-            }
-        }
-    }
-
-    /// The memory that the rows so far take.
-    pub fn memory_bytes(&self) -> u64 {
-        self.shard.memory_bytes()
-    }
-
-    /// The shard at the position where the scan started. It is exact once it has applied `consistent_at`, the
-    /// position where the scan ended.
-    pub fn finish(self, consistent_at: LogIndex) -> Result<Shard, Malformed> {
-        if !self.has_head || consistent_at < self.shard.applied {
-            return Err(Malformed::Content("the scan is incomplete"));
-        }
-        Ok(Shard { consistent_at, ..self.shard })
-    }
-
-    fn begin(&mut self, head: ScanHeader) -> Result<(), Malformed> {
-        if head.catalog.tables.iter().any(|table| table.spec.check().is_err()) {
-            return Err(Malformed::Content("an impossible table"));
-        }
-        self.has_head = true;
-        self.shard.applied = head.position;
-        self.shard.adopt(&head.catalog);
-        self.shard.writers = head.writers;
-        for (id, push_stats) in head.push_stats {
-            self.shard
-                .tables
-                .get_mut(&id)
-                .ok_or(Malformed::Content("push statistics of no known table"))?
-                .push_stats = push_stats;
-        }
-        Ok(())
     }
 }

@@ -101,11 +101,6 @@ impl Shard {
         Some(self.tables.get(&table)?.budget_of(id))
     }
 
-    /// About how large a segment would be.
-    pub fn segment_bytes(&self) -> u64 {
-        self.tables.values().map(|table| table.bytes() - table.feed.bytes()).sum()
-    }
-
     /// The memory that the tables and the writers take.
     pub fn memory_bytes(&self) -> u64 {
         self.tables.values().map(ShardTable::bytes).sum::<u64>() + self.writers.bytes()
@@ -133,6 +128,7 @@ impl Shard {
             LogEntry::Open { table } => self.table(*table).and_then(|_| self.writers.check_capacity()),
             LogEntry::Push { table, push } => self.check_push(*table, push),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
+            LogEntry::Remove { table, .. } => self.table(*table).map(drop),
         }
     }
 
@@ -161,6 +157,7 @@ impl Shard {
             }
             LogEntry::Close { writer } => self.close(*writer),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
+            LogEntry::Remove { table, ids } => self.remove(at, *table, ids),
         }
         None
     }
@@ -211,9 +208,7 @@ impl Shard {
 
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.
     pub fn digest(&self) -> u64 {
-        let mut head = Vec::new();
-        frame::serialize(&self.head(), &mut head);
-        self.tables.values().fold(frame::checksum(&head).into(), |hash, table| {
+        self.tables.values().fold(frame::checksum(&self.header()).into(), |hash, table| {
             mix(hash ^ table.digest(table.rows.iter().map(|row| row.header.id)))
         })
     }
@@ -330,11 +325,18 @@ impl Shard {
         }
     }
 
+    fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId]) {
+        if let Some(table) = self.tables.get_mut(&id) {
+            self.snapshots
+                .guard(id, |guard| table.remove(at, ids, |slot, row| guard.before_change(slot, row)));
+        }
+    }
+
     fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) {
         if self.listed(id, true).is_ok() {
             let table = self.tables.get_mut(&id).expect("a listed table exists");
             // A malformed block fails before it changes a row, and in the same way on every replica.
-            let _ = table.load(rows, Some(at));
+            let _ = table.load(at, rows);
         }
     }
 }

@@ -1,21 +1,22 @@
-//! One table on one shard: the loops that push, read and load its rows. This is a server's hot path.
+//! One table on one shard: the loops that push and read its rows. This is a server's hot path.
+
+mod stored;
+
+use std::collections::VecDeque;
 
 use embank_planted::planted;
 use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
 use embank_staleness::{
     Budgets, Overlap, ShardReport, Staleness, Training, join_window, open_window, window_floats,
 };
-use embank_store::{
-    Row, RowCursor, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows,
-};
+use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
 use embank_wire::{
-    FoundRows, FoundRowsBuilder, FoundState, LogIndex, Malformed, Push, PushedRow, WantedRow, WantedRows,
-    frame,
+    FoundRows, FoundRowsBuilder, FoundState, LogIndex, Push, PushedRow, WantedRow, WantedRows, frame,
 };
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use crate::block::{RowBlock, RowBlockBuilder};
+pub(crate) use self::stored::Tombstone;
 use crate::config::ShardConfig;
 use crate::feed::FeedRing;
 
@@ -47,6 +48,8 @@ pub(crate) struct ShardTable {
     /// The sum of the rows' versions.
     pub versions: u64,
     windows: Windows,
+    /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
+    tombstones: VecDeque<Tombstone>,
 }
 
 impl ShardTable {
@@ -58,12 +61,16 @@ impl ShardTable {
             rows: RowStore::new(spec.row_floats(), config.hash_seed),
             feed: FeedRing::new(config.feed_ids),
             versions: 0,
+            tombstones: VecDeque::new(),
             windows: Windows::new(window_floats(&spec)),
         }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() + self.windows.bytes() + self.feed.bytes()
+        self.rows.bytes()
+            + self.windows.bytes()
+            + self.feed.bytes()
+            + (self.tombstones.len() * size_of::<Tombstone>()) as u64
     }
 
     pub fn budgets(&self) -> Budgets {
@@ -161,63 +168,6 @@ impl ShardTable {
         found.finish()
     }
 
-    /// Sets the rows of `block`: as changed by the entry `at`, or, with none, exactly as a scan found them.
-    pub fn load(&mut self, block: &RowBlock, at: Option<ApplyContext>) -> Result<(), Malformed> {
-        let rows = block.rows(self.spec.row_floats())?;
-        let ids = rows.clone().map(|row| row.header.id);
-        if rows.clone().any(|row| Version(0) == { row.header.version }) {
-            return Err(Malformed::Content("a stored row has version 0"));
-        }
-        if at.is_some() {
-            // A restored table is not young again: its hottest row had an update in every round.
-            let oldest = rows.clone().map(|row| row.header.version.0).max().unwrap_or(0);
-            self.push_stats.training.rounds =
-                self.push_stats.training.rounds.max(oldest.min(u32::MAX.into()) as u32);
-        }
-        let probe = self.rows.probe(ids.clone());
-        let done = at.map(|at| self.already_applied(at, &probe, ids)).unwrap_or_default();
-        let mut windows = block.windows(window_floats(&self.spec));
-        for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
-            let (slot, is_new) = self.rows.find_or_insert(&probe, i, given.header.id);
-            let row = self.rows.row_mut(slot);
-            if !is_new && { given.header.version } <= { row.header.version } {
-                continue;
-            }
-            self.versions =
-                self.versions.wrapping_sub(row.header.version.0).wrapping_add(given.header.version.0);
-            let changed_at = at.map_or(given.header.changed_at, |at| at.index);
-            let usage = if at.is_some() { given.header.usage.restored() } else { given.header.usage };
-            *row.header = RowHeader { changed_at, usage, window: WindowSlot::NONE, ..*given.header };
-            row.floats.as_mut_bytes().copy_from_slice(given.floats);
-            if at.is_none() && WindowSlot::IN_BLOCK == { given.header.window } {
-                let (header, floats) =
-                    windows.next().ok_or(Malformed::Content("a row's window is missing"))?;
-                row.header.window =
-                    self.windows.open(WindowSlot::NONE, slot, header, self.push_stats.rows_pushed);
-                self.windows.floats_mut(row.header.window).as_mut_bytes().copy_from_slice(floats);
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes rows, with their windows, from `cursor` until the block has about `max_bytes`.
-    pub fn copy(&self, cursor: &mut RowCursor, max_bytes: usize) -> RowBlock {
-        let row_bytes = RowBlock::row_bytes(self.spec.row_floats());
-        let mut block = RowBlockBuilder::new(
-            (cursor.rows_left() as usize * row_bytes).min(max_bytes.saturating_add(row_bytes)),
-        );
-        for (slot, Row { header, floats }) in self.rows.resume(cursor) {
-            match self.window(slot) {
-                Some(window) => block.add_with_window(header, floats.as_bytes(), window),
-                None => block.add(header, floats.as_bytes()),
-            }
-            if block.bytes() >= max_bytes {
-                break;
-            }
-        }
-        block.finish()
-    }
-
     /// A checksum of these rows that is the same on every replica, in whatever order they are named.
     pub fn digest(&self, ids: impl Iterator<Item = RowId> + Clone) -> u64 {
         let probe = self.rows.probe(ids.clone());
@@ -236,7 +186,7 @@ impl ShardTable {
 
     /// A row's version, and how many of other caches' updates a copy of it may lack now.
     pub fn budget_of(&self, id: RowId) -> (Version, u32) {
-        let slot = self.rows.find(&self.rows.probe([id].into_iter()), 0, id);
+        let slot = self.rows.search(id);
         let RowHeader { version, usage, .. } =
             slot.map_or(RowHeader::default(), |slot| *self.rows.row(slot).header);
         (version, self.budgets().of_row(id, version, usage))

@@ -1,6 +1,6 @@
 //! What the log costs: `cargo bench -p embank-store --bench log -- FOLDER [MIB]`.
 //!
-//! It appends and syncs groups of records, and trims as segments would, so that about 512 MiB are kept.
+//! It appends and syncs groups of records, and trims as a replica would, so that about 512 MiB are kept.
 
 use std::time::Instant;
 

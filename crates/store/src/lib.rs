@@ -1,14 +1,15 @@
 //! Where a shard's rows lie: in memory, and on disk.
 //!
 //! In memory, a table is a [`RowStore`] (slabs behind an index) and its [`Windows`]. On disk, a replica is
-//! a segment of opaque blocks and a log of opaque [`Record`]s, kept by a [`Disk`] over an [`Fs`].
+//! a [`Manifest`], its extents of opaque blocks, and a log of opaque [`Record`]s, kept by a [`Disk`] over an [`Fs`].
 
 mod disk;
 mod fs;
 mod memory;
 
-pub use disk::{Command, Completion, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Record, Recovered, SegmentSpan};
+pub use disk::{Command, Completion, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifest, Record, Recovered, Save};
 pub use fs::{Fs, RealFs, SimFs};
 pub use memory::{
-    Row, RowCursor, RowHeader, RowMut, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows,
+    ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, WindowHeader,
+    WindowSlot, Windows,
 };

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use embank_store::{
-    Command, Completion, Disk, DiskConfig, Fs, RealFs, Record, Recovered, SegmentSpan, SimFs,
+    Command, Completion, Disk, DiskConfig, ExtentId, Fs, Manifest, RealFs, Record, Recovered, Save, SimFs,
 };
 use embank_wire::{Epoch, LogIndex};
 use rand::rngs::SmallRng;
@@ -22,15 +22,27 @@ fn append(epoch: u64, indices: impl IntoIterator<Item = u64>, committed: u64) ->
     Command::Append { records, committed: LogIndex(committed) }
 }
 
-fn segment(position: u64, consistent_at: u64) -> Vec<Command> {
-    let mut commands = vec![Command::BeginSegment { position: LogIndex(position) }];
-    commands.extend(blocks(LogIndex(position)).into_iter().map(Command::WriteBlock));
-    commands.push(Command::FinishSegment { consistent_at: LogIndex(consistent_at) });
-    commands
+/// A manifest, and the blocks of its extents.
+type Rows = (Manifest, Vec<(ExtentId, Bytes)>);
+
+/// The commands that write two extents beside those of `kept`, and what the disk then holds.
+fn save(position: u64, consistent_at: u64, kept: Vec<(ExtentId, Bytes)>) -> (Vec<Command>, Rows) {
+    let ids: Vec<_> = ExtentId::all().filter(|id| kept.iter().all(|(used, _)| used != id)).take(2).collect();
+    let text = |block| format!("rows {block} at {position}/{}", kept.len()).repeat(block);
+    let new = [0, 1, 2].map(|block| (ids[block / 2], Bytes::from(text(block))));
+    let blocks = [kept, new.to_vec()].concat();
+    let mut extents: Vec<_> = blocks.iter().map(|(id, _)| *id).collect();
+    extents.dedup();
+    let header = format!("at {position}").into();
+    let manifest =
+        Manifest { position: LogIndex(position), consistent_at: LogIndex(consistent_at), header, extents };
+    let first = Save { blocks: new[..1].to_vec(), manifest: None };
+    let last = Save { blocks: new[1..].to_vec(), manifest: Some(manifest.clone()) };
+    (vec![Command::Save(first), Command::Save(last)], (manifest, blocks))
 }
 
-fn blocks(position: LogIndex) -> Vec<Bytes> {
-    (0..3).map(|block| format!("rows {block} at {position}").repeat(block).into()).collect()
+fn replace_rows(position: u64, consistent_at: u64) -> Vec<Command> {
+    save(position, consistent_at, Vec::new()).0
 }
 
 const SYNC: Command = Command::Sync { ticket: 0 };
@@ -40,8 +52,8 @@ const SYNC: Command = Command::Sync { ticket: 0 };
 struct Found {
     recovered: Recovered,
     records: Vec<Record>,
-    /// `None` if the segment is missing or damaged.
-    blocks: Option<Vec<Bytes>>,
+    /// `None` if the manifest or an extent is missing or damaged.
+    blocks: Option<Vec<(ExtentId, Bytes)>>,
 }
 
 fn reopen<F: Fs>(fs: F) -> (Disk<F>, Found) {
@@ -54,11 +66,11 @@ fn reopen<F: Fs>(fs: F) -> (Disk<F>, Found) {
             _ => break,
         }
     }
-    let mut blocks = recovered.segment.map(|_| Vec::new());
+    let mut blocks = recovered.manifest.as_ref().map(|_| Vec::new());
     while let Some(so_far) = &mut blocks {
-        match disk.run(Command::LoadSegment).unwrap().unwrap() {
-            Completion::Block(block) => so_far.push(block),
-            Completion::SegmentEnd => break,
+        match disk.run(Command::LoadBlock).unwrap().unwrap() {
+            Completion::Block(extent, block) => so_far.push((extent, block)),
+            Completion::AllLoaded => break,
             _ => blocks = None,
         }
     }
@@ -66,13 +78,13 @@ fn reopen<F: Fs>(fs: F) -> (Disk<F>, Found) {
     (disk, Found { recovered, records, blocks })
 }
 
-/// Three log files in two epochs, all synced, and a segment.
+/// Three log files in two epochs, all synced, and two extents.
 fn fill<F: Fs>(fs: F) -> F {
     let (mut disk, _) = Disk::open(fs, SMALL).unwrap();
     for index in 1..=11 {
         disk.run_batch([append(1 + index / 6, [index], index - 1), SYNC]).unwrap();
     }
-    disk.run_batch(segment(2, 4)).unwrap();
+    disk.run_batch(replace_rows(2, 4)).unwrap();
     disk.into_fs()
 }
 
@@ -86,11 +98,7 @@ fn a_real_folder_gives_back_what_a_simulated_one_does() {
     assert_eq!(found.records, (1..=11).map(|index| record(1 + index / 6, index)).collect::<Vec<_>>());
     assert_eq!(found.recovered.epochs, [(Epoch(1), LogIndex(1)), (Epoch(2), LogIndex(6))]);
     assert_eq!(found.recovered.committed, LogIndex(10));
-    assert_eq!(
-        found.recovered.segment,
-        Some(SegmentSpan { position: LogIndex(2), consistent_at: LogIndex(4) })
-    );
-    assert_eq!(found.blocks, Some(blocks(LogIndex(2))));
+    assert_eq!(found.recovered.manifest.zip(found.blocks), Some(save(2, 4, Vec::new()).1));
 }
 
 #[test]
@@ -104,7 +112,7 @@ fn no_flipped_bit_loses_or_alters_a_synced_record_in_silence() {
             let mut fs = intact.clone();
             fs.flip_bit(&name, bit).unwrap();
             let (_, found) = reopen(fs);
-            if name == "segment" {
+            if !name.starts_with("log") {
                 assert_eq!((found.blocks, &found.records), (None, &whole.records), "bit {bit}");
             } else if found.recovered.damage.is_none() {
                 // Only a seal can be hit without harm.
@@ -125,7 +133,7 @@ fn a_file_cut_at_any_offset_is_noticed_or_leaves_a_true_prefix_of_the_log() {
             let mut fs = intact.clone();
             fs.truncate(name, length).unwrap();
             let (_, found) = reopen(fs);
-            if name == "segment" {
+            if !name.starts_with("log") {
                 assert_eq!(found.blocks, None);
             } else if found.recovered.damage.is_none() {
                 // A shorter newest file is a disk rolled back, which only a peer can expose.
@@ -157,9 +165,10 @@ fn a_flip_in_records_that_were_never_synced_is_a_torn_tail() {
 fn a_damaged_disk_keeps_its_files_until_it_is_written_and_is_then_as_new() {
     let mut fs = fill(SimFs::default());
     let names = fs.list().unwrap();
-    fs.flip_bit(&names[0], 800).unwrap();
+    let oldest = names.iter().find(|name| name.starts_with("log")).unwrap();
+    fs.flip_bit(oldest, 800).unwrap();
     let (mut disk, found) = reopen(fs);
-    assert!(found.recovered.damage.unwrap().contains(&names[0]));
+    assert!(found.recovered.damage.unwrap().contains(oldest));
     assert_eq!(disk.fs_mut().list().unwrap(), names);
 
     disk.run_batch([append(3, [1], 0), SYNC]).unwrap();
@@ -168,14 +177,48 @@ fn a_damaged_disk_keeps_its_files_until_it_is_written_and_is_then_as_new() {
 }
 
 #[test]
-fn a_full_disk_costs_the_new_segment_and_nothing_else() {
+fn a_full_disk_refuses_rows_and_loses_nothing() {
     let mut fs = fill(SimFs::default());
     let (_, before) = reopen(fs.clone());
     fs.set_capacity(Some(fs.used_bytes() + 60));
     let (mut disk, _) = reopen(fs);
-    assert_eq!(disk.run_batch(segment(9, 10)).unwrap().last(), Some(&Completion::SegmentAbandoned));
+    assert_eq!(disk.run_batch(replace_rows(9, 10)).unwrap().last(), Some(&Completion::NoRoom));
     disk.fs_mut().set_capacity(Some(0));
     assert_eq!(reopen(disk.into_fs()).1, before);
+}
+
+#[test]
+fn rows_that_were_refused_are_taken_once_there_is_room() {
+    let (mut disk, _) = reopen(fill(SimFs::default()));
+    let (commands, rows) = save(9, 10, Vec::new());
+    for command in commands {
+        disk.fs_mut().set_capacity(Some(0));
+        assert_eq!(disk.run(command.clone()).unwrap(), Some(Completion::NoRoom));
+        disk.fs_mut().set_capacity(None);
+        assert_eq!(disk.run(command).unwrap(), Some(Completion::Saved));
+    }
+    let (_, found) = reopen(disk.into_fs());
+    assert_eq!(found.recovered.manifest.zip(found.blocks), Some(rows));
+}
+
+#[test]
+fn an_extent_that_is_missing_or_is_another_is_noticed_and_the_rest_are_kept() {
+    let mut intact = fill(SimFs::default());
+    let names = intact.list().unwrap();
+    let mut other = reopen(SimFs::default()).0;
+    other.run_batch([vec![append(1, 1..=4, 4)], replace_rows(3, 4)].concat()).unwrap();
+    for name in names.iter().filter(|name| name.starts_with("extent")) {
+        let mut fs = intact.clone();
+        fs.remove(name).unwrap();
+        let (mut disk, found) = reopen(fs);
+        assert_eq!((found.blocks, disk.fs_mut().list().unwrap().len()), (None, names.len() - 1));
+
+        // Sound in itself, and with the right name and length.
+        let (mut fs, bytes) = (intact.clone(), other.fs_mut().read(name, 0, usize::MAX).unwrap());
+        assert_eq!(fs.size(name).unwrap(), bytes.len() as u64);
+        fs.write(name, 0, &mut [io::IoSlice::new(&bytes)]).unwrap();
+        assert_eq!(reopen(fs).1.blocks, None);
+    }
 }
 
 #[test]
@@ -184,10 +227,16 @@ fn trimming_bounds_the_disk_however_long_the_log_runs() {
     for index in 1..2000 {
         disk.run_batch([append(1, [index], index), SYNC]).unwrap();
         if index % 20 == 0 {
-            disk.run_batch(segment(index, index)).unwrap();
+            disk.run_batch(replace_rows(index, index)).unwrap();
             disk.run(Command::Trim { through: LogIndex(index) }).unwrap();
         }
-        assert!(disk.fs_mut().used_bytes() < 3000);
+        let fs = disk.fs_mut();
+        let (rows, log): (Vec<_>, Vec<_>) =
+            fs.list().unwrap().into_iter().partition(|name| name == "manifest" || name.starts_with("extent"));
+        let mut bytes_of = |names: &[String]| names.iter().map(|name| fs.size(name).unwrap()).sum::<u64>();
+        assert!(bytes_of(&log) < 2898);
+        // The size of one manifest and its two extents.
+        assert!(bytes_of(&rows) <= 195);
     }
 }
 
@@ -195,7 +244,7 @@ fn trimming_bounds_the_disk_however_long_the_log_runs() {
 fn trimmed_files_are_kept_for_reuse_only_while_the_disk_has_room() {
     let (mut disk, _) = reopen(fill(SimFs::default()));
     let before = disk.fs_mut().list().unwrap().len();
-    disk.run_batch([segment(10, 10), vec![Command::Trim { through: LogIndex(10) }]].concat()).unwrap();
+    disk.run_batch([replace_rows(10, 10), vec![Command::Trim { through: LogIndex(10) }]].concat()).unwrap();
     assert_eq!(disk.fs_mut().list().unwrap().len(), before);
 
     disk.fs_mut().set_capacity(Some(1 << 20));
@@ -210,7 +259,7 @@ struct Model {
     log: Vec<(Epoch, LogIndex)>,
     synced: u64,
     committed: u64,
-    segment: Option<SegmentSpan>,
+    rows: Option<Rows>,
     epoch: u64,
 }
 
@@ -239,15 +288,21 @@ impl Model {
                 vec![Command::Truncate { after: LogIndex(after) }]
             }
             16..19 => {
-                let oldest = self.segment.map_or(self.log[0].1, |span| span.position).0;
+                let oldest = self.rows.as_ref().map_or(self.log[0].1, |(manifest, _)| manifest.position).0;
                 let position = LogIndex(rng.random_range(oldest..=self.committed));
-                self.segment = Some(SegmentSpan { position, consistent_at: LogIndex(self.committed) });
-                [segment(position.0, self.committed), vec![Command::Trim { through: position }]].concat()
+                let mut kept = self.rows.take().map(|(_, blocks)| blocks).unwrap_or_default();
+                let keeps: u64 = rng.random();
+                kept.retain(|(extent, _)| keeps >> (extent.number() % 64) & 1 == 1);
+                let (commands, rows) = save(position.0, self.committed, kept);
+                self.rows = Some(rows);
+                let false_start = [commands[0].clone(), Command::AbandonExtents];
+                let false_start = &false_start[..2 * usize::from(rng.random_bool(0.2))];
+                [false_start, &commands, &[Command::Trim { through: position }]].concat()
             }
             _ => {
                 let (epoch, index) = (self.epoch + 1, rng.random_range(0..100));
                 let after = (Epoch(epoch), LogIndex(index));
-                *self = Self { log: vec![after], synced: index, committed: index, segment: None, epoch };
+                *self = Self { log: vec![after], synced: index, committed: index, rows: None, epoch };
                 vec![Command::Reset { after }]
             }
         }
@@ -291,7 +346,7 @@ fn a_power_cut_at_any_step_keeps_all_that_was_synced_and_revives_nothing() {
 
             let found;
             (disk, found) = reopen(fs);
-            let Recovered { base, last, committed, segment, ref damage, .. } = found.recovered;
+            let Recovered { base, last, committed, ref manifest, ref damage, .. } = found.recovered;
             assert_eq!(*damage, None, "seed {seed}");
             let is_reset = model.log[0] != before.log[0];
             let kept = if is_reset && !model.has_log_of(&found) {
@@ -301,11 +356,13 @@ fn a_power_cut_at_any_step_keeps_all_that_was_synced_and_revives_nothing() {
             };
             assert!(model.has_log_of(&found) || before.has_log_of(&found), "seed {seed}");
             assert!(last.1.0 >= kept && committed.0 <= model.committed.max(before.committed), "seed {seed}");
-            assert!(segment == model.segment || segment == before.segment, "seed {seed}");
-            assert_eq!(found.blocks, segment.map(|span| blocks(span.position)));
+            let rows = manifest.clone().map(|manifest| (manifest, found.blocks.clone().unwrap()));
+            assert!(rows == model.rows || rows == before.rows, "seed {seed}");
+            let files = disk.fs_mut().list().unwrap().into_iter().filter(|name| name.starts_with("extent"));
+            assert_eq!(files.count(), manifest.as_ref().map_or(0, |it| it.extents.len()), "seed {seed}");
 
             let log = [base].into_iter().chain(found.records.iter().map(|it| (it.epoch, it.index))).collect();
-            model = Model { log, synced: last.1.0, committed: committed.0, segment, epoch: model.epoch + 1 };
+            model = Model { log, synced: last.1.0, committed: committed.0, rows, epoch: model.epoch + 1 };
         }
     }
 }

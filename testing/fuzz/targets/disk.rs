@@ -4,7 +4,7 @@
 use std::io::{ErrorKind, IoSlice};
 
 use embank_fuzz::values;
-use embank_store::{Command, Completion, Disk, DiskConfig, Fs, Record, SimFs};
+use embank_store::{Command, Completion, Disk, DiskConfig, ExtentId, Fs, Manifest, Record, Save, SimFs};
 use embank_wire::{Epoch, LogIndex};
 
 const SETTINGS: DiskConfig = DiskConfig { log_file_bytes: 120, reserve_bytes: 0 };
@@ -15,6 +15,7 @@ enum Harm {
     Cut(u8),
     Remove,
     RenameOver(u8),
+    FixChecksum,
 }
 
 fn append(epoch: Epoch, index: LogIndex) -> [Command; 2] {
@@ -22,19 +23,26 @@ fn append(epoch: Epoch, index: LogIndex) -> [Command; 2] {
     [Command::Append { records, committed: index }, Command::Sync { ticket: 0 }]
 }
 
+fn save(position: LogIndex, consistent_at: LogIndex) -> Command {
+    let extents: Vec<_> = ExtentId::all().take(2).collect();
+    let blocks = [0, 0, 1].map(|extent| (extents[extent], "rows".into())).into();
+    let manifest = Some(Manifest { position, consistent_at, header: "header".into(), extents });
+    Command::Save(Save { blocks, manifest })
+}
+
+/// Gives the manifest a valid checksum again, so that the fuzzer gets to its decoder.
+fn fix_checksum(fs: &mut SimFs, name: &str) -> std::io::Result<()> {
+    let checked_bytes = fs.size(name)?.saturating_sub(4);
+    let checksum = embank_wire::frame::checksum(&fs.read(name, 0, checked_bytes as usize)?);
+    fs.write(name, checked_bytes, &mut [IoSlice::new(&checksum.to_le_bytes())])
+}
+
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let (mut disk, _) = Disk::open(SimFs::default(), SETTINGS).unwrap();
     for index in 1..7 {
         disk.run_batch(append(Epoch(index / 3), LogIndex(index))).unwrap();
     }
-    let (position, consistent_at, block) = (LogIndex(1), LogIndex(2), Command::WriteBlock("rows".into()));
-    disk.run_batch([
-        Command::BeginSegment { position },
-        block.clone(),
-        block,
-        Command::FinishSegment { consistent_at },
-    ])
-    .unwrap();
+    disk.run(save(LogIndex(1), LogIndex(2))).unwrap();
 
     let mut fs = disk.into_fs();
     let names = fs.list().unwrap();
@@ -45,6 +53,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             Harm::Cut(length) => fs.truncate(name(file), length.into()),
             Harm::Remove => fs.remove(name(file)),
             Harm::RenameOver(other) => fs.rename(name(file), name(other)),
+            Harm::FixChecksum => fix_checksum(&mut fs, "manifest"),
         };
     }
 
@@ -57,8 +66,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let read = disk.run(Command::Read { from, max_bytes: 100 }).unwrap();
         assert!(matches!(read, Some(Completion::Records { records, .. }) if records[0].index == from));
     }
-    while found.segment.is_some()
-        && matches!(disk.run(Command::LoadSegment).unwrap(), Some(Completion::Block(_)))
-    {}
+    while matches!(disk.run(Command::LoadBlock).unwrap(), Some(Completion::Block(..))) {}
     disk.run_batch(append(found.last.0, found.last.1.next())).unwrap();
+    disk.run(save(found.last.1, found.last.1.next())).unwrap();
 });

@@ -53,9 +53,11 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             assert!(rows.all(|row| Format::F32.is_within(row.floats, 1, f32::MAX)));
         }
     }
-    let (mut scan, mut loader) = (shard.scan(), Loader::new(settings()));
+    let mut scan = shard.scan();
+    let header = shard.next_block(&mut scan, 100).unwrap();
+    let mut loader = Loader::new(settings(), Default::default(), header).unwrap();
     while let Some(block) = shard.next_block(&mut scan, 100) {
-        loader.add(&block).unwrap();
+        loader.add_copied(&block).unwrap();
     }
-    assert_eq!(loader.finish(shard.applied()).unwrap().digest(), shard.digest());
+    assert_eq!(loader.finish(shard.applied()).unwrap().0.digest(), shard.digest());
 });

@@ -82,6 +82,10 @@ bugs! {
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
     /// A cache applies its own pending gradients twice to a row that it has read again.
     OwnGradientTwice = "own-gradient-twice",
+    /// A shard saves no tombstones, so a restart brings removed rows back.
+    RemovedRowReturns = "removed-row-returns",
+    /// A restart applies entries again to rows that were saved after them.
+    ReplaysOverNewerRows = "replays-over-newer-rows",
     /// A cache ignores some of the feed's invalidations.
     SkippedAnnouncement = "skipped-announcement",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.

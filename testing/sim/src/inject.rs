@@ -110,8 +110,9 @@ impl World {
             }
             DiskFault::CorruptRows => {
                 for fs in server.folders.values_mut() {
-                    if let Ok(bytes) = fs.size("segment") {
-                        fs.flip_bit("segment", bytes as usize * 8 - 1).expect("the file has a size");
+                    for name in fs.list().into_iter().flatten().filter(|name| name.starts_with("extent")) {
+                        let bits = fs.size(&name).map_or(0, |bytes| bytes as usize * 8);
+                        fs.flip_bit(&name, bits.saturating_sub(1)).expect("the file was just listed");
                     }
                 }
             }

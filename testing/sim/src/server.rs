@@ -16,7 +16,7 @@ use crate::fault::{Host, Stop};
 
 /// A server's id is its host's number plus a multiple of this, raised when its disk is replaced.
 pub(crate) const ID_STRIDE: u32 = 100;
-/// A disk this large has room for the log, and none for a segment.
+/// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
 const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
 /// Saving a map takes up to this long, which is often longer than the logs take to sync.
@@ -431,7 +431,7 @@ impl Hosted {
         env.count("writes refused as full", stats.refused_full);
         env.count("writers expired", stats.writers_expired);
         env.count("bytes of rows copied", stats.bytes_copied);
-        env.count("segments written", stats.segments_written);
+        env.count("bytes of rows saved", stats.bytes_saved);
         env.count("digests compared by backups", stats.digests_compared);
     }
 }

@@ -36,6 +36,11 @@ fn a_push_that_is_half_applied_is_caught() {
 }
 
 #[test]
+fn a_restart_that_replays_entries_over_newer_rows_is_caught() {
+    assert_caught(Bug::ReplaysOverNewerRows, &["diverged:", "repeated:", "wrong row:"]);
+}
+
+#[test]
 fn a_read_without_a_lease_is_caught() {
     assert_caught(Bug::NoLease, &["lost:"]);
 }

@@ -87,8 +87,8 @@ impl Capacity {
         }
     }
 
-    /// A segment may use part of the reserve, since finishing one lets a log be trimmed.
-    pub fn segment_reserve_bytes(&self) -> u64 {
+    /// Extents may use part of the reserve, since saving rows lets a log be trimmed.
+    pub fn extent_reserve_bytes(&self) -> u64 {
         self.disk_reserve_bytes / 4
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //! identity       the cluster, the server's id, its machine, and whether it stopped cleanly
 //! map            the newest cluster map that the server has seen
-//! shard-7/       one replica's log and segment
+//! shard-7/       one replica's log, extents and manifest
 //! orphan-7/      one that was found with no identity, and is kept only for an operator to look at
 //! ```
 

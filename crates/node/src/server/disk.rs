@@ -29,8 +29,7 @@ pub(super) fn start(server: Arc<Server>, shard: ShardId) {
 
 fn run_disk(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
     let fs = RealFs::open(server.data_dir.replica_path(shard))?;
-    let settings =
-        DiskConfig { reserve_bytes: server.capacity.segment_reserve_bytes(), ..Default::default() };
+    let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
     let (mut disk, found) = Disk::open(fs, settings)?;
     match &found.damage {
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),

@@ -33,7 +33,7 @@ const PER_SHARD: &[PerShard] = &[
     (Counter, "embank_writers_expired", "Writers closed for their silence.", |it| it.stats.writers_expired),
     (Counter, "embank_digests_compared", "Results compared with the primary's.", |it| it.stats.digests_compared),
     (Counter, "embank_digests_mismatched", "Results that differed.", |it| it.stats.digests_mismatched),
-    (Counter, "embank_segments_written", "Segments finished.", |it| it.stats.segments_written),
+    (Counter, "embank_saved_bytes", "Bytes of rows written to extents.", |it| it.stats.bytes_saved),
     (Counter, "embank_copied_bytes", "Rows sent to new replicas.", |it| it.stats.bytes_copied),
     (Counter, "embank_logged_bytes", "Added to the log.", |it| it.stats.bytes_logged),
 ];

@@ -1,5 +1,6 @@
 //! A shard, driven through its log as a replica would drive it.
 
+mod extents;
 mod pushes;
 mod scans;
 

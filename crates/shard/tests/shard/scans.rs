@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::TableId;
+use embank_rows::{RowId, TableId};
 use embank_shard::{Loader, LogEntry, Shard, ShardConfig, Snapshot, SnapshotError, WriterState};
 use embank_staleness::Staleness;
 use embank_wire::{LogIndex, Refusal};
@@ -13,12 +13,12 @@ use rand::{Rng, SeedableRng};
 use crate::{ADAGRAD, Logged, TABLE, config, push, table};
 
 /// Windows that lapse all the time.
-fn staleness() -> Staleness {
+pub fn staleness() -> Staleness {
     Staleness { window_rows: 60, ..Staleness::default() }
 }
 
 /// Applies one entry of any kind, mostly contended pushes to ids below `ids`, some of them repeated.
-fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
+pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
     let tables: Vec<_> = logged.shard.catalog().tables.iter().map(|table| table.id).collect();
     let chosen = *tables.choose(rng).unwrap();
     let opened_here = |writer: &embank_wire::WriterId| {
@@ -31,6 +31,10 @@ fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
             catalog.tables.push(table(catalog.last_table.next(), ADAGRAD, staleness()));
         }),
         (1, Some(writer)) => logged.apply(LogEntry::Close { writer }),
+        (3..6, _) => {
+            let ids = (0..rng.random_range(0..ids / 4)).map(|_| RowId(rng.random_range(0..ids))).collect();
+            logged.apply(LogEntry::Remove { table: chosen, ids });
+        }
         (2, _) | (_, None) => drop(logged.open(chosen)),
         (_, Some(writer)) => {
             let WriterState::Open { applied } = logged.shard.writer(writer) else { unreachable!() };
@@ -51,12 +55,14 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
         (0..rng.random_range(0..40)).for_each(|_| churn(&mut logged, &mut rng, 80));
 
         let mut scan = logged.shard.scan();
-        let mut loader = Loader::new(ShardConfig { hash_seed: seed, ..config() });
+        let header = logged.shard.next_block(&mut scan, 300).unwrap();
+        let mut loader =
+            Loader::new(ShardConfig { hash_seed: seed, ..config() }, Default::default(), header).unwrap();
         while let Some(block) = logged.shard.next_block(&mut scan, 300) {
-            loader.add(&block).unwrap();
+            loader.add_copied(&block).unwrap();
             (0..rng.random_range(0..4)).for_each(|_| churn(&mut logged, &mut rng, 80));
         }
-        let mut copy = loader.finish(logged.shard.applied()).unwrap();
+        let (mut copy, _) = loader.finish(logged.shard.applied()).unwrap();
         for later in [0, 30] {
             (0..later).for_each(|_| churn(&mut logged, &mut rng, 80));
             for entry in &logged.log[copy.applied().0 as usize..] {
@@ -119,6 +125,8 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
             churn(&mut logged, &mut rng, 100_000);
         }
         assert!(rows.iter().all(|(id, row)| restored.get(id) != Some(row)));
+        // A snapshot of changes does not name the rows that were removed before it.
+        restored.retain(|id, _| expected.contains_key(id));
         restored.extend(rows);
         assert!(restored.len() > 50_000 && restored == expected);
         since = position;

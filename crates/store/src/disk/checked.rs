@@ -15,7 +15,7 @@ pub const MAX_PAYLOAD_BYTES: usize = 1 << 28;
 pub(super) const WRAPPING_BYTES: usize = MAGIC.len() + FORMAT.len() + size_of::<u32>();
 
 const MAGIC: &[u8; 6] = b"embank";
-const FORMAT: [u8; 2] = 1u16.to_le_bytes();
+const FORMAT: [u8; 2] = 2u16.to_le_bytes();
 
 /// The error for bytes that are not what was written, as opposed to a disk that cannot be reached.
 pub(super) fn damage(what: impl Display) -> io::Error {

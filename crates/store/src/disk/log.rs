@@ -14,7 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::checked::{DRAFT_SUFFIX, damage};
 use super::log_file::{LogFile, Watermarks};
-use super::{Record, Recovered, SegmentSpan};
+use super::{Manifest, Record, Recovered};
 use crate::Fs;
 
 /// The most that spare files may hold. They are kept only while the disk has this much free, too.
@@ -76,10 +76,10 @@ impl DiskLog {
         })
     }
 
-    pub fn covers(&self, span: SegmentSpan) -> bool {
-        self.base().1 <= span.position
-            && span.position <= span.consistent_at
-            && span.consistent_at <= self.last()
+    pub fn covers(&self, manifest: &Manifest) -> bool {
+        self.base().1 <= manifest.position
+            && manifest.position <= manifest.consistent_at
+            && manifest.consistent_at <= self.last()
     }
 
     pub fn append(

@@ -1,12 +1,14 @@
-//! One replica's disk: the latest segment, and the log since.
+//! One replica's disk: the extents that hold its rows, and the log since.
 //!
 //! A replica has no I/O of its own. It emits [`Command`]s, which a [`Disk`] carries out strictly in order,
 //! and hears [`Completion`]s. An error is final: after a failed sync nobody knows what the disk holds.
 
 mod checked;
+mod extent;
+mod extent_set;
 mod log;
 mod log_file;
-mod segment;
+mod manifest;
 
 use std::io;
 
@@ -15,9 +17,10 @@ use embank_wire::{Epoch, LogIndex};
 
 pub use self::checked::MAX_PAYLOAD_BYTES;
 use self::checked::is_damage;
+use self::extent_set::ExtentSet;
 use self::log::DiskLog;
-use self::segment::{SegmentReader, SegmentWriter};
-use crate::Fs;
+pub use self::manifest::Manifest;
+use crate::{ExtentId, Fs};
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -58,34 +61,33 @@ pub enum Command {
         /// Exceeded only by a single record.
         max_bytes: usize,
     },
-    /// Discards the segment and the log, durably.
+    /// Discards the extents and the log, durably.
     Reset {
         /// The record that the new, empty log follows.
         after: (Epoch, LogIndex),
     },
-    /// Starts a new segment, giving up any unfinished one.
-    BeginSegment {
-        /// The log position at which its scan began.
-        position: LogIndex,
-    },
-    /// Adds to the new segment. Completes with [`Completion::BlockWritten`] or [`Completion::SegmentAbandoned`].
-    WriteBlock(Bytes),
-    /// Puts the new segment in the old one's place, durably. Completes with [`Completion::SegmentFinished`]
-    /// or [`Completion::SegmentAbandoned`].
-    FinishSegment {
-        /// The log position at which its scan ended. The log must reach it.
-        consistent_at: LogIndex,
-    },
-    /// Gives up the new segment, if there is one.
-    AbandonSegment,
+    /// Writes rows. Completes with [`Completion::Saved`] or [`Completion::NoRoom`].
+    Save(Save),
+    /// Removes the extents that have been written since the manifest.
+    AbandonExtents,
     /// Lets the start of the log go. It goes a file at a time, so some may stay.
     Trim {
-        /// The last record that is no longer needed; at most the segment's position.
+        /// The last record that is no longer needed; at most the manifest's position.
         through: LogIndex,
     },
-    /// Reads the segment's next block. Completes with [`Completion::Block`], or with
-    /// [`Completion::SegmentEnd`] or [`Completion::SegmentDamaged`], after which it starts over.
-    LoadSegment,
+    /// Reads the next block of the manifest's extents. Completes with [`Completion::Block`],
+    /// [`Completion::AllLoaded`] or [`Completion::ExtentDamaged`].
+    LoadBlock,
+}
+
+/// Blocks to write, and perhaps then a new manifest. The disk takes all of it or none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Save {
+    /// Each goes at the end of its extent. An extent ends at a block of another, or at a manifest.
+    pub blocks: Vec<(ExtentId, Bytes)>,
+    /// Replaces the old one durably, after which the extents that it does not list are removed. The log must
+    /// reach its `consistent_at`.
+    pub manifest: Option<Manifest>,
 }
 
 /// The answer to a [`Command`].
@@ -103,27 +105,16 @@ pub enum Completion {
         /// Empty if `from` has been trimmed or lies past the end.
         records: Vec<Record>,
     },
-    /// The new segment took a block.
-    BlockWritten,
-    /// The new segment is durable and has replaced the old.
-    SegmentFinished,
-    /// The disk is too full for the new segment, which is gone. The old one and the log are intact.
-    SegmentAbandoned,
-    /// A block of the segment.
-    Block(Bytes),
-    /// The segment has no more blocks.
-    SegmentEnd,
-    /// The segment is corrupt, so the rows must come from a peer. The log is intact.
-    SegmentDamaged,
-}
-
-/// The stretch of log during which a segment's rows were scanned.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SegmentSpan {
-    /// Replay starts after this position.
-    pub position: LogIndex,
-    /// Once replay reaches this position, the state is exact. The log is committed this far.
-    pub consistent_at: LogIndex,
+    /// The blocks are written, and the manifest, if there was one, is durable.
+    Saved,
+    /// The disk is too full, and nothing was written. The same command may be tried again.
+    NoRoom,
+    /// A block of an extent.
+    Block(ExtentId, Bytes),
+    /// The extents have no more blocks.
+    AllLoaded,
+    /// An extent is corrupt, so the rows must come from a peer. The log is intact.
+    ExtentDamaged,
 }
 
 /// What a disk was found to hold. All of it is durable.
@@ -139,8 +130,9 @@ pub struct Recovered {
     pub committed: LogIndex,
     /// The size of the log.
     pub log_bytes: u64,
-    /// The segment, if it has a sound header. Without one, only a log that starts at index 1 gives the rows.
-    pub segment: Option<SegmentSpan>,
+    /// The manifest, if it is sound and its extents are there. Without one, only a log that starts at index 1
+    /// gives the rows.
+    pub manifest: Option<Manifest>,
     /// Why the disk cannot be trusted. It then appears empty, but its files stay for an operator to look at
     /// until a command needs their place.
     pub damage: Option<String>,
@@ -151,7 +143,7 @@ pub struct Recovered {
 pub struct DiskConfig {
     /// The log starts a new file once one is this large.
     pub log_file_bytes: u64,
-    /// A new segment is abandoned rather than leave less than this free, which the log needs more.
+    /// Blocks are refused rather than leave less than this free, which the log needs more.
     pub reserve_bytes: u64,
 }
 
@@ -167,22 +159,23 @@ pub struct Disk<F> {
     config: DiskConfig,
     /// `None` while the files are damaged.
     log: Option<DiskLog>,
-    writer: Option<SegmentWriter>,
-    reader: Option<SegmentReader>,
+    extents: ExtentSet,
 }
 
 impl<F: Fs> Disk<F> {
-    /// Finds what the last process left, cutting off a torn write. The segment's blocks are checked as
+    /// Finds what the last process left, cutting off a torn write. The extents' blocks are checked as
     /// they are loaded.
     pub fn open(mut fs: F, config: DiskConfig) -> io::Result<(Self, Recovered)> {
-        let (log, recovered) = match recover(&mut fs) {
-            Ok((log, recovered)) => (Some(log), recovered),
-            Err(error) if is_damage(&error) => {
-                (None, Recovered { damage: Some(error.to_string()), ..Recovered::default() })
-            }
+        let (log, extents, recovered) = match recover(&mut fs) {
+            Ok((log, extents, recovered)) => (Some(log), extents, recovered),
+            Err(error) if is_damage(&error) => (
+                None,
+                ExtentSet::default(),
+                Recovered { damage: Some(error.to_string()), ..Recovered::default() },
+            ),
             Err(error) => return Err(error),
         };
-        Ok((Self { fs, config, log, writer: None, reader: None }, recovered))
+        Ok((Self { fs, config, log, extents }, recovered))
     }
 
     /// Carries out one command.
@@ -210,20 +203,14 @@ impl<F: Fs> Disk<F> {
                 return Ok(Some(Completion::Records { from, records: records.unwrap_or_default() }));
             }
             Command::Reset { after } => self.reset(after)?,
-            Command::BeginSegment { position } => {
-                let (log, fs) = self.usable_log()?;
-                log.free_spares_if_disk_is_low(fs)?;
-                self.writer = Some(SegmentWriter::begin(&mut self.fs, position)?);
-            }
-            Command::WriteBlock(block) => return self.write_block(&block).map(Some),
-            Command::FinishSegment { consistent_at } => return self.finish_segment(consistent_at).map(Some),
-            Command::AbandonSegment => self.abandon_segment()?,
+            Command::Save(save) => return self.save(&save).map(Some),
+            Command::AbandonExtents => self.extents.abandon(&mut self.fs)?,
             Command::Trim { through } => {
                 if let Some(log) = &mut self.log {
                     log.trim(&mut self.fs, through)?;
                 }
             }
-            Command::LoadSegment => return self.load_segment().map(Some),
+            Command::LoadBlock => return self.load_block().map(Some),
         }
         Ok(None)
     }
@@ -279,11 +266,9 @@ impl<F: Fs> Disk<F> {
         Ok((self.log.as_mut().expect("a reset makes a log"), &mut self.fs))
     }
 
-    /// The segment goes first, since a log without a segment is a valid state and the reverse is not.
+    /// The extents go first, since a log without them is a valid state and the reverse is not.
     fn reset(&mut self, after: (Epoch, LogIndex)) -> io::Result<()> {
-        self.abandon_segment()?;
-        self.reader = None;
-        segment::remove(&mut self.fs)?;
+        self.extents.clear(&mut self.fs)?;
         if let Some(log) = &mut self.log {
             log.remove_spares(&mut self.fs)?;
         }
@@ -291,70 +276,49 @@ impl<F: Fs> Disk<F> {
         Ok(())
     }
 
-    fn write_block(&mut self, block: &[u8]) -> io::Result<Completion> {
-        let Some(writer) = &mut self.writer else { return Ok(Completion::SegmentAbandoned) };
-        if let Some(log) = &mut self.log {
-            log.free_spares_if_disk_is_low(&mut self.fs)?;
-        }
-        if self.fs.free_bytes()? >= self.config.reserve_bytes + block.len() as u64 {
-            match writer.write(&mut self.fs, block) {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
-                result => return result.map(|()| Completion::BlockWritten),
-            }
-        }
-        self.abandon_segment().map(|()| Completion::SegmentAbandoned)
-    }
-
-    fn finish_segment(&mut self, consistent_at: LogIndex) -> io::Result<Completion> {
-        let Some(writer) = self.writer.take() else { return Ok(Completion::SegmentAbandoned) };
-        self.reader = None;
+    fn save(&mut self, Save { blocks, manifest }: &Save) -> io::Result<Completion> {
         let (log, fs) = self.usable_log()?;
-        let span = SegmentSpan { position: writer.position(), consistent_at };
-        assert!(log.covers(span), "the log must cover the segment's {span:?}");
-        log.sync(fs)?;
-        writer.finish(fs, consistent_at).map(|()| Completion::SegmentFinished)
-    }
-
-    fn abandon_segment(&mut self) -> io::Result<()> {
-        self.writer.take().map_or(Ok(()), |writer| writer.abandon(&mut self.fs))
-    }
-
-    fn load_segment(&mut self) -> io::Result<Completion> {
-        match self.next_block() {
-            Err(error) if is_damage(&error) => Ok(Completion::SegmentDamaged),
-            result => Ok(result?.map_or(Completion::SegmentEnd, Completion::Block)),
+        log.free_spares_if_disk_is_low(fs)?;
+        let bytes = blocks.iter().map(|(_, block)| block.len() + extent::BLOCK_OVERHEAD_BYTES).sum::<usize>()
+            + manifest.as_ref().map_or(0, Manifest::file_bytes);
+        // A manifest by itself only makes room.
+        let reserve_bytes = if blocks.is_empty() { 0 } else { self.config.reserve_bytes };
+        if self.fs.free_bytes()? < reserve_bytes + bytes as u64 {
+            return Ok(Completion::NoRoom);
         }
+        for (extent, block) in blocks {
+            self.extents.write(&mut self.fs, *extent, block)?;
+        }
+        if let Some(manifest) = manifest {
+            let (log, fs) = self.usable_log()?;
+            assert!(log.covers(manifest), "the log must cover the manifest");
+            log.sync(fs)?;
+            self.extents.commit(&mut self.fs, manifest)?;
+        }
+        Ok(Completion::Saved)
     }
 
-    fn next_block(&mut self) -> io::Result<Option<Bytes>> {
-        let mut reader = match self.reader.take() {
-            Some(reader) => reader,
-            None => {
-                SegmentReader::open(&mut self.fs)?.ok_or_else(|| checked::damage("there is no segment"))?
-            }
-        };
-        let block = reader.next_block(&mut self.fs)?;
-        self.reader = block.is_some().then_some(reader);
-        Ok(block)
+    fn load_block(&mut self) -> io::Result<Completion> {
+        match self.extents.next_block(&mut self.fs) {
+            Err(error) if is_damage(&error) => Ok(Completion::ExtentDamaged),
+            result => Ok(result?.map_or(Completion::AllLoaded, |(id, block)| Completion::Block(id, block))),
+        }
     }
 }
 
-fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, Recovered)> {
+fn recover(fs: &mut impl Fs) -> io::Result<(DiskLog, ExtentSet, Recovered)> {
     // A process that died may have left names that the disk does not hold yet.
     fs.sync_names()?;
     for name in fs.list()?.iter().filter(|name| name.ends_with(checked::DRAFT_SUFFIX)) {
         fs.remove(name)?;
     }
-    let segment = match SegmentReader::open(fs) {
-        Err(error) if is_damage(&error) => None,
-        result => result?.map(|reader| reader.span()),
-    };
     let (log, mut recovered) = DiskLog::open(fs)?;
-    if let Some(span) = segment {
-        if !log.covers(span) {
-            return Err(checked::damage("the log does not cover the segment"));
+    let (extents, manifest) = ExtentSet::open(fs)?;
+    if let Some(manifest) = &manifest {
+        if !log.covers(manifest) {
+            return Err(checked::damage("the log does not cover the manifest"));
         }
-        recovered.committed = recovered.committed.max(span.consistent_at);
+        recovered.committed = recovered.committed.max(manifest.consistent_at);
     }
-    Ok((log, Recovered { segment, ..recovered }))
+    Ok((log, extents, Recovered { manifest, ..recovered }))
 }

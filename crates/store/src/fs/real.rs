@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use super::Fs;
 
-/// A replica has a log file and a segment open for writing, and reads a few more at most.
+/// A replica has a log file and an extent open for writing, and reads a few more at most.
 const MAX_OPEN_FILES: usize = 4;
 
 /// Freeing a file of this size takes long enough to delay the log's next sync noticeably.

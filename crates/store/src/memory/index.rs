@@ -109,6 +109,30 @@ impl Index {
         self.file_under(tag, slot);
     }
 
+    /// Takes `slot` out from under `tag`, and moves back any entries that had spilled past its bucket.
+    pub fn remove(&mut self, tag: Tag, slot: u32) {
+        let number = self.partition_of(tag);
+        self.occupancy[number as usize].entries -= 1;
+        let partition = self.partition_mut(number);
+        let (mut gap, lane) = (tag.home()..tag.home() + BUCKETS)
+            .map(|at| at % BUCKETS)
+            .find_map(|at| Some((at, partition[at].entries().position(|entry| entry == (tag.0, slot))?)))
+            .expect("the slot is filed under its tag");
+        let (mut at, mut may_have_spilled) = (gap, partition[gap].is_full());
+        partition[gap].take(lane);
+        while may_have_spilled {
+            at = (at + 1) % BUCKETS;
+            may_have_spilled = partition[at].is_full();
+            let distance_from = |bucket: usize| (at + BUCKETS - bucket) % BUCKETS;
+            let passed_gap = |(tag, _)| distance_from(Tag(tag).home()) >= distance_from(gap);
+            let lane = partition[at].entries().position(passed_gap);
+            if let Some(lane) = lane {
+                (partition[gap].tags[LANES - 1], partition[gap].slots[LANES - 1]) = partition[at].take(lane);
+                gap = at;
+            }
+        }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.partitions.bytes() + (size_of_val(&self.directory[..]) + size_of_val(&self.occupancy[..])) as u64
     }
@@ -148,7 +172,7 @@ impl Index {
         let buckets = *self.partition(old);
         self.partitions.get_mut(old).fill(0);
         for bucket in &buckets {
-            for (&tag, &slot) in bucket.tags.iter().zip(&bucket.slots).take_while(|(tag, _)| **tag != 0) {
+            for (tag, slot) in bucket.entries() {
                 self.file_under(Tag(tag), slot);
             }
         }
@@ -186,6 +210,19 @@ impl Bucket {
     fn is_full(&self) -> bool {
         self.tags[LANES - 1] != 0
     }
+
+    /// The tag and the slot in each lane that is in use.
+    fn entries(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.tags.into_iter().zip(self.slots).take_while(|&(tag, _)| tag != 0)
+    }
+
+    /// Takes an entry out, and closes the gap.
+    fn take(&mut self, lane: usize) -> (u32, u32) {
+        let (entry, last) = ((self.tags[lane], self.slots[lane]), self.entries().count() - 1);
+        (self.tags[lane], self.slots[lane]) = (self.tags[last], self.slots[last]);
+        self.tags[last] = 0;
+        entry
+    }
 }
 
 #[cfg(test)]
@@ -193,7 +230,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slots_that_share_a_tag_are_all_found_across_splits() {
+    fn slots_that_share_a_tag_are_all_found_across_splits_and_removals() {
         let tag = |slot: u32| Tag::from_hash(u64::from(slot / 20).wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let mut index = Index::new();
         for slot in 0..100_000 {
@@ -203,5 +240,10 @@ mod tests {
             assert_eq!(index.find(tag(slot), |found| found == slot), Some(slot));
         }
         assert_eq!(index.find(tag(7), |_| false), None);
+
+        (0..100_000).step_by(3).for_each(|slot| index.remove(tag(slot), slot));
+        for slot in 0..100_000 {
+            assert_eq!(index.find(tag(slot), |found| found == slot).is_some(), slot % 3 != 0);
+        }
     }
 }

@@ -5,10 +5,13 @@
 //! while it prefetches the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
 
 mod cursor;
+mod homes;
 mod index;
 mod pages;
 mod slab;
 mod windows;
+
+use std::collections::VecDeque;
 
 use embank_rows::{RowId, Version, mix, prefetch};
 use embank_staleness::RowUsage;
@@ -16,6 +19,8 @@ use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use self::cursor::RowCursor;
+pub use self::homes::{ExtentId, Selection};
+use self::homes::{Home, Homes};
 use self::index::{Index, Tag};
 use self::slab::Slab;
 pub use self::windows::{WindowHeader, WindowSlot, Windows};
@@ -24,6 +29,8 @@ pub use self::windows::{WindowHeader, WindowSlot, Windows};
 const BUCKETS_AHEAD: usize = 32;
 /// How many ids ahead rows are prefetched.
 const ROWS_AHEAD: usize = 16;
+/// The most slots that one call of [`RowStore::select`] looks at, so that it keeps nobody waiting.
+const MAX_SLOTS_SELECTED_FROM: usize = 1 << 18;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
@@ -31,7 +38,7 @@ const MAX_PREFETCH_BYTES: usize = 640;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 
-/// What precedes a row's floats, in memory and in segments alike.
+/// What precedes a row's floats, in memory and in extents alike.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C, packed)]
 pub struct RowHeader {
@@ -77,10 +84,13 @@ impl SlotGuesses {
     }
 }
 
-/// Rows of one width, by id. Rows never move, and every id is allowed.
+/// Rows of one width, by id. Rows never move, and every id is allowed. A new row takes the slot of one that
+/// was removed, if there is any.
 pub struct RowStore {
     rows: Slab,
     index: Index,
+    homes: Homes,
+    free: Vec<Slot>,
     hash_key: u64,
 }
 
@@ -91,7 +101,13 @@ impl RowStore {
     /// No rows yet, of `floats` each. The `seed` affects only speed: if it is secret, nobody can choose
     /// ids that collide.
     pub fn new(floats: usize, seed: u64) -> Self {
-        Self { rows: Slab::new(Self::row_bytes(floats)), index: Index::new(), hash_key: mix(seed) }
+        Self {
+            rows: Slab::new(Self::row_bytes(floats)),
+            index: Index::new(),
+            homes: Homes::default(),
+            free: Vec::new(),
+            hash_key: mix(seed),
+        }
     }
 
     /// The size of a header and `floats` floats.
@@ -101,12 +117,12 @@ impl RowStore {
 
     /// How many rows there are.
     pub fn count(&self) -> u32 {
-        self.rows.len()
+        self.rows.len() - self.free.len() as u32
     }
 
-    /// The memory that rows and index take.
+    /// The memory that rows and index take, with the slots that wait to be reused.
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() + self.index.bytes()
+        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + size_of_val(&self.free[..]) as u64
     }
 
     /// Starts a walk over the rows, which may be taken a little at a time.
@@ -116,15 +132,44 @@ impl RowStore {
 
     /// The rows that `cursor` has still to visit. It moves past each one that is taken.
     pub fn resume(&self, cursor: &mut RowCursor) -> impl Iterator<Item = (Slot, Row<'_>)> {
-        cursor.slots.by_ref().map(|slot| (Slot(slot), self.row(Slot(slot))))
+        let slots = cursor.slots.by_ref().filter(|&slot| self.homes.get(slot) != Home::FREE);
+        slots.map(|slot| (Slot(slot), self.row(Slot(slot))))
+    }
+
+    /// Shows `visit` the next rows of `selection`, until it returns false. The work is bounded, so the
+    /// walk may have to go on although no row was found.
+    pub fn select(
+        &self,
+        cursor: &mut RowCursor,
+        selection: &Selection,
+        mut visit: impl FnMut(Slot, Row<'_>) -> bool,
+    ) {
+        let window = cursor.slots.clone().take(MAX_SLOTS_SELECTED_FROM);
+        let end = cursor.slots.start + window.len() as u32;
+        let mut selected = window.filter(|&slot| selection.takes(self.homes.get(slot))).map(Slot);
+        let mut ahead = VecDeque::with_capacity(ROWS_AHEAD);
+        loop {
+            for slot in selected.by_ref().take(ROWS_AHEAD - ahead.len()) {
+                self.prefetch_row(slot);
+                ahead.push_back(slot);
+            }
+            let Some(slot) = ahead.pop_front() else { break };
+            if !visit(slot, self.row(slot)) {
+                cursor.slots.start = slot.0 + 1;
+                return;
+            }
+        }
+        cursor.slots.start = end;
     }
 
     /// All rows, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
-        self.scan().slots.map(|slot| self.row(Slot(slot)))
+        let slots = self.scan().slots.filter(|&slot| self.homes.get(slot) != Home::FREE);
+        slots.map(|slot| self.row(Slot(slot)))
     }
 
-    /// Starts looking up `ids`. Follow with [`Self::find`] or [`Self::find_or_insert`] for each, in order.
+    /// Starts looking up `ids`. Follow with [`Self::find`] or [`Self::find_or_insert`] for each, in order,
+    /// and remove no row meanwhile.
     pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> SlotGuesses {
         let tags: Vec<Tag> = ids.map(|id| self.tag(id)).collect();
         tags.iter().take(BUCKETS_AHEAD).for_each(|&tag| self.index.prefetch(tag));
@@ -148,16 +193,56 @@ impl RowStore {
     }
 
     /// As [`Self::find`], but a missing row is made, of zeroes. Also says whether the row is new.
+    ///
+    /// The row counts as unsaved from now on, so this is how to look up a row that is to be changed.
     #[inline(always)]
     pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
+        if let Some(ahead) = probe.guess(i + ROWS_AHEAD) {
+            self.homes.prefetch(ahead.0);
+        }
         // The search finds a row that an earlier id in this batch made.
         if let Some(slot) = self.find(probe, i, id).or_else(|| self.search(id)) {
+            self.homes.mark_unsaved(slot.0);
             return (slot, false);
         }
-        let slot = Slot(self.rows.push());
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.homes.push();
+            Slot(self.rows.push())
+        });
+        self.homes.set(slot.0, Home::NEW);
         self.row_mut(slot).header.id = id;
         self.index.insert(self.tag(id), slot.0);
         (slot, true)
+    }
+
+    /// The slot of one row. For many, [`Self::probe`] is faster.
+    #[inline(always)]
+    pub fn search(&self, id: RowId) -> Option<Slot> {
+        self.index.find(self.tag(id), |slot| self.holds(Slot(slot), id)).map(Slot)
+    }
+
+    /// Removes the row in `slot`.
+    pub fn remove(&mut self, slot: Slot) {
+        self.index.remove(self.tag(self.row(slot).header.id), slot.0);
+        self.rows.get_mut(slot.0).fill(0);
+        self.homes.set(slot.0, Home::FREE);
+        self.free.push(slot);
+    }
+
+    /// Notes that `extent` has the row in `slot` as it is now.
+    #[inline]
+    pub fn mark_saved(&mut self, slot: Slot, extent: ExtentId) {
+        self.homes.set(slot.0, Home::saved_in(extent));
+    }
+
+    /// How many rows have their latest copy in `extent`.
+    pub fn count_saved_in(&self, extent: ExtentId) -> u32 {
+        self.homes.rows_in(extent)
+    }
+
+    /// How many rows have a copy in any extent.
+    pub fn count_saved(&self) -> u32 {
+        self.homes.saved_rows()
     }
 
     /// The row in `slot`.
@@ -183,14 +268,14 @@ impl RowStore {
     #[inline(always)]
     fn prefetch(&self, probe: &SlotGuesses, i: usize) {
         if let Some(slot) = probe.guess(i) {
-            let row = self.raw(slot);
-            prefetch(&row[..row.len().min(MAX_PREFETCH_BYTES)]);
+            self.prefetch_row(slot);
         }
     }
 
     #[inline(always)]
-    fn search(&self, id: RowId) -> Option<Slot> {
-        self.index.find(self.tag(id), |slot| self.holds(Slot(slot), id)).map(Slot)
+    fn prefetch_row(&self, slot: Slot) {
+        let row = self.raw(slot);
+        prefetch(&row[..row.len().min(MAX_PREFETCH_BYTES)]);
     }
 
     #[inline(always)]
@@ -229,6 +314,24 @@ mod tests {
             wrong_guesses += usize::from(probe.guess(i) != slots.get(i).copied());
         }
         assert!(wrong_guesses > 0);
+    }
+
+    #[test]
+    fn drifting_ids_reuse_the_memory_of_removed_rows_and_start_from_zeroes() {
+        let (mut store, mut early_bytes) = (RowStore::new(1, 7), 0);
+        let batch = |number: u64| Vec::from_iter((number * 1000..(number + 1) * 1000).map(RowId));
+        for number in 0..500 {
+            for slot in insert_all(&mut store, &batch(number)) {
+                assert_eq!(std::mem::replace(&mut store.row_mut(slot).floats[0], 1.0), 0.0);
+            }
+            for id in number.checked_sub(20).map(batch).unwrap_or_default() {
+                store.remove(store.search(id).expect("removing other rows did not hide it"));
+                assert_eq!(store.search(id), None);
+            }
+            early_bytes = if number == 50 { store.bytes() } else { early_bytes };
+        }
+        assert_eq!((store.count(), store.iter().count()), (20_000, 20_000));
+        assert!(store.bytes() <= early_bytes * 11 / 10);
     }
 
     #[test]

@@ -1,0 +1,132 @@
+//! When a replica saves its rows, and the queue that takes them to its disk.
+//!
+//! A flush begins once the log has grown by a share of the rows' size, and is paced to end before the log has
+//! grown by half as much again. So the log stays short whatever the load, and a quiet replica writes gently.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use embank_rows::mix;
+use embank_shard::{SaveStep, Saver, Shard};
+use embank_store::{Command, ExtentId, Manifest, Save};
+use embank_wire::{LogIndex, Time};
+
+use crate::interface::{Outbox, ReplicaConfig, time_for};
+use crate::log::Log;
+
+/// How many blocks of rows may be on their way to or from a disk. A busy one takes them a sync at a time.
+pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
+/// How long to wait after the disk had no room.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// On a disk that is short of room, a flush begins after this part of [`ReplicaConfig::min_log_bytes`].
+const LOW_DISK_PART: u64 = 8;
+
+/// Paces one shard's [`Saver`] by the growth of its log.
+pub(crate) struct Pacer {
+    saver: Saver,
+    /// Shortens the intervals, so that a server's shards, and a shard's two copies, do not all write at once.
+    jitter: u64,
+    /// How many bytes had been logged when the latest flush began.
+    logged_at_flush: u64,
+    next_block: Time,
+}
+
+impl Pacer {
+    pub fn new(saver: Saver, seed: u64, logged_at_flush: u64) -> Self {
+        Self { saver, jitter: mix(seed), logged_at_flush, next_block: Time::default() }
+    }
+
+    /// Takes one step, if it is due now that so many bytes are `logged`. Returns when the next may be.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        shard: &mut Shard,
+        logged: u64,
+        is_disk_low: bool,
+        config: &ReplicaConfig,
+        queue: &mut SaveQueue,
+    ) -> Option<Time> {
+        let interval = match is_disk_low {
+            true => config.min_log_bytes / LOW_DISK_PART,
+            false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
+        };
+        let interval = (interval - interval * (self.jitter % 32) / 256).max(1);
+        if self.saver.flush_progress().is_none() && logged - self.logged_at_flush >= interval {
+            self.saver.begin_flush(shard);
+            self.logged_at_flush = logged;
+        }
+        if !queue.has_room() {
+            return None;
+        }
+        let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
+        let is_behind = is_disk_low || self.saver.flush_progress().is_some_and(|progress| progress < due);
+        if now < self.next_block && !is_behind {
+            return Some(self.next_block);
+        }
+        match self.saver.step(shard, is_disk_low)? {
+            SaveStep::Block(extent, block) => {
+                self.next_block = now + time_for(block.len(), config.save_bytes_per_s);
+                queue.add_block(extent, block);
+            }
+            SaveStep::Manifest(manifest) => queue.add_manifest(manifest),
+            SaveStep::Nothing => {}
+        }
+        Some(now)
+    }
+}
+
+/// Blocks and manifests on their way to the disk. One command is out at a time, so that one for which the disk
+/// has no room can be sent again, and the next gathers meanwhile.
+#[derive(Default)]
+pub(crate) struct SaveQueue {
+    sent: Save,
+    /// When `sent` goes out again, if the disk has refused it.
+    retry_at: Option<Time>,
+    gathered: Save,
+}
+
+impl SaveQueue {
+    /// How many blocks and manifests the disk has yet to take.
+    pub fn backlog(&self) -> u64 {
+        parts_of(&self.sent) + parts_of(&self.gathered)
+    }
+
+    pub fn add_block(&mut self, extent: ExtentId, block: Bytes) {
+        assert!(self.gathered.manifest.is_none(), "a manifest ends a command");
+        self.gathered.blocks.push((extent, block));
+    }
+
+    pub fn add_manifest(&mut self, manifest: Manifest) {
+        self.gathered.manifest = Some(manifest);
+    }
+
+    /// The command that is due, if any. The log is written first, since a manifest must not be ahead of it.
+    pub fn poll(&mut self, now: Time, log: &mut Log, out: &mut Outbox) -> Option<Command> {
+        if parts_of(&self.sent) == 0 && parts_of(&self.gathered) > 0 {
+            self.sent = std::mem::take(&mut self.gathered);
+        } else {
+            self.retry_at.take_if(|at| *at <= now)?;
+        }
+        log.write(out);
+        Some(Command::Save(self.sent.clone()))
+    }
+
+    /// Returns the position of the manifest that is now durable, if the command had one.
+    pub fn handle_saved(&mut self, out: &mut Outbox) -> Option<LogIndex> {
+        let Save { blocks, manifest } = std::mem::take(&mut self.sent);
+        out.stats.bytes_saved += blocks.iter().map(|(_, block)| block.len() as u64).sum::<u64>();
+        manifest.map(|manifest| manifest.position)
+    }
+
+    pub fn handle_no_room(&mut self, now: Time) {
+        self.retry_at = Some(now + RETRY_DELAY);
+    }
+
+    fn has_room(&self) -> bool {
+        self.gathered.manifest.is_none() && parts_of(&self.gathered) < BLOCKS_AT_ONCE
+    }
+}
+
+fn parts_of(save: &Save) -> u64 {
+    save.blocks.len() as u64 + u64::from(save.manifest.is_some())
+}

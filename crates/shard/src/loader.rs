@@ -1,0 +1,94 @@
+//! Builds a shard from blocks: those of its own extents after a restart, or those of a peer's scan.
+
+use bytes::Bytes;
+use embank_store::{ExtentId, Manifest};
+use embank_wire::{LogIndex, Malformed, frame};
+
+use crate::config::{SaveConfig, ShardConfig};
+use crate::extents::Extents;
+use crate::saver::Saver;
+use crate::scan::{Block, ScanHeader};
+use crate::shard::Shard;
+
+/// A shard whose rows are arriving. After an error it is of no further use.
+pub struct Loader {
+    shard: Shard,
+    header: Bytes,
+    config: SaveConfig,
+    extents: Extents,
+}
+
+impl Loader {
+    /// Starts from a manifest's header, or from the first block of a scan.
+    pub fn new(shard: ShardConfig, config: SaveConfig, header: Bytes) -> Result<Self, Malformed> {
+        let Block::Header(head) = frame::deserialize(&header)? else {
+            return Err(Malformed::Content("rows came before their header"));
+        };
+        Ok(Self { shard: without_rows(shard, head)?, header, config, extents: Extents::default() })
+    }
+
+    /// Takes the next block of the manifest's extents.
+    pub fn add_saved(&mut self, extent: ExtentId, block: &Bytes) -> Result<(), Malformed> {
+        let decoded = frame::deserialize_shared(block)?;
+        // A table that the header lacks was dropped before it, or else the replay makes it anew.
+        match &decoded {
+            Block::Header(_) => return Err(Malformed::Content("a scan has one header")),
+            Block::Rows(id, rows) => {
+                self.shard.tables.get_mut(id).map_or(Ok(()), |table| table.load_saved(rows, extent))?
+            }
+            Block::Tombstones(id, tombstones) => {
+                self.shard.tables.get_mut(id).into_iter().for_each(|table| table.load_tombstones(tombstones))
+            }
+        }
+        self.extents.record(extent, &decoded, block.len())
+    }
+
+    /// Takes the next block of a peer's scan, and says in which extent the caller must save it.
+    pub fn add_copied(&mut self, block: &Bytes) -> Result<ExtentId, Malformed> {
+        let full_bytes = self.config.extent_bytes(self.shard.rows_bytes());
+        let extent = self.extents.newest_below(full_bytes).unwrap_or_else(|| self.extents.unused_id());
+        self.add_saved(extent, block).map(|()| extent)
+    }
+
+    /// Where replay will start.
+    pub fn position(&self) -> LogIndex {
+        self.shard.applied
+    }
+
+    /// The memory that the rows so far take.
+    pub fn memory_bytes(&self) -> u64 {
+        self.shard.memory_bytes()
+    }
+
+    /// The manifest of all blocks so far, none of which has a row that is newer than `consistent_at`.
+    pub fn manifest(&self, consistent_at: LogIndex) -> Manifest {
+        let (position, header) = (self.shard.applied, self.header.clone());
+        Manifest { position, consistent_at, header, extents: self.extents.ids() }
+    }
+
+    /// The shard at the header's position, and the saver of its changes. The shard is exact once it has applied
+    /// `consistent_at`.
+    pub fn finish(self, consistent_at: LogIndex) -> Result<(Shard, Saver), Malformed> {
+        if consistent_at < self.shard.applied {
+            return Err(Malformed::Content("the scan ended before it began"));
+        }
+        let saver = Saver::resume(self.config, self.extents, self.shard.applied, self.header);
+        Ok((Shard { consistent_at, ..self.shard }, saver))
+    }
+}
+
+fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malformed> {
+    if head.catalog.tables.iter().any(|table| table.spec.check().is_err()) {
+        return Err(Malformed::Content("an impossible table"));
+    }
+    let mut shard = Shard::new(config);
+    shard.applied = head.position;
+    shard.adopt(&head.catalog);
+    shard.writers = head.writers;
+    for (id, push_stats) in head.push_stats {
+        let table =
+            shard.tables.get_mut(&id).ok_or(Malformed::Content("push statistics of no known table"))?;
+        table.push_stats = push_stats;
+    }
+    Ok(shard)
+}

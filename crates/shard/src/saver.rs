@@ -1,0 +1,224 @@
+//! Keeps a shard's extents in step with its rows, a block at a time, while entries are applied.
+//!
+//! A **flush** begins at some position P, and writes the tombstones of the rows removed until then and every row
+//! that has changed since it was last saved. Once it ends, replay can start at P, so the log before P can go.
+//!
+//! A **compaction** writes anew the live rows of the extents with the most garbage, so that those can go. It
+//! takes the rows from memory and reads nothing from the disk.
+//!
+//! Both take rows as they find them, which is safe at any moment, because a replay skips the entries that a row
+//! already contains. So every extent ends with a manifest, and gives back the space of those that it replaces.
+//! Saving therefore needs room for about one extent, however large the shard is.
+
+use bytes::Bytes;
+use embank_planted::planted;
+use embank_store::{ExtentId, Manifest, Selection};
+use embank_wire::LogIndex;
+
+use crate::config::SaveConfig;
+use crate::extents::Extents;
+use crate::scan::{Block, Walk};
+use crate::shard::Shard;
+use crate::table::Tombstone;
+
+/// On a disk that is short of room, garbage may take only this share of what it otherwise may.
+const LOW_DISK_GARBAGE_SHARE: f64 = 0.25;
+
+/// What the disk should do next.
+#[derive(Debug)]
+pub enum SaveStep {
+    /// Add a block to an extent.
+    Block(ExtentId, Bytes),
+    /// Replace the manifest.
+    Manifest(Manifest),
+    /// Nothing: this step found no rows to save.
+    Nothing,
+}
+
+/// Decides what one shard writes to its disk. The caller decides when, and must carry out every step in order.
+pub struct Saver {
+    config: SaveConfig,
+    extents: Extents,
+    /// Where replay starts, and the header of that position.
+    position: LogIndex,
+    header: Bytes,
+    flush: Option<Flush>,
+    compaction: Option<Walk>,
+    /// What the newest extent is being filled with. Each has one kind, so rows that outlive a compaction, which
+    /// seldom change, lie apart from those that have just changed.
+    filling: Option<Contents>,
+    is_manifest_due: bool,
+    /// The live bytes, and whether the disk was low, when nothing was found to need compacting.
+    found_compact: Option<(u64, bool)>,
+}
+
+struct Flush {
+    position: LogIndex,
+    header: Bytes,
+    walk: Walk,
+    rows: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Contents {
+    Tombstones,
+    ChangedRows,
+    CompactedRows,
+}
+
+impl Saver {
+    /// The saver of a `shard` that has applied nothing yet.
+    pub fn new(config: SaveConfig, shard: &Shard) -> Self {
+        Self::resume(config, Extents::default(), shard.applied, shard.header())
+    }
+
+    pub(crate) fn resume(config: SaveConfig, extents: Extents, position: LogIndex, header: Bytes) -> Self {
+        Self {
+            config,
+            extents,
+            position,
+            header,
+            flush: None,
+            compaction: None,
+            filling: None,
+            is_manifest_due: false,
+            found_compact: None,
+        }
+    }
+
+    /// Begins a flush at [`Shard::applied`]. None may be under way.
+    pub fn begin_flush(&mut self, shard: &Shard) {
+        assert!(self.flush.is_none(), "flushes do not overlap");
+        let walk = Walk::new(shard, Selection::UNSAVED, |_| true);
+        self.flush =
+            Some(Flush { position: shard.applied, header: shard.header(), rows: walk.rows_left(), walk });
+        self.extents.age();
+        self.found_compact = None;
+    }
+
+    /// How far the flush has come, from 0 to 1, if one is under way.
+    pub fn flush_progress(&self) -> Option<f64> {
+        self.flush.as_ref().map(|flush| 1.0 - flush.walk.rows_left() as f64 / flush.rows.max(1) as f64)
+    }
+
+    /// Does a block's worth of work, unless there is none to do.
+    pub fn step(&mut self, shard: &mut Shard, is_disk_low: bool) -> Option<SaveStep> {
+        assert!(shard.is_consistent(), "only an exact state is saved");
+        if self.filling.is_none() && self.compaction.is_none() {
+            self.plan_compaction(shard, is_disk_low);
+        }
+        if self.is_manifest_due {
+            return Some(self.manifest(shard));
+        }
+        let contents = match (self.filling, &self.compaction, &self.flush) {
+            (Some(contents), ..) => contents,
+            (None, Some(_), _) => Contents::CompactedRows,
+            (None, None, Some(flush)) if shard.has_tombstones(flush.position) => Contents::Tombstones,
+            (None, None, Some(_)) => Contents::ChangedRows,
+            (None, None, None) => return None,
+        };
+        let extent = match self.filling {
+            None => self.extents.unused_id(),
+            Some(_) => match self.extents.newest_below(self.config.extent_bytes(shard.rows_bytes())) {
+                Some(extent) => extent,
+                None => return Some(self.manifest(shard)),
+            },
+        };
+        Some(match self.next_block(shard, contents, extent) {
+            Some(block) if block.is_empty() => SaveStep::Nothing,
+            Some(block) => {
+                let bytes = block.encode();
+                self.extents.record(extent, &block, bytes.len()).expect("the id is the newest, or unused");
+                self.filling = Some(contents);
+                SaveStep::Block(extent, bytes)
+            }
+            None => self.manifest(shard),
+        })
+    }
+
+    /// More of `contents`, perhaps an empty block. If there is no more, ends the job that they belong to.
+    fn next_block(&mut self, shard: &mut Shard, contents: Contents, extent: ExtentId) -> Option<Block> {
+        let max_bytes = self.config.block_bytes;
+        match contents {
+            Contents::Tombstones => {
+                let block = shard.take_tombstones(self.flush.as_ref()?.position, max_bytes);
+                planted!(Bug::RemovedRowReturns, return None);
+                block
+            }
+            Contents::ChangedRows => {
+                let block = self.flush.as_mut()?.walk.save_rows(shard, extent, max_bytes);
+                if let Some(flush) = self.flush.take_if(|_| block.is_none()) {
+                    (self.position, self.header) = (flush.position, flush.header);
+                }
+                block
+            }
+            Contents::CompactedRows => {
+                let block = self.compaction.as_mut()?.save_rows(shard, extent, max_bytes);
+                self.compaction.take_if(|_| block.is_none());
+                block
+            }
+        }
+    }
+
+    fn plan_compaction(&mut self, shard: &Shard, is_disk_low: bool) {
+        let live_bytes = shard.saved_bytes();
+        if self.found_compact == Some((live_bytes, is_disk_low)) {
+            return;
+        }
+        if self.extents.drop_unneeded(shard) {
+            self.is_manifest_due = true;
+            return;
+        }
+        let share = self.config.garbage_share * if is_disk_low { LOW_DISK_GARBAGE_SHARE } else { 1.0 };
+        let max_garbage_bytes = (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64;
+        // What fits in one extent, so that the victims go as soon as it is written.
+        let batch_bytes = self.config.extent_bytes(shard.rows_bytes());
+        let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes);
+        if victims.is_empty() {
+            self.found_compact = Some((live_bytes, is_disk_low));
+        } else {
+            let has_rows =
+                |rows: &embank_store::RowStore| victims.iter().any(|&it| rows.count_saved_in(it) > 0);
+            self.compaction = Some(Walk::new(shard, Selection::saved_in(&victims), has_rows));
+        }
+    }
+
+    fn manifest(&mut self, shard: &Shard) -> SaveStep {
+        self.extents.drop_unneeded(shard);
+        (self.filling, self.is_manifest_due, self.found_compact) = (None, false, None);
+        let consistent_at = shard.applied;
+        planted!(Bug::ReplaysOverNewerRows, let consistent_at = self.position);
+        SaveStep::Manifest(Manifest {
+            position: self.position,
+            consistent_at,
+            header: self.header.clone(),
+            extents: self.extents.ids(),
+        })
+    }
+}
+
+impl Shard {
+    /// The bytes that its rows take in blocks, without their windows.
+    pub fn rows_bytes(&self) -> u64 {
+        self.tables.values().map(|table| u64::from(table.rows.count()) * table.row_bytes()).sum()
+    }
+
+    /// The same, of the rows that have a copy in any extent.
+    pub(crate) fn saved_bytes(&self) -> u64 {
+        self.tables.values().map(|table| u64::from(table.rows.count_saved()) * table.row_bytes()).sum()
+    }
+
+    /// The same, of the rows whose latest copy is in `extent`.
+    pub(crate) fn bytes_saved_in(&self, extent: ExtentId) -> u64 {
+        self.tables.values().map(|it| u64::from(it.rows.count_saved_in(extent)) * it.row_bytes()).sum()
+    }
+
+    fn has_tombstones(&self, until: LogIndex) -> bool {
+        self.tables.values().any(|table| table.has_tombstones(until))
+    }
+
+    fn take_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {
+        let (&id, table) = self.tables.iter_mut().find(|(_, table)| table.has_tombstones(until))?;
+        Some(Block::Tombstones(id, table.take_tombstones(until, max_bytes.div_ceil(size_of::<Tombstone>()))))
+    }
+}

@@ -1,0 +1,159 @@
+//! How whole rows enter and leave a table: as blocks for an extent, a peer or a restore, and by removal.
+
+use embank_rows::{RowId, Version};
+use embank_staleness::window_floats;
+use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot, WindowSlot};
+use embank_wire::{LogIndex, Malformed};
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
+
+use super::{ApplyContext, ShardTable};
+use crate::block::{BlockRow, RowBlock, RowBlockBuilder};
+
+/// Says that the copies of a row from before some entry are void.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tombstone {
+    id: RowId,
+    removed_at: LogIndex,
+}
+
+impl ShardTable {
+    /// What one of its rows takes in a block.
+    pub fn row_bytes(&self) -> u64 {
+        RowBlock::row_bytes(self.spec.row_floats()) as u64
+    }
+
+    /// Takes rows of `selection`, with their windows, until the block has about `max_bytes`.
+    pub fn copy(
+        &self,
+        cursor: &mut RowCursor,
+        selection: &Selection,
+        max_bytes: usize,
+        mut on_row: impl FnMut(Slot),
+    ) -> RowBlock {
+        let most_bytes = (cursor.rows_left() * self.row_bytes()) as usize;
+        let mut block =
+            RowBlockBuilder::new(most_bytes.min(max_bytes.saturating_add(self.row_bytes() as usize)));
+        self.rows.select(cursor, selection, |slot, Row { header, floats }| {
+            match self.window(slot) {
+                Some(window) => block.add_with_window(header, floats.as_bytes(), window),
+                None => block.add(header, floats.as_bytes()),
+            }
+            on_row(slot);
+            block.bytes() < max_bytes
+        });
+        block.finish()
+    }
+
+    /// Sets the rows of `block` exactly as [`Self::copy`] found them, in place of any earlier copies.
+    pub fn load_saved(&mut self, block: &RowBlock, extent: ExtentId) -> Result<(), Malformed> {
+        let rows = self.rows_of(block)?;
+        let probe = self.rows.probe(rows.clone().map(|row| row.header.id));
+        let (mut windows, rows_pushed) =
+            (block.windows(window_floats(&self.spec)), self.push_stats.rows_pushed);
+        for (i, given) in rows.enumerate() {
+            let (slot, _) = self.rows.find_or_insert(&probe, i, given.header.id);
+            self.overwrite(slot, *given.header, given.floats);
+            self.rows.mark_saved(slot, extent);
+            if WindowSlot::IN_BLOCK == { given.header.window } {
+                let (header, floats) =
+                    windows.next().ok_or(Malformed::Content("a row's window is missing"))?;
+                if rows_pushed < header.lapses_at {
+                    let window = self.windows.open(WindowSlot::NONE, slot, header, rows_pushed);
+                    self.windows.floats_mut(window).as_mut_bytes().copy_from_slice(floats);
+                    self.rows.row_mut(slot).header.window = window;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets the rows of a restore or an import, as changed by the entry `at`. The higher version of a row stays.
+    pub fn load(&mut self, at: ApplyContext, block: &RowBlock) -> Result<(), Malformed> {
+        let rows = self.rows_of(block)?;
+        let ids = rows.clone().map(|row| row.header.id);
+        // A restored table is not young again: its hottest row had an update in every round.
+        let oldest = rows.clone().map(|row| row.header.version.0).max().unwrap_or(0);
+        self.push_stats.training.rounds =
+            self.push_stats.training.rounds.max(oldest.min(u32::MAX.into()) as u32);
+        let probe = self.rows.probe(ids.clone());
+        let done = self.already_applied(at, &probe, ids);
+        for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
+            let (slot, is_new) = self.rows.find_or_insert(&probe, i, given.header.id);
+            if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
+                let usage = given.header.usage.restored();
+                self.overwrite(
+                    slot,
+                    RowHeader { changed_at: at.index, usage, ..*given.header },
+                    given.floats,
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes rows at the entry `at`, showing each to `before_change` first.
+    pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], mut before_change: impl FnMut(Slot, Row<'_>)) {
+        for &id in ids {
+            if let Some(slot) = self.find_older(id, at.index) {
+                before_change(slot, self.rows.row(slot));
+                self.remove_row(slot);
+                self.tombstones.push_back(Tombstone { id, removed_at: at.index });
+            }
+        }
+        self.feed.lapse(at.index);
+    }
+
+    /// Whether any row that was removed by entry `until` has no tombstone in an extent yet.
+    pub fn has_tombstones(&self, until: LogIndex) -> bool {
+        self.tombstones.front().is_some_and(|oldest| oldest.removed_at <= until)
+    }
+
+    /// The oldest of those tombstones, for the caller to save.
+    pub fn take_tombstones(&mut self, until: LogIndex, at_most: usize) -> Vec<Tombstone> {
+        std::iter::from_fn(|| self.tombstones.pop_front_if(|it| it.removed_at <= until))
+            .take(at_most)
+            .collect()
+    }
+
+    /// Removes the rows that earlier extents brought and `tombstones` make void.
+    pub fn load_tombstones(&mut self, tombstones: &[Tombstone]) {
+        for &Tombstone { id, removed_at } in tombstones {
+            if let Some(slot) = self.find_older(id, removed_at) {
+                self.remove_row(slot);
+            }
+        }
+    }
+
+    /// Finds a row unless it is from after the entry `index`. A scan may have seen a removed row come back.
+    fn find_older(&self, id: RowId, index: LogIndex) -> Option<Slot> {
+        self.rows.search(id).filter(|&slot| index > { self.rows.row(slot).header.changed_at })
+    }
+
+    fn remove_row(&mut self, slot: Slot) {
+        let RowHeader { version, window, .. } = *self.rows.row(slot).header;
+        self.versions = self.versions.wrapping_sub(version.0);
+        self.windows.close(window, slot);
+        self.rows.remove(slot);
+    }
+
+    #[inline]
+    fn overwrite(&mut self, slot: Slot, header: RowHeader, floats: &[u8]) {
+        let row = self.rows.row_mut(slot);
+        self.versions = self.versions.wrapping_sub(row.header.version.0).wrapping_add(header.version.0);
+        self.windows.close(row.header.window, slot);
+        *row.header = RowHeader { window: WindowSlot::NONE, ..header };
+        row.floats.as_mut_bytes().copy_from_slice(floats);
+    }
+
+    fn rows_of<'a>(
+        &self,
+        block: &'a RowBlock,
+    ) -> Result<impl Iterator<Item = BlockRow<'a>> + Clone + use<'a>, Malformed> {
+        let rows = block.rows(self.spec.row_floats())?;
+        if rows.clone().any(|row| Version(0) == { row.header.version }) {
+            return Err(Malformed::Content("a stored row has had no update"));
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,212 @@
+//! A shard that saves its rows on a simulated disk while they change, go and come back, and then restarts.
+
+use embank_planted::Bug;
+use embank_rows::RowId;
+use embank_shard::{Loader, LogEntry, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
+use embank_staleness::Staleness;
+use embank_store::{Command, Completion, Disk, DiskConfig, Fs, Record, Save, SimFs};
+use embank_wire::{Epoch, LogIndex, WriterId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::scans::{churn, staleness};
+use crate::{ADAGRAD, Logged, SGD, TABLE, config, push};
+
+const DISK: DiskConfig = DiskConfig { log_file_bytes: 1 << 20, reserve_bytes: 0 };
+
+/// A shard, its saver and their disk. The test keeps the real log, so the disk's has empty records.
+struct Saved {
+    logged: Logged,
+    config: SaveConfig,
+    saver: Saver,
+    disk: Disk<SimFs>,
+    records: u64,
+    bytes_written: u64,
+    peak_bytes: u64,
+}
+
+impl Saved {
+    fn new(logged: Logged, config: SaveConfig) -> Self {
+        let saver = Saver::new(config, &Shard::new(crate::config()));
+        let disk = Disk::open(SimFs::default(), DISK).unwrap().0;
+        Self { logged, config, saver, disk, records: 0, bytes_written: 0, peak_bytes: 0 }
+    }
+
+    /// Takes one step, if there is any, and says whether there was.
+    fn step(&mut self, is_disk_low: bool) -> std::io::Result<bool> {
+        let save = match self.saver.step(&mut self.logged.shard, is_disk_low) {
+            None => return Ok(false),
+            Some(SaveStep::Nothing) => return Ok(true),
+            Some(SaveStep::Block(extent, block)) => {
+                self.bytes_written += block.len() as u64;
+                Save { blocks: vec![(extent, block)], manifest: None }
+            }
+            Some(SaveStep::Manifest(manifest)) => Save { blocks: Vec::new(), manifest: Some(manifest) },
+        };
+        let committed = self.logged.shard.applied();
+        let record = |index| Record { epoch: Epoch(1), index: LogIndex(index), payload: Default::default() };
+        let records =
+            (std::mem::replace(&mut self.records, committed.0) + 1..=committed.0).map(record).collect();
+        let done = self.disk.run_batch([Command::Append { records, committed }, Command::Save(save)])?;
+        assert_eq!(done, [Completion::Saved]);
+        self.peak_bytes = self.peak_bytes.max(self.extent_bytes());
+        Ok(true)
+    }
+
+    fn flush(&mut self, is_disk_low: bool) {
+        self.saver.begin_flush(&self.logged.shard);
+        while self.step(is_disk_low).unwrap() {}
+    }
+
+    fn extent_bytes(&mut self) -> u64 {
+        let fs = self.disk.fs_mut();
+        let names = fs.list().unwrap();
+        names.iter().filter(|name| name.starts_with("extent")).map(|name| fs.size(name).unwrap()).sum()
+    }
+
+    /// Cuts the power, and goes on with what the disk and the log give. Returns whether that is the same state.
+    fn restart(&mut self, seed: u64) -> bool {
+        let mut fs = self.disk.fs_mut().clone();
+        fs.crash(seed);
+        let found;
+        (self.disk, found) = Disk::open(fs, DISK).unwrap();
+        self.records = found.last.1.0;
+        let shard_config = ShardConfig { hash_seed: seed, ..config() };
+        let mut shard = Shard::new(shard_config);
+        self.saver = Saver::new(self.config, &shard);
+        if let Some(manifest) = found.manifest {
+            let mut loader = Loader::new(shard_config, self.config, manifest.header).unwrap();
+            while let Some(Completion::Block(extent, block)) = self.disk.run(Command::LoadBlock).unwrap() {
+                loader.add_saved(extent, &block).unwrap();
+            }
+            (shard, self.saver) = loader.finish(manifest.consistent_at).unwrap();
+        }
+        for entry in &self.logged.log[shard.applied().0 as usize..] {
+            shard.apply(shard.applied().next(), entry);
+        }
+        shard.check_invariants();
+        std::mem::replace(&mut self.logged.shard, shard).digest() == self.logged.shard.digest()
+    }
+
+    fn update(&mut self, writer: WriterId, sequence: u64, ids: impl Iterator<Item = u64>) {
+        self.logged.apply(push(TABLE, writer, sequence, &Vec::from_iter(ids.map(|id| (id, u64::MAX, 1.0)))));
+    }
+}
+
+/// Whether thirty restarts, each in the middle of something, all give the same bits.
+fn survives_power_cuts(seed: u64) -> bool {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let save_config = SaveConfig {
+        block_bytes: rng.random_range(1..600),
+        min_extent_bytes: rng.random_range(1..3000),
+        garbage_share: [0.1, 0.4, 5.0][rng.random_range(0..3)],
+    };
+    let (ids, busy) = (rng.random_range(8..300), rng.random_range(0.02..0.6));
+    let mut saved = Saved::new(Logged::new(config(), ADAGRAD, staleness()), save_config);
+    (0..30).all(|_| {
+        saved.disk.fs_mut().fail_after(rng.random_range(0..400));
+        while saved.step(rng.random_bool(0.1)).is_ok() {
+            while rng.random_bool(busy) {
+                // Mostly the same few rows, so that the others stay in old extents.
+                let ids = if rng.random_bool(0.2) { ids } else { 8.max(ids / 8) };
+                churn(&mut saved.logged, rng, ids);
+            }
+            if saved.saver.flush_progress().is_none() && rng.random_bool(0.2) {
+                saved.saver.begin_flush(&saved.logged.shard);
+            }
+        }
+        saved.restart(rng.random())
+    })
+}
+
+#[test]
+fn a_power_cut_at_any_step_gives_the_same_bits_and_revives_no_removed_row() {
+    (0..300).for_each(|seed| assert!(survives_power_cuts(seed), "seed {seed}"));
+}
+
+#[test]
+fn that_test_catches_a_removed_row_that_returns_and_an_entry_that_is_replayed_twice() {
+    for bug in [Bug::RemovedRowReturns, Bug::ReplaysOverNewerRows] {
+        let fails =
+            |seed| std::panic::catch_unwind(|| embank_planted::with(bug, || survives_power_cuts(seed)));
+        assert!((0..20).any(|seed| !fails(seed).unwrap_or(false)), "{bug:?}");
+    }
+}
+
+const ROWS: u64 = 50_000;
+
+/// A shard whose [`ROWS`] rows are all saved, and a writer that has made one push.
+fn filled() -> (Saved, WriterId) {
+    let save_config = SaveConfig { block_bytes: 4096, min_extent_bytes: 0, ..SaveConfig::default() };
+    let mut saved = Saved::new(Logged::new(config(), SGD, Staleness::default()), save_config);
+    let writer = saved.logged.open(TABLE);
+    saved.update(writer, 1, 0..ROWS);
+    saved.flush(false);
+    saved.bytes_written = 0;
+    (saved, writer)
+}
+
+#[test]
+fn rows_that_do_not_change_are_not_written_again() {
+    let (mut saved, writer) = filled();
+    for sequence in 2..102 {
+        saved.update(writer, sequence, (0..ROWS).step_by(100));
+        saved.flush(false);
+    }
+    assert!(saved.bytes_written <= saved.logged.shard.rows_bytes() * 21 / 20);
+}
+
+#[test]
+fn even_traffic_keeps_the_extents_within_one_and_a_half_times_the_rows() {
+    let ((mut saved, writer), mut rng) = (filled(), SmallRng::seed_from_u64(0));
+    for sequence in 2..42 {
+        saved.update(writer, sequence, (0..ROWS / 5).map(|_| rng.random_range(0..ROWS)));
+        saved.flush(false);
+    }
+    let rows_bytes = saved.logged.shard.rows_bytes();
+    assert!(saved.peak_bytes <= rows_bytes * 3 / 2, "{} of {rows_bytes}", saved.peak_bytes);
+    assert!(saved.bytes_written <= 2 * 8 * rows_bytes, "{} of {rows_bytes}", saved.bytes_written);
+    assert!(saved.restart(0));
+}
+
+#[test]
+fn a_flush_of_half_the_rows_needs_only_a_twentieth_of_their_size_free() {
+    let (mut saved, writer) = filled();
+    for sequence in 2..6 {
+        saved.update(writer, sequence, (sequence..ROWS).step_by(9));
+        saved.flush(false);
+    }
+    saved.update(writer, 6, (0..ROWS).step_by(2));
+    let capacity_bytes = saved.disk.fs_mut().used_bytes() + saved.logged.shard.rows_bytes() / 20;
+    saved.disk.fs_mut().set_capacity(Some(capacity_bytes));
+    saved.flush(true);
+    let found = Disk::open(saved.disk.fs_mut().clone(), DISK).unwrap().1;
+    assert_eq!(found.manifest.unwrap().position, saved.logged.shard.applied());
+}
+
+#[test]
+fn memory_and_disk_stay_flat_while_ids_drift() {
+    let ((mut saved, writer), step) = (filled(), ROWS / 10);
+    let mut early_memory_bytes = 0;
+    for round in 0..100 {
+        // A tenth of the rows stay for good, and keep the oldest extents alive.
+        let oldest = (round + 1) * step..(round + 2) * step;
+        saved.logged.apply(LogEntry::Remove { table: TABLE, ids: oldest.map(RowId).collect() });
+        saved.update(writer, round + 2, ROWS + round * step..ROWS + (round + 1) * step);
+        saved.flush(false);
+        early_memory_bytes = if round == 10 { saved.logged.shard.memory_bytes() } else { early_memory_bytes };
+    }
+    assert!(saved.logged.shard.memory_bytes() <= early_memory_bytes * 21 / 20);
+    assert!(saved.peak_bytes <= saved.logged.shard.rows_bytes() * 3 / 2);
+    assert!(saved.restart(0));
+    assert_eq!(saved.logged.shard.table_stats(TABLE).unwrap().rows, ROWS);
+}
+
+#[test]
+fn a_dropped_table_gives_its_disk_back_without_a_flush() {
+    let (mut saved, _) = filled();
+    saved.logged.change_catalog(|catalog| catalog.tables.clear());
+    while saved.step(false).unwrap() {}
+    assert_eq!(saved.extent_bytes(), 0);
+    assert!(saved.restart(0));
+}

@@ -1,0 +1,134 @@
+//! One extent: a file of checksummed blocks that is written once, from start to end, and never changed.
+//!
+//! Each block's checksum covers the one before, and the manifest holds the last, so blocks cannot be lost,
+//! swapped or stale unnoticed. A file that no manifest lists means nothing, so it needs no draft.
+
+use std::io::{self, IoSlice};
+
+use bytes::Bytes;
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::checked::{self, MAX_PAYLOAD_BYTES, WRAPPING_BYTES, checksum, damage};
+use crate::Fs;
+
+const HEADER_BYTES: usize = size_of::<u64>() + WRAPPING_BYTES;
+
+/// The most that a file takes for a block, besides the block itself.
+pub(super) const BLOCK_OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<BlockHeader>();
+
+/// The log waits behind an extent's syncs. So blocks start on their way at once, and a sync this often finds
+/// little left to do, while it keeps a slow disk from falling far behind.
+const SYNC_EVERY_BYTES: u64 = 32 << 20;
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct BlockHeader {
+    length: U32,
+    checksum: U32,
+}
+
+/// An extent's file, up to the end of one of its blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ExtentFile {
+    pub serial: u64,
+    pub bytes: u64,
+    /// Of the serial number and all blocks.
+    pub checksum: u32,
+}
+
+impl ExtentFile {
+    pub fn name(&self) -> String {
+        name_of(self.serial)
+    }
+
+    fn empty(serial: u64) -> Self {
+        Self { serial, bytes: HEADER_BYTES as u64, checksum: checksum(&[&serial.to_le_bytes()]) }
+    }
+
+    fn extend(&mut self, block: &[u8]) {
+        self.bytes += (size_of::<BlockHeader>() + block.len()) as u64;
+        self.checksum = checksum(&[&self.checksum.to_le_bytes(), block]);
+    }
+}
+
+pub(super) fn name_of(serial: u64) -> String {
+    format!("extent-{serial:012}")
+}
+
+/// The serial numbers of all extents' files, whether a manifest lists them or not.
+pub(super) fn serials(fs: &mut impl Fs) -> io::Result<Vec<u64>> {
+    let serial_of = |name: &String| {
+        let serial = name.strip_prefix("extent-")?.parse().ok()?;
+        (serial < u64::MAX / 2 && *name == name_of(serial)).then_some(serial)
+    };
+    Ok(fs.list()?.iter().filter_map(serial_of).collect())
+}
+
+pub(super) struct ExtentWriter {
+    file: ExtentFile,
+    synced_bytes: u64,
+}
+
+impl ExtentWriter {
+    pub fn create(fs: &mut impl Fs, serial: u64) -> io::Result<Self> {
+        let file = ExtentFile::empty(serial);
+        fs.create(&file.name())?;
+        fs.write(&file.name(), 0, &mut [IoSlice::new(&checked::wrap(&serial.to_le_bytes()))])?;
+        Ok(Self { file, synced_bytes: 0 })
+    }
+
+    pub fn write(&mut self, fs: &mut impl Fs, block: &[u8]) -> io::Result<()> {
+        assert!(block.len() <= MAX_PAYLOAD_BYTES);
+        let (name, offset) = (self.file.name(), self.file.bytes);
+        self.file.extend(block);
+        let header = BlockHeader { length: (block.len() as u32).into(), checksum: self.file.checksum.into() };
+        fs.write(&name, offset, &mut [IoSlice::new(header.as_bytes()), IoSlice::new(block)])?;
+        if self.file.bytes - self.synced_bytes >= SYNC_EVERY_BYTES {
+            fs.sync(&name)?;
+            self.synced_bytes = self.file.bytes;
+        }
+        fs.write_behind(&name)
+    }
+
+    /// Makes the contents durable, though not yet the name.
+    pub fn finish(self, fs: &mut impl Fs) -> io::Result<ExtentFile> {
+        fs.sync(&self.file.name())?;
+        fs.write_behind(&self.file.name())?;
+        Ok(self.file)
+    }
+}
+
+pub(super) struct ExtentReader {
+    whole: ExtentFile,
+    read: ExtentFile,
+}
+
+impl ExtentReader {
+    pub fn open(fs: &mut impl Fs, whole: ExtentFile) -> io::Result<Self> {
+        let name = whole.name();
+        if checked::unwrap(&name, &fs.read(&name, 0, HEADER_BYTES)?)? != whole.serial.to_le_bytes() {
+            return Err(damage(format_args!("{name} has the header of another file")));
+        }
+        Ok(Self { whole, read: ExtentFile::empty(whole.serial) })
+    }
+
+    pub fn next_block(&mut self, fs: &mut impl Fs) -> io::Result<Option<Bytes>> {
+        let (name, offset) = (self.whole.name(), self.read.bytes);
+        if self.read == self.whole {
+            // The rows are in memory now, so the kernel need not keep them too.
+            return fs.write_behind(&name).map(|()| None);
+        }
+        let corrupt = || damage(format_args!("{name} is corrupt at byte {offset}"));
+        let header = BlockHeader::read_from_bytes(&fs.read(&name, offset, size_of::<BlockHeader>())?).ok();
+        let header =
+            header.filter(|header| header.length.get() as usize <= MAX_PAYLOAD_BYTES).ok_or_else(corrupt)?;
+        let length = header.length.get() as usize;
+        let block = fs.read(&name, offset + size_of::<BlockHeader>() as u64, length)?;
+        self.read.extend(&block);
+        if block.len() != length || self.read.checksum != header.checksum.get() {
+            return Err(corrupt());
+        }
+        Ok(Some(block.into()))
+    }
+}

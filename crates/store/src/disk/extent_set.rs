@@ -1,0 +1,122 @@
+//! All of a replica's extents: those that the manifest lists, and those written for the next one.
+//!
+//! An extent is durable before a manifest lists it, and is removed only after a manifest without it is durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use bytes::Bytes;
+
+use super::checked::{damage, is_damage};
+use super::extent::{self, ExtentFile, ExtentReader, ExtentWriter};
+use super::manifest::Manifest;
+use crate::{ExtentId, Fs};
+
+#[derive(Default)]
+pub(super) struct ExtentSet {
+    /// As in the manifest.
+    listed: Vec<(ExtentId, ExtentFile)>,
+    /// Finished since the manifest. Their ids take precedence.
+    unlisted: BTreeMap<ExtentId, ExtentFile>,
+    writer: Option<(ExtentId, ExtentWriter)>,
+    /// Files from this serial number on were made since the manifest, by this process.
+    first_unlisted: u64,
+    next_serial: u64,
+    /// How many of the listed extents have been loaded, and the one being loaded.
+    loaded: usize,
+    reader: Option<ExtentReader>,
+}
+
+impl ExtentSet {
+    /// Finds the manifest, if it is sound and its extents are there, and removes the files that it does not list.
+    /// A damaged set keeps its files, for an operator to look at, until a new manifest replaces it.
+    pub fn open(fs: &mut impl Fs) -> io::Result<(Self, Option<Manifest>)> {
+        let next_serial = extent::serials(fs)?.into_iter().max().map_or(0, |last| last + 1);
+        let mut set = Self { first_unlisted: next_serial, next_serial, ..Self::default() };
+        let found = match Manifest::read(fs).and_then(|found| check_sizes(fs, found)) {
+            Err(error) if is_damage(&error) => return Ok((set, None)),
+            result => result?,
+        };
+        let (manifest, files) = found.unzip();
+        let ids = manifest.iter().flat_map(|manifest| manifest.extents.iter().copied());
+        set.listed = ids.zip(files.unwrap_or_default()).collect();
+        set.remove_all_but_listed(fs)?;
+        Ok((set, manifest))
+    }
+
+    /// Adds a block to the extent that is being written, or finishes that one and starts the extent `id`.
+    pub fn write(&mut self, fs: &mut impl Fs, id: ExtentId, block: &[u8]) -> io::Result<()> {
+        if self.writer.as_ref().is_none_or(|(open, _)| *open != id) {
+            self.finish_extent(fs)?;
+            self.writer = Some((id, ExtentWriter::create(fs, self.next_serial)?));
+            self.next_serial += 1;
+        }
+        self.writer.as_mut().expect("just made sure").1.write(fs, block)
+    }
+
+    /// Puts `manifest` in the old one's place, durably, and removes the extents that it does not list.
+    pub fn commit(&mut self, fs: &mut impl Fs, manifest: &Manifest) -> io::Result<()> {
+        self.finish_extent(fs)?;
+        fs.sync_names()?;
+        let mut known = BTreeMap::from_iter(self.listed.drain(..));
+        known.append(&mut self.unlisted);
+        let files: Vec<_> = manifest.extents.iter().map(|id| known[id]).collect();
+        manifest.publish(fs, &files)?;
+        self.listed = manifest.extents.iter().copied().zip(files).collect();
+        (self.first_unlisted, self.loaded, self.reader) = (self.next_serial, 0, None);
+        self.remove_all_but_listed(fs)
+    }
+
+    /// Removes the extents written since the manifest.
+    pub fn abandon(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        (self.writer, self.unlisted) = Default::default();
+        let first = std::mem::replace(&mut self.first_unlisted, self.next_serial);
+        (first..self.next_serial).try_for_each(|serial| fs.remove(&extent::name_of(serial)))
+    }
+
+    /// Removes the manifest, durably, and all extents.
+    pub fn clear(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        Manifest::remove(fs)?;
+        *self = Self { first_unlisted: self.next_serial, next_serial: self.next_serial, ..Self::default() };
+        self.remove_all_but_listed(fs)
+    }
+
+    /// The next block of the listed extents.
+    pub fn next_block(&mut self, fs: &mut impl Fs) -> io::Result<Option<(ExtentId, Bytes)>> {
+        while let Some(&(id, file)) = self.listed.get(self.loaded) {
+            let mut reader = self.reader.take().map_or_else(|| ExtentReader::open(fs, file), Ok)?;
+            if let Some(block) = reader.next_block(fs)? {
+                self.reader = Some(reader);
+                return Ok(Some((id, block)));
+            }
+            self.loaded += 1;
+        }
+        Ok(None)
+    }
+
+    fn finish_extent(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        if let Some((id, writer)) = self.writer.take() {
+            self.unlisted.insert(id, writer.finish(fs)?);
+        }
+        Ok(())
+    }
+
+    fn remove_all_but_listed(&self, fs: &mut impl Fs) -> io::Result<()> {
+        let listed: BTreeSet<_> = self.listed.iter().map(|(_, file)| file.serial).collect();
+        let mut others = extent::serials(fs)?.into_iter().filter(|serial| !listed.contains(serial));
+        others.try_for_each(|serial| fs.remove(&extent::name_of(serial)))
+    }
+}
+
+type Found = Option<(Manifest, Vec<ExtentFile>)>;
+
+fn check_sizes(fs: &mut impl Fs, found: Found) -> io::Result<Found> {
+    for file in found.iter().flat_map(|(_, files)| files) {
+        match fs.size(&file.name()) {
+            Ok(bytes) if bytes == file.bytes => {}
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => return Err(damage(format_args!("{} is missing, or has the wrong length", file.name()))),
+        }
+    }
+    Ok(found)
+}
