@@ -103,11 +103,14 @@ test-torchrec: setup .venv/test.installed ## Convert and train models of the rea
 	$(PY) -m pip install --quiet --no-deps --upgrade --target .tools/torchrec -r requirements/torchrec.txt $(FBGEMM)
 	PYTHONPATH=.tools/torchrec $(PY) -m pytest tests/pytorch/with_torchrec.py
 
-.PHONY: bench-failover bench-storage bench-checkpoint
+.PHONY: bench-failover bench-restart bench-storage bench-checkpoint
 bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log
 	cargo bench -p embank-store --bench index
 	cargo bench -p embank-shard --bench hot_path
 	cargo bench -p embank-store --bench log
+
+bench-restart: setup ## Measure peak disk, disk writes, a restart and a rebuild (16 cores, 16 GB, 30 GB of disk)
+	$(PY) benchmarks/storage.py
 
 .PHONY: bench-tls
 bench-tls: setup ## Measure what TLS costs

@@ -31,7 +31,7 @@ impl ShardConfig {
 pub struct SaveConfig {
     /// About the size of a block of rows.
     pub block_bytes: usize,
-    /// A full extent holds a 64th of the rows, or this much if that is more.
+    /// A full extent holds a 256th of the rows, or this much if that is more.
     pub min_extent_bytes: u64,
     /// Extents are compacted while their outdated copies of rows take more than this share of the rows' size.
     pub garbage_share: f64,
@@ -45,6 +45,6 @@ impl Default for SaveConfig {
 
 impl SaveConfig {
     pub(crate) fn extent_bytes(&self, rows_bytes: u64) -> u64 {
-        (rows_bytes / 64).max(self.min_extent_bytes)
+        (rows_bytes / 256).max(self.min_extent_bytes)
     }
 }

@@ -24,6 +24,10 @@ use crate::table::Tombstone;
 /// On a disk that is short of room, garbage may take only this share of what it otherwise may.
 const LOW_DISK_GARBAGE_SHARE: f64 = 0.25;
 
+/// A compaction looks at the whole table, so it takes one part in this many of the rows at once. Its victims
+/// go only when it ends, so on a disk that is short of room it takes just one extent's worth.
+const BATCH_PART: u64 = 48;
+
 /// What the disk should do next.
 #[derive(Debug)]
 pub enum SaveStep {
@@ -171,8 +175,8 @@ impl Saver {
         }
         let share = self.config.garbage_share * if is_disk_low { LOW_DISK_GARBAGE_SHARE } else { 1.0 };
         let max_garbage_bytes = (live_bytes as f64 * share) as u64 + self.config.block_bytes as u64;
-        // What fits in one extent, so that the victims go as soon as it is written.
-        let batch_bytes = self.config.extent_bytes(shard.rows_bytes());
+        let extent_bytes = self.config.extent_bytes(shard.rows_bytes());
+        let batch_bytes = if is_disk_low { extent_bytes } else { extent_bytes.max(live_bytes / BATCH_PART) };
         let victims = self.extents.choose_victims(shard, max_garbage_bytes, batch_bytes);
         if victims.is_empty() {
             self.found_compact = Some((live_bytes, is_disk_low));

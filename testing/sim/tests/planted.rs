@@ -37,7 +37,7 @@ fn a_push_that_is_half_applied_is_caught() {
 
 #[test]
 fn a_restart_that_replays_entries_over_newer_rows_is_caught() {
-    assert_caught(Bug::ReplaysOverNewerRows, &["diverged:", "repeated:", "wrong row:"]);
+    assert_caught(Bug::ReplaysOverNewerRows, &["an applied entry last changed row"]);
 }
 
 #[test]
