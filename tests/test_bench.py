@@ -155,10 +155,13 @@ def test_each_host_is_behind_its_own_capped_link_and_the_second_copy_is_counted(
     assert figures["bytes_per_sample"] > figures["server_bytes_per_sample"]["inward"]
 
 
-def test_the_report_says_that_a_host_s_caches_are_separate():
-    result = run(f"--workload shop {SMALL} --steps 5 --hosts 2")
-    assert "3 workers on 2 hosts" in result.stdout
-    assert "a separate cache" in result.stdout
+def test_the_workers_of_a_host_share_a_cache_and_so_move_fewer_rows():
+    flags = f"--workload shop {SMALL} --steps 20 --hosts 1 --barrier"
+    shared, separate = report(flags), report(f"{flags} --separate-caches")
+    assert (shared["setting"]["caches"], separate["setting"]["caches"]) == (1, 3)
+    assert shared["verified"]
+    assert shared["lookups"] == separate["lookups"]
+    assert 0 < shared["rows_pulled"] < 0.8 * separate["rows_pulled"]
 
 
 def test_a_run_that_cannot_fit_in_memory_is_refused_beforehand():

@@ -29,6 +29,7 @@ from embank._config import (
     Zeros,
 )
 from embank._errors import (
+    AgentLost,
     CheckpointLocked,
     CheckpointNotFound,
     ClusterReplaced,
@@ -53,12 +54,13 @@ from embank._errors import (
 )
 from embank._local import local
 from embank._native import __version__
-from embank._stats import Histogram, Stats
+from embank._stats import Histogram, HostStats, Stats
 from embank._table import Table
 
 __all__ = [
     "Adagrad",
     "Adam",
+    "AgentLost",
     "Batch",
     "CacheConfig",
     "Checkpoint",
@@ -75,6 +77,7 @@ __all__ = [
     "Full",
     "Histogram",
     "HistoryChanged",
+    "HostStats",
     "InternalError",
     "Normal",
     "Refused",

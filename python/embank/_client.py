@@ -1,8 +1,11 @@
 """The connection to a cluster."""
 
 import json
+import operator
 import os
+import sys
 import threading
+import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
@@ -17,9 +20,12 @@ from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
 from embank._config import DEFAULTS, CacheConfig, Init, Normal, Optimizer, Staleness, TableInfo, Uniform
 from embank._errors import Error
+from embank._launcher import job_on_this_host
 from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
+
+_has_warned = threading.Event()
 
 
 def connect(
@@ -85,6 +91,7 @@ class Client:
         self._connection: Connection | None = None
         self._connecting = threading.Lock()
         self._closed = False
+        self._is_shared = False
 
     @property
     def address(self) -> str:
@@ -101,6 +108,12 @@ class Client:
         """How this client caches its tables."""
         cache: CacheConfig = self._options["cache"]
         return cache
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether this client's cache is one that the host's trainers share."""
+        self._connect()
+        return self._is_shared
 
     def table(
         self,
@@ -268,16 +281,30 @@ class Client:
         *,
         lr: Sequence[float | None] | None = None,
         loss: SupportsFloat | None = None,
+        step: int | None = None,
     ) -> None:
         """Do `table.update(ids, gradients, lr, loss=loss)` for each triple: for all or, if this raises, none.
 
         The tables must be different ones of one client. Their pushes share frames, but each shard
         applies each table's push on its own.
+
+        `step` is for workers that share a cache and wait for each other between a step's lookups and its
+        update, as DDP's ranks do. Each makes this call once a step, with the same rising number, and with no
+        updates if it skips the step. The cache then takes one optimizer step on the sum of their gradients.
         """
         rates, prepared = [None] * len(updates) if lr is None else lr, []
         for (table, ids, gradients), rate in zip(updates, rates, strict=True):
             prepared.append(table._prepare_update(ids, gradients, rate))
-        _native.update(prepared, None if loss is None else float(loss))
+        if step is not None and not 0 <= operator.index(step) < 2**64:
+            raise ValueError(f"step must be from 0 to 2**64 - 1, not {step}")
+        if prepared or step is None:
+            _native.update(prepared, None if loss is None else float(loss), step)
+        else:
+            self._connect().skip_step(step)
+
+    def expect_numbered_steps(self) -> None:
+        """Say that this worker will pass `step` to `update_many`, so that even its first step is joined."""
+        self._connect().expect_numbered_steps()
 
     def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]]) -> None:
         """Do `table.prefetch(ids)` for each pair, in one exchange with each server."""
@@ -336,9 +363,33 @@ class Client:
             if self._closed:
                 raise Error("the client is closed")
             if self._connection is None:
-                native = _native.Client(self._address, token=self._token, **self._options)
+                sharing = _sharing(self.cache)
+                native = _native.Client(self._address, token=self._token, sharing=sharing, **self._options)
                 self._connection = Connection(native, self, self._on_close)
+                self._is_shared = sharing is not None and native.why_not_shared() is None
+                if why := native.why_not_shared():
+                    _warn_of_own_cache(why)
             return self._connection.native
+
+
+def _sharing(cache: CacheConfig) -> tuple[str, list[str]] | None:
+    """The job whose trainers share the cache, and the command that starts their agent."""
+    shared = getattr(cache, "shared", False)  # The native module says what is wrong with other objects.
+    if shared is not None and shared is not False and not isinstance(shared, str):
+        raise TypeError(f"shared must be None, False or a name, not {shared!r}")
+    job = job_on_this_host() if shared is None else None if shared is False else f"name:{shared}"
+    main = os.path.join(os.path.dirname(__file__), "__main__.py")
+    return None if job is None else (job, [sys.executable, "-S", main])
+
+
+def _warn_of_own_cache(why: str) -> None:
+    if not _has_warned.is_set():
+        _has_warned.set()
+        warnings.warn(
+            f"this process cannot share a cache with the others on its host, and keeps its own: {why}",
+            RuntimeWarning,
+            stacklevel=2,
+        )
 
 
 def _outputs(wanted: Sequence[tuple[Table, Ids]], out: Sequence[Values | None] | None) -> list[Output]:

@@ -122,12 +122,17 @@ class CacheConfig:
         max_read_delay: Other workers' updates count against the read bound once they are this many
             seconds old. With 0, every lookup checks its rows with the servers.
         flush_interval: Every buffered gradient is sent within this many seconds.
+        shared: Whether the trainers on one host share one cache, and so one `bytes`. With `None`, the ranks
+            that `torchrun` or Ray has started for this job do. With `False`, this client never does. With a
+            name, so do all of this user's clients that give that name. Either way they must use the same
+            cluster and equal settings. See `docs/shared-cache.md`.
     """
 
     bytes: int | str = DEFAULTS["bytes"]
     wire: Literal["f32", "int8"] = DEFAULTS["wire"]
     max_read_delay: float = DEFAULTS["max_read_delay"]
     flush_interval: float = DEFAULTS["flush_interval"]
+    shared: str | Literal[False] | None = None
 
 
 @dataclass(frozen=True)

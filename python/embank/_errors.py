@@ -83,6 +83,13 @@ class Full(Refused):
     """For memory and disk, the id of the server that is full."""
 
 
+class AgentLost(Refused):
+    """The process that held this host's shared cache has died. Connect again.
+
+    The first call to notice raises `UpdatesLost` with this as its reason, and counts the updates in doubt.
+    """
+
+
 class ClusterReplaced(Refused):
     """Another cluster now answers at this client's address. Connect again."""
 

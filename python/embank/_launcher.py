@@ -24,6 +24,20 @@ def find_torchrun() -> Torchrun | None:
     return Torchrun(pid, run_id, os.environ.get("LOCAL_WORLD_SIZE") == os.environ.get("WORLD_SIZE"))
 
 
+def job_on_this_host() -> str | None:
+    """A name that only this job's ranks have, if there may be several of them on this host."""
+    local_ranks = os.environ.get("LOCAL_WORLD_SIZE", "")
+    if local_ranks.isdigit():
+        # Two jobs cannot meet at one port. Restarted ranks do not wait for the old ones' cache.
+        names = "MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RUN_ID", "TORCHELASTIC_RESTART_COUNT"
+        is_known = int(local_ranks) > 1 and "MASTER_PORT" in os.environ
+        return repr([os.environ.get(name) for name in names]) if is_known else None
+    ray = sys.modules.get("ray")
+    if ray and ray.is_initialized() and (context := ray.get_runtime_context()).worker.mode == ray.WORKER_MODE:
+        return repr([context.get_node_id(), context.get_job_id()])
+    return None
+
+
 def rank() -> int:
     """This process's rank under any launcher, as far as can be told by now. A lone process is rank 0."""
     distributed = sys.modules.get("torch.distributed")

@@ -4,6 +4,7 @@ import json
 import math
 from dataclasses import dataclass, field
 from itertools import accumulate
+from typing import Any
 
 from embank._counters import Counters
 
@@ -42,7 +43,17 @@ class Histogram:
 
 @dataclass(frozen=True)
 class Stats(Counters):
-    """One worker's counts for one table, since it was opened. `print` it for a summary."""
+    """One worker's counts for one table, since it was opened. `print` it for a summary.
+
+    With a shared cache, `lookups`, `distinct_rows`, `lookup_wait_us` and the `updates_` counts are this
+    worker's own. What the cache holds now is the whole host's. The other counts are this worker's share of
+    the host's, so that they add up over a job.
+
+    Attributes:
+        host: The counts of the whole cache, if it is shared.
+    """
+
+    host: "HostStats | None" = field(default=None, kw_only=True)
 
     @property
     def updates_pending(self) -> int:
@@ -84,11 +95,35 @@ class Stats(Counters):
             f"stale    mean {self.staleness.mean:.1f} updates, most {self.staleness.max:,}; "
             f"oscillation {self.oscillation:.1f}, harmful in {self.oscillating_steps:,} steps\n"
             f"cache    {self.cached_rows:,} rows, {self.dirty_rows:,} dirty, {self.bytes / 2**20:,.1f} MiB"
-        )
+        ) + (f", shared by {self.host.trainers} workers" if self.host else "")
+
+
+@dataclass(frozen=True)
+class HostStats(Stats):
+    """The counts of all the workers that share a cache, for one table.
+
+    Attributes:
+        pid: The process that holds the cache.
+        trainers: How many workers use it now.
+        overdue_steps: Joint steps that were taken without a worker, which took over half the timeout to
+            hand over its gradients.
+    """
+
+    pid: int
+    trainers: int
+    overdue_steps: int
 
 
 def parse_stats(text: str) -> Stats:
     """Read what the native module reports."""
-    counts, traffic = json.loads(text)
-    histograms = {name: Histogram(**value) for name, value in counts.items() if isinstance(value, dict)}
-    return Stats(**(counts | histograms | traffic))
+    told = json.loads(text)
+    if host := told["host"]:
+        host = HostStats(
+            **_fields(host), **{name: host[name] for name in ("pid", "trainers", "overdue_steps")}
+        )
+    return Stats(**_fields(told), host=host)
+
+
+def _fields(told: dict[str, Any]) -> dict[str, Any]:
+    counts: dict[str, Any] = told["table"] | told["traffic"]
+    return {name: Histogram(**value) if isinstance(value, dict) else value for name, value in counts.items()}

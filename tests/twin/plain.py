@@ -30,7 +30,7 @@ class PlainTable:
 
     def __init__(self, plan: TablePlan, weights: Tensor, lr: float) -> None:
         self.weight = nn.Parameter(functional.pad(weights, (0, 0, 0, 1)))  # The last row is the padding's.
-        self.optimizer = _optimizer(self.weight, plan.optimizer)
+        self.optimizer = plain_optimizer(self.weight, plan.optimizer)
         self.optimizer.param_groups[0]["lr"] = lr
         self.updates = torch.zeros(plan.rows + 1, dtype=torch.int64)
 
@@ -100,7 +100,7 @@ def dense_optimizer(model: nn.Module) -> torch.optim.Optimizer:
     return torch.optim.SGD(model.parameters(), lr=0.02, momentum=0.5)
 
 
-def _optimizer(weight: nn.Parameter, rule) -> torch.optim.Optimizer:
+def plain_optimizer(weight: nn.Parameter, rule) -> torch.optim.Optimizer:
     match rule:
         case embank.Sgd(lr):
             return torch.optim.SGD([weight], lr)

@@ -196,9 +196,11 @@ impl Bench {
     }
 
     fn open(&self) -> Result<(Client, Table)> {
-        let (client, found) =
-            (Client::connect(&self.address, Options::default())?, self.operator.table(TABLE)?);
-        let table = client.table(TABLE, found.spec, found.staleness, CacheConfig::default())?;
+        let (client, found) = (
+            Client::connect(&self.address, Options::default(), CacheConfig::default())?,
+            self.operator.table(TABLE)?,
+        );
+        let table = client.table(TABLE, found.spec, found.staleness)?;
         Ok((client, table))
     }
 

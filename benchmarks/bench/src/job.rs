@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use embank_client::CacheConfig;
 use embank_rows::TableSpec;
 use serde::{Deserialize, Serialize};
 
@@ -103,15 +102,17 @@ impl Job {
         Some((u64::from(worker) * u64::from(hosts?) / u64::from(workers)) as u32)
     }
 
-    /// The cache of a client on the given host. The workers of a host cannot share one yet, and
-    /// [`Self::caches`] says so in the report.
-    pub(crate) fn cache_config(&self, _host: Option<u32>) -> CacheConfig {
-        self.cache.settings()
+    /// The name of the cache that a worker shares with the others of its host, if it does.
+    pub(crate) fn shared_cache(&self, worker: u32) -> Option<String> {
+        let host = self.host_of(worker).filter(|_| (1..self.training.workers).contains(&self.caches()))?;
+        Some(format!("{}-host-{host}", self.table_name))
     }
 
     /// How many caches the job has.
     pub(crate) fn caches(&self) -> u32 {
-        if self.peer.is_some() || self.cache.settings().bytes == 0 { 0 } else { self.training.workers }
+        let TrainingArgs { hosts, workers, .. } = self.training;
+        let caches = hosts.filter(|_| !self.cache.separate_caches).unwrap_or(workers);
+        if self.peer.is_some() || self.cache.settings().bytes == 0 { 0 } else { caches }
     }
 
     /// The peer's servers can be reached only from within its RPC group, so its first worker examines them.

@@ -64,7 +64,7 @@ pub(crate) struct TrainingArgs {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
     pub workers: u32,
-    /// Deal the workers to this many hosts, in order. Each worker still has a cache of its own
+    /// Deal the workers to this many hosts, in order. The workers of a host share one cache
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub hosts: Option<u32>,
     /// Samples in one worker's step
@@ -251,7 +251,10 @@ pub(crate) struct CacheArgs {
     /// Cache nothing, with the same deduplication, prefetch and wire format
     #[arg(long, conflicts_with = "cache_bytes")]
     pub no_cache: bool,
-    /// The cache's size
+    /// Give each worker a cache of its own, even with --hosts
+    #[arg(long)]
+    pub separate_caches: bool,
+    /// The size of each cache
     #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_node::bytes::parse)]
     pub cache_bytes: u64,
     /// How rows and gradients are sent: f32 or int8, or f16 for the PyTorch RPC peer

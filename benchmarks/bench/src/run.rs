@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
+use embank_agent::{Credentials, Sharing};
 use embank_cli::{Flags, Respawn};
 use embank_link::{Listener, Security};
 
@@ -102,7 +103,11 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
 fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Security) -> Result<()> {
     if options.training.workers == 1 {
         return worker::work(collector, security, |job, index| {
-            EmbankStore::open(job, job.host_of(index), security)
+            let embank_link::SecurityArgs { token_file, tls_ca, .. } = options.security.clone();
+            let (command, credentials) =
+                (options.embank.clone(), Credentials { token: None, token_file, tls_ca });
+            let sharing = job.shared_cache(index).map(|job| Sharing { job, command, credentials });
+            EmbankStore::open(job, sharing.as_ref(), security)
         });
     }
     let mut workers = Processes::default();

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use embank_admin::Operator;
+use embank_agent::Sharing;
 use embank_client::{Client, Options, Table};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
@@ -24,15 +25,26 @@ pub(crate) struct EmbankStore {
     name: String,
     dim: usize,
     values: Vec<f32>,
+    /// The number of the latest step, if the cache joins steps.
+    step: Option<u64>,
 }
 
 impl EmbankStore {
-    /// `host` is that of a worker, with `--hosts`.
-    pub(crate) fn open(job: &Job, host: Option<u32>, security: &Security) -> Result<Self> {
+    /// Opens the table with a cache of its own, or else with the one that `sharing` names.
+    pub(crate) fn open(job: &Job, sharing: Option<&Sharing>, security: &Security) -> Result<Self> {
         let options = Options { security: security.clone(), ..Options::default() };
-        let client = Client::connect(&job.address, options.clone())?;
-        let table =
-            client.table(&job.table_name, job.spec(), job.table.staleness(), job.cache_config(host))?;
+        let (address, cache) = (&job.address, job.cache.settings());
+        let client =
+            match sharing.map(|it| embank_agent::connect(address, options.clone(), cache, it)).transpose()? {
+                Some((_, Some(why))) => bail!("the workers of a host cannot share a cache: {why}"),
+                Some((client, None)) => client,
+                None => Client::connect(address, options.clone(), cache)?,
+            };
+        let step = (sharing.is_some() && job.training.barrier).then_some(0);
+        if step.is_some() {
+            client.expect_numbered_steps()?;
+        }
+        let table = client.table(&job.table_name, job.spec(), job.table.staleness())?;
         let operator = Operator::new(&job.address, options)?;
         Ok(Self {
             table,
@@ -41,6 +53,7 @@ impl EmbankStore {
             name: job.table_name.clone(),
             dim: job.table.dim,
             values: Vec::new(),
+            step,
         })
     }
 
@@ -82,7 +95,8 @@ impl Store for EmbankStore {
 
     fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], loss: Option<f64>) -> Result<()> {
         let update = embank_client::Update { table: &self.table, batch, gradients, lr: None };
-        Ok(embank_client::update_many(&[update], loss.map(|loss| loss as f32))?)
+        self.step = self.step.map(|step| step + 1);
+        Ok(embank_client::update_many(&[update], loss.map(|loss| loss as f32), self.step)?)
     }
 
     fn flush(&mut self) -> Result<()> {
@@ -103,6 +117,10 @@ impl Store for EmbankStore {
         add_integers("", &serde_json::to_value(self.client.traffic())?, &mut counters);
         counters.retain(|name, _| !GAUGES.contains(&name.as_str()) && !name.ends_with(".max"));
         Ok(counters)
+    }
+
+    fn agent_cpu_s(&self) -> f64 {
+        self.client.host().map_or(0.0, |host| host.cpu_share_us as f64 / 1e6)
     }
 
     fn moved(&self) -> RowsMoved {

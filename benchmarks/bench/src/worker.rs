@@ -39,6 +39,10 @@ pub trait Store {
     fn updates_applied(&self) -> Result<u64>;
     /// At least `rows_pulled` and `rows_pushed`.
     fn counters(&self) -> Result<Counters>;
+    /// This worker's share of the processor time of a process that holds its cache.
+    fn agent_cpu_s(&self) -> f64 {
+        0.0
+    }
     /// The rows moved so far.
     fn moved(&self) -> RowsMoved {
         RowsMoved::default()
@@ -125,7 +129,7 @@ impl<'a> Worker<'a> {
 
     fn train(&mut self, store: &mut impl Store) -> Result<()> {
         self.link.ask(&FromWorker::Ready)?;
-        let (started, first_cpu_s) = (Instant::now(), host::cpu_seconds());
+        let (started, first_cpu_s) = (Instant::now(), cpu_seconds(store));
         self.start_queue(store)?;
         let (mut done, mut share_done, mut steps, mut last_reported) = (0, 0.0, Vec::new(), started);
         let mut at_warmup = self.schedule.is_warm(0, 0.0).then(Counters::new);
@@ -146,7 +150,7 @@ impl<'a> Worker<'a> {
                 || fault_now
                 || share_done >= 1.0
             {
-                let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
+                let cpu = Cpu { process_s: cpu_seconds(store) - first_cpu_s, model_s: self.model_cpu_s };
                 let steps = std::mem::take(&mut steps);
                 self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm, cpu }))?;
                 last_reported = Instant::now();
@@ -164,7 +168,7 @@ impl<'a> Worker<'a> {
         let before = pushed(store.counters()?);
         store.flush()?;
         self.counters.insert("rows_flushed".to_owned(), pushed(store.counters()?) - before);
-        let cpu = Cpu { process_s: host::cpu_seconds() - first_cpu_s, model_s: self.model_cpu_s };
+        let cpu = Cpu { process_s: cpu_seconds(store) - first_cpu_s, model_s: self.model_cpu_s };
         self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
         self.report(store, at_warmup.as_ref(), true)
     }
@@ -284,6 +288,10 @@ impl<'a> Worker<'a> {
             peak_memory_bytes,
         }))
     }
+}
+
+fn cpu_seconds(store: &impl Store) -> f64 {
+    host::cpu_seconds() + store.agent_cpu_s()
 }
 
 fn timed<T>(total: &mut Duration, call: impl FnOnce() -> T) -> T {

@@ -16,7 +16,7 @@ pub struct Counter {
     pub description: &'static str,
 }
 
-/// A field of a struct of counters, which can be added to or subtracted from another.
+/// Counts that can be added to or subtracted from others of their kind.
 pub trait Combine {
     /// Joins each count with `other`'s.
     fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self;
@@ -67,6 +67,12 @@ macro_rules! counters {
             $($(#[doc = $doc])+ pub $name: $type,)*
         }
 
+        impl $crate::Combine for $struct {
+            fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self {
+                Self { $($name: $crate::Combine::combine(&self.$name, &other.$name, join),)* }
+            }
+        }
+
         impl $struct {
             /// The fields, in order.
             pub const COUNTERS: &[$crate::Counter] = &[$($crate::Counter {
@@ -74,11 +80,6 @@ macro_rules! counters {
                 type_name: stringify!($type),
                 description: concat!($($doc),+),
             }),*];
-
-            /// Joins each count with `other`'s. What is not a count stays as it is here.
-            pub fn combine(&self, other: &Self, join: &impl Fn(u64, u64) -> u64) -> Self {
-                Self { $($name: $crate::Combine::combine(&self.$name, &other.$name, join),)* }
-            }
 
             /// `total` with the reported counters added to it.
             pub fn add_to(&self, total: embank_wire::activity::Activity) -> embank_wire::activity::Activity {

@@ -3,6 +3,7 @@
 //! Each command has a file: its flags, and a `run` that takes them.
 
 mod accept_loss;
+mod agent;
 mod bench;
 mod checkpoint;
 mod checkpoints;
@@ -87,6 +88,7 @@ enum Command {
     AcceptLoss(accept_loss::Args),
     RewriteMap(rewrite_map::Args),
     Bench(bench::Args),
+    Agent(agent::Args),
 }
 
 /// Runs the command in `args`, which begin with the program's name, and returns its exit code.
@@ -115,6 +117,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, respawn: Respawn) -> u8 {
         Command::Forget(args) => forget::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::RewriteMap(args) => rewrite_map::run(args),
+        Command::Agent(args) => agent::run(args, &respawn),
         Command::Bench(args) => bench::run(args, respawn, logs),
     };
     outcome.inspect_err(|error| logs.report(error)).is_err().into()

@@ -126,8 +126,8 @@ impl Screen<'_> {
         let healthy = status.shards.iter().filter(|it| it.state <= ShardCondition::Moving).count();
         let (servers, shards) = (status.servers.len(), status.shards.len());
         let heading = format!(
-            "{up} of {servers} servers up, {healthy} of {shards} shards healthy, {} workers",
-            held.workers
+            "{up} of {servers} servers up, {healthy} of {shards} shards healthy, {} workers in {} caches",
+            held.workers, held.caches
         );
         let heading = if up == servers && healthy == shards { style(heading) } else { style(heading).red() };
 

@@ -7,7 +7,7 @@ use embank_link::Security;
 use crate::error::{Result, link_error};
 
 /// How often a blocked call asks [`Options::interrupted`].
-pub(crate) const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+pub const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a [`crate::Client`] or an [`crate::ControlClient`] needs besides an address.
 #[derive(Clone, Debug)]
@@ -19,11 +19,18 @@ pub struct Options {
     /// Called now and then by a blocked call, on its own thread and with no lock held. If it
     /// returns true the call gives up with [`crate::Error::Interrupted`].
     pub interrupted: fn() -> bool,
+    /// How many threads the cache spreads large batches over. By default one for each core, up to eight.
+    pub cache_threads: Option<usize>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(60), security: Security::default(), interrupted: || false }
+        Self {
+            timeout: Duration::from_secs(60),
+            security: Security::default(),
+            interrupted: || false,
+            cache_threads: None,
+        }
     }
 }
 

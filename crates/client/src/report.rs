@@ -24,8 +24,10 @@ impl Reporter {
         }
         self.due = shared.now() + REPORT_INTERVAL;
         let mut total = shared.traffic.lock().add_to(Activity::default());
-        let mut held = Holdings { workers: 1, ..Holdings::default() };
-        for stats in shared.state.lock().all_stats() {
+        let host = &shared.state.lock().host;
+        let workers = host.trainers() as u64;
+        let mut held = Holdings { workers, caches: 1, ..Holdings::default() };
+        for stats in host.totals() {
             held.unacknowledged += stats.updates_pending();
             held.cache_bytes += stats.bytes;
             total = stats.add_to(total);

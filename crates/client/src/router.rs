@@ -67,14 +67,15 @@ impl Router {
     /// Handles what was heard and sends what is due. Returns when to run again, unless closed.
     fn turn(&mut self, shared: &Shared, heard: &mut Vec<Event>) -> Option<Time> {
         let mut state = shared.state.lock();
-        let (now, has_news) = (shared.now(), !heard.is_empty());
+        let now = shared.now();
         heard.drain(..).for_each(|event| self.handle(&mut state, now, event));
-        state.handle_timers(shared.now());
+        state.host.advance(now);
+        state.send(shared.now());
         // Waking too early is harmless, and saves callers from having to wake us for every step.
         let planned = state.router_due.filter(|&planned| planned > now).unwrap_or(now + MAX_SLEEP);
-        let due = state.next_timer().map_or(planned, |due| due.min(planned));
+        let due = state.host.next_timer().map_or(planned, |due| due.min(planned));
         state.router_due = Some(due);
-        let (is_stopped, wake) = (state.is_stopped, has_news && state.should_wake_callers());
+        let (is_stopped, wake) = (state.is_stopped, state.host.take_news());
         drop(state);
         if wake {
             shared.wake_callers.notify_all();
@@ -87,14 +88,14 @@ impl Router {
             Event::Replies(id, replies) => {
                 let Some(server) = self.servers.get_mut(&id) else { return };
                 server.failures = 0;
-                return replies.into_iter().for_each(|reply| state.handle_reply(now, id, reply));
+                return replies.into_iter().for_each(|reply| state.queue_reply(id, reply));
             }
             Event::Coordinator(trouble) => return state.coordinator_trouble = trouble,
             Event::Routes(routes) => {
                 if self.routes.as_ref().is_some_and(|known| known.revision >= routes.revision) {
                     return;
                 }
-                state.handle_history(routes.history);
+                state.host.handle_history(now, routes.history);
                 self.follow(routes);
             }
             Event::Connected(id) => {
@@ -107,7 +108,7 @@ impl Router {
                 self.dial(server.address, server.failures + 1, why);
             }
         }
-        self.publish(state);
+        self.publish(state, now);
     }
 
     /// Hangs up on servers that the routes no longer name, and dials those that are new in them.
@@ -127,7 +128,7 @@ impl Router {
     }
 
     /// Tells the caches how each shard can be reached now.
-    fn publish(&self, state: &mut ClientState) {
+    fn publish(&self, state: &mut ClientState, now: Time) {
         let Some(routes) = &self.routes else { return };
         let by_address: BTreeMap<_, _> = self.servers.values().map(|it| (it.address.as_str(), it)).collect();
         for shard in shards(routes) {
@@ -136,7 +137,7 @@ impl Router {
                 Some(Server { trouble: Some(why), .. }) => ShardLink::Not(why.clone()),
                 Some(server) => ShardLink::Via(server.connection.outbox.clone()),
             };
-            state.set_link(shard, link);
+            state.set_link(now, shard, link);
         }
     }
 }

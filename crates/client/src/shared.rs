@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use embank_wire::{Routes, Time};
+use embank_wire::Time;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -23,10 +23,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(options: Options, routes: &Routes) -> Self {
+    pub fn new(options: Options, state: ClientState) -> Self {
         Self {
             options,
-            state: Mutex::new(ClientState::new(routes)),
+            state: Mutex::new(state),
             traffic: Arc::default(),
             wake_router: Notify::new(),
             wake_callers: Condvar::new(),
@@ -39,16 +39,15 @@ impl Shared {
         Time(0) + self.origin.elapsed()
     }
 
-    /// Sends what the caches ask, from the calling thread.
-    pub fn send(&self, state: &mut ClientState) {
+    /// Sends what the host asks, and wakes whoever a call has given something to do.
+    pub fn finish_call(&self, state: &mut ClientState) {
         state.send(self.now());
-        self.watch_timers(state);
-    }
-
-    /// Wakes the router if it would otherwise sleep through a timer.
-    pub fn watch_timers(&self, state: &mut ClientState) {
+        if state.host.take_news() {
+            self.wake_callers.notify_all();
+        }
+        // The router would otherwise sleep through a timer.
         if let Some(due) =
-            state.next_timer().filter(|&due| state.router_due.is_none_or(|planned| due < planned))
+            state.host.next_timer().filter(|&due| state.router_due.is_none_or(|planned| due < planned))
         {
             state.router_due = Some(due);
             self.wake_router.notify_one();
@@ -66,15 +65,13 @@ impl Shared {
         let mut next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
         loop {
             let now = self.now();
-            if let Poll::Ready(result) = poll(state, now) {
+            let polled = poll(state, now);
+            self.finish_call(state);
+            if let Poll::Ready(result) = polled {
                 return result;
-            }
-            self.send(state);
-            let needed = state.needed.take();
-            if now >= deadline {
+            } else if now >= deadline {
                 return Err(timed_out(timeout, state.outage()));
             } else if now < next_check {
-                state.sleepers.push(needed);
                 self.wake_callers.wait_for(state, next_check.min(deadline) - now);
             } else if MutexGuard::unlocked(state, self.options.interrupted) {
                 return Err(Error::Interrupted);

@@ -2,24 +2,20 @@
 //!
 //! Values and gradients have one vector for each distinct row of a batch.
 
-use std::collections::BTreeSet;
 use std::iter;
 use std::sync::Arc;
-use std::task::Poll;
 
-use embank_cache::{Stats, StepLoss};
+use embank_cache::Stats;
+use embank_host::{Gradients, Handle};
 use embank_rows::{Batch, Version};
 
-use crate::connection::NetworkStats;
 use crate::error::{Error, Result};
-use crate::exchange::{Call, FlushCall, LookupCall, ReadCall, exchange};
-use crate::shared::Shared;
-use crate::state::Handle;
+use crate::session::{Counts, Session, Source, Wanted};
 
 /// A table on the cluster, with this worker's cache of it. Clones share that cache.
 #[derive(Clone)]
 pub struct Table {
-    pub(crate) shared: Arc<Shared>,
+    pub(crate) session: Arc<dyn Session>,
     pub(crate) handle: Handle,
     pub(crate) description: embank_wire::TableInfo,
 }
@@ -47,7 +43,7 @@ impl Table {
 
     /// Accepts all of the gradients or, if it fails, none. `lr` overrides the table's.
     pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<()> {
-        update_many(&[Update { table: self, batch, gradients, lr }], None)
+        update_many(&[Update { table: self, batch, gradients, lr }], None, None)
     }
 
     /// Returns once every update accepted so far is acknowledged.
@@ -60,18 +56,18 @@ impl Table {
         read_many(&mut [Lookup { table: self, batch, values, versions: Some(versions) }])
     }
 
-    /// What the cache has done so far. It can still be read after closing.
+    /// What the cache has done for this worker so far. It can still be read after closing.
     pub fn stats(&self) -> Stats {
-        self.shared.state.lock().stats(self.handle)
+        self.counts().table
     }
 
-    /// What has crossed the client's connections, for this table and all others.
-    pub fn traffic(&self) -> NetworkStats {
-        *self.shared.traffic.lock()
+    /// The same, together with the client's traffic and the counts of a shared cache as a whole.
+    pub fn counts(&self) -> Counts {
+        self.session.counts(Some(self.handle))
     }
 
     fn shares_client_with(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.shared, &other.shared)
+        Arc::ptr_eq(&self.session, &other.session)
     }
 }
 
@@ -96,84 +92,67 @@ pub struct Update<'a> {
 
 /// Prefetches from several tables, with one frame to each server.
 pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)]) -> Result<()> {
-    wanted.chunk_by(|(a, _), (b, _)| a.shares_client_with(b)).try_for_each(|of_one_client| {
-        let shared = &of_one_client[0].0.shared;
-        let mut state = shared.state.lock();
-        let asked = of_one_client
-            .iter()
-            .try_for_each(|(table, batch)| state.cache(table.handle)?.prefetch(shared.now(), batch));
-        shared.send(&mut state);
-        asked
-    })
+    let wanted = wanted.iter().map(|&(table, batch)| (table, (table.handle, batch.clone())));
+    by_client(wanted, |session, wanted| session.prefetch(&wanted))
 }
 
 /// Looks up in several tables, with one frame to each server.
 pub fn lookup_many(lookups: &mut [Lookup<'_>]) -> Result<()> {
-    lookups.iter().try_for_each(Lookup::check_sizes)?;
-    exchange_by_client(lookups.iter_mut().map(|it| {
-        let call = LookupCall { batch: it.batch, values: it.values, versions: it.versions.as_deref_mut() };
-        (it.table, call)
-    }))
+    fetch(Source::Cache, lookups)
 }
 
 /// Reads from several tables exactly, with one frame to each server.
 pub fn read_many(reads: &mut [Lookup<'_>]) -> Result<()> {
-    reads.iter().try_for_each(Lookup::check_sizes)?;
-    exchange_by_client(reads.iter_mut().map(|it| {
-        let call = LookupCall { batch: it.batch, values: it.values, versions: it.versions.as_deref_mut() };
-        (it.table, ReadCall(call))
-    }))
+    fetch(Source::Shards, reads)
 }
 
 /// Flushes several tables, with one frame to each server.
 pub fn flush_many(tables: &[&Table]) -> Result<()> {
-    exchange_by_client(tables.iter().map(|&table| (table, FlushCall)))
+    by_client(tables.iter().map(|&table| (table, table.handle)), |session, handles| {
+        session.flush(Some(handles))
+    })
 }
 
 /// Accepts the gradients of all the tables or, if it fails, of none. They must be of one client.
 ///
 /// `loss` is what the gradients are the derivative of. Without it, staleness budgets stay at their tight start.
-pub fn update_many(updates: &[Update<'_>], loss: Option<f32>) -> Result<()> {
+///
+/// Workers that wait for each other in every step, between its lookups and its update, give it the same `step`
+/// number, which rises. A cache that they share then takes one optimizer step on the sum of their gradients.
+pub fn update_many(updates: &[Update<'_>], loss: Option<f32>, step: Option<u64>) -> Result<()> {
     let Some(Update { table: first, .. }) = updates.first() else { return Ok(()) };
-    let mut handles = BTreeSet::new();
-    if !updates.iter().all(|it| it.table.shares_client_with(first) && handles.insert(it.table.handle)) {
+    if !updates.iter().all(|it| it.table.shares_client_with(first)) {
         return Err(Error::Invalid("one call updates different tables of one client".into()));
     }
-    let shared = &first.shared;
-    let mut state = shared.state.lock();
-    shared.wait(&mut state, shared.options.timeout, |state, now| {
-        let mut has_room = true;
-        for it in updates {
-            let cache = state.cache(it.table.handle)?;
-            cache.check_usable()?;
-            it.lr.map_or(Ok(()), embank_rows::check_lr)?;
-            embank_rows::check_gradients(it.gradients)?;
-            if it.gradients.len() != it.batch.distinct().len() * it.table.description.spec.dim {
-                Err(Error::Invalid("the batch needs one gradient for each distinct row".into()))?;
-            }
-            cache.report_lost()?;
-            has_room &= cache.has_room(now, it.batch);
-        }
-        if !has_room {
-            return Poll::Pending;
-        }
-        let loss = loss.map(|loss| StepLoss { loss, job_cost: state.metered_cost() });
-        for it in updates {
-            state.cache(it.table.handle)?.accept(now, it.batch, it.gradients, it.lr, loss);
-        }
-        Poll::Ready(Ok(()))
-    })?;
-    state.send_soon(shared.now());
-    shared.watch_timers(&mut state);
-    Ok(())
+    let gradients = updates.iter().map(|&Update { table, batch, gradients, lr }| Gradients {
+        table: table.handle,
+        batch: batch.clone(),
+        values: gradients.into(),
+        lr,
+    });
+    first.session.update(gradients.collect(), loss, step)
 }
 
-fn exchange_by_client<'a, C: Call>(calls: impl Iterator<Item = (&'a Table, C)>) -> Result<()> {
-    let mut calls = calls.peekable();
-    while let Some(&(first, _)) = calls.peek() {
-        let of_this_client = iter::from_fn(|| calls.next_if(|(table, _)| table.shares_client_with(first)));
-        let calls = of_this_client.map(|(table, call)| (table.handle, call)).collect();
-        exchange(&first.shared, &mut first.shared.state.lock(), calls)?;
+fn fetch(source: Source, lookups: &mut [Lookup<'_>]) -> Result<()> {
+    lookups.iter().try_for_each(Lookup::check_sizes)?;
+    let wanted = lookups.iter_mut().map(|Lookup { table, batch, values, versions }| {
+        (
+            *table,
+            Wanted { table: table.handle, batch: batch.clone(), values, versions: versions.as_deref_mut() },
+        )
+    });
+    by_client(wanted, |session, mut wanted| session.fetch(source, &mut wanted))
+}
+
+/// Makes one `call` for each run of tables that have the same client.
+fn by_client<'a, T>(
+    items: impl Iterator<Item = (&'a Table, T)>,
+    call: impl Fn(&dyn Session, Vec<T>) -> Result<()>,
+) -> Result<()> {
+    let mut items = items.peekable();
+    while let Some(&(first, _)) = items.peek() {
+        let of_this_client = iter::from_fn(|| items.next_if(|(table, _)| table.shares_client_with(first)));
+        call(&*first.session, of_this_client.map(|(_, item)| item).collect())?;
     }
     Ok(())
 }

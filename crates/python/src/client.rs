@@ -1,10 +1,11 @@
 //! A connection to a cluster.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use embank_admin::Operator;
-use embank_client::{CacheConfig, Options};
-use embank_link::SecurityArgs;
+use embank_agent::{Credentials, Sharing};
+use embank_client::Options;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -13,45 +14,66 @@ use crate::errors::{Unforked, detached, interrupted};
 use crate::table::Table;
 
 #[pyclass(frozen, module = "embank._native")]
-pub(crate) struct Client(pub Unforked<embank_client::Client>, CacheConfig);
+pub(crate) struct Client(pub Unforked<embank_client::Client>, Option<String>);
 
 #[pymethods]
 impl Client {
+    /// `sharing` is the job whose trainers share a cache, and the `embank` command.
     #[new]
+    #[allow(clippy::too_many_arguments, reason = "they are those of `embank.connect`")]
     fn new(
         py: Python<'_>,
         address: &str,
         timeout: f64,
         cache: &Bound<'_, PyAny>,
-        token: Option<&str>,
+        token: Option<String>,
         token_file: Option<PathBuf>,
         tls_ca: Option<PathBuf>,
+        sharing: Option<(String, Vec<OsString>)>,
     ) -> PyResult<Self> {
         let (timeout, cache) = (config::seconds("timeout", timeout)?, config::cache(cache)?);
         if timeout.is_zero() {
             return Err(PyValueError::new_err("timeout must be more than 0 seconds"));
         }
         let from_environment = |name| std::env::var_os(name).map(PathBuf::from);
-        let files = SecurityArgs {
+        let credentials = Credentials {
+            token,
             token_file: token_file.or_else(|| from_environment("EMBANK_TOKEN_FILE")),
             tls_ca: tls_ca
                 .or_else(|| from_environment("EMBANK_TLS_CA"))
                 .filter(|path| !path.as_os_str().is_empty()),
-            ..SecurityArgs::default()
         };
-        let security = files
-            .load()
-            .and_then(|loaded| token.into_iter().try_fold(loaded, |it, token| it.with_token(token)));
-        let security = security.map_err(|why| PyValueError::new_err(why.to_string()))?;
-        let client = detached(py, || {
-            embank_client::Client::connect(address, Options { timeout, security, interrupted })
+        let (client, why_not_shared) = detached(py, || {
+            let options =
+                Options { timeout, security: credentials.load()?, interrupted, ..Options::default() };
+            match sharing {
+                Some((job, command)) => {
+                    embank_agent::connect(address, options, cache, &Sharing { job, command, credentials })
+                }
+                None => Ok((embank_client::Client::connect(address, options, cache)?, None)),
+            }
         })?;
-        Ok(Self(Unforked::new(client), cache))
+        Ok(Self(Unforked::new(client), why_not_shared))
+    }
+
+    /// Why the client has a cache of its own, if it was meant to share one.
+    fn why_not_shared(&self) -> Option<&str> {
+        self.1.as_deref()
+    }
+
+    fn expect_numbered_steps(&self, py: Python<'_>) -> PyResult<()> {
+        let client = self.0.get()?;
+        detached(py, || client.expect_numbered_steps())
+    }
+
+    fn skip_step(&self, py: Python<'_>, step: u64) -> PyResult<()> {
+        let client = self.0.get()?;
+        detached(py, || client.skip_step(step))
     }
 
     fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>) -> PyResult<Table> {
-        let (client, (name, spec, staleness), cache) = (self.0.get()?, config::table(info)?, self.1);
-        Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, staleness, cache))?)))
+        let (client, (name, spec, staleness)) = (self.0.get()?, config::table(info)?);
+        Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, staleness))?)))
     }
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {

@@ -95,6 +95,7 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
             FileFault::Inaccessible => "FileError",
         }),
         Cause::ClusterReplaced => Ok("ClusterReplaced"),
+        Cause::AgentLost { .. } => Ok("AgentLost"),
         Cause::Conflict(_) => Ok("Conflict"),
         Cause::Internal(_) => Ok("InternalError"),
         Cause::Other(_) => Ok("Refused"),

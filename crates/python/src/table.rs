@@ -34,12 +34,10 @@ impl Table {
         config::info(py, self.0.get()?.description())
     }
 
-    /// The cache's counts and the client's traffic, as JSON.
+    /// The cache's counts, the client's traffic and the host's, as JSON.
     fn stats(&self, py: Python<'_>) -> PyResult<String> {
         let table = self.0.get()?;
-        Ok(py
-            .detach(|| serde_json::to_string(&(table.stats(), table.traffic())))
-            .expect("stats are plain data"))
+        Ok(py.detach(|| serde_json::to_string(&table.counts())).expect("stats are plain data"))
     }
 }
 
@@ -68,7 +66,12 @@ pub(crate) fn read(py: Python<'_>, wanted: Vec<Wanted<'_>>) -> PyResult<()> {
 }
 
 #[pyfunction]
-pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>, loss: Option<f32>) -> PyResult<()> {
+pub(crate) fn update(
+    py: Python<'_>,
+    updates: Vec<Gradients<'_>>,
+    loss: Option<f32>,
+    step: Option<u64>,
+) -> PyResult<()> {
     let given = updates.iter().map(|(table, batch, gradients, per_id, lr)| {
         let (table, batch, gradients) = (table.get().0.get()?, &batch.get().0, gradients.as_slice()?);
         Ok((Update { table, batch, gradients, lr: *lr }, *per_id && has_duplicates(batch)))
@@ -81,7 +84,7 @@ pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>, loss: Option<f
             gradients: sum.as_deref().unwrap_or(update.gradients),
             ..update
         });
-        embank_client::update_many(&summed.collect::<Vec<_>>(), loss)
+        embank_client::update_many(&summed.collect::<Vec<_>>(), loss, step)
     })
 }
 

@@ -37,8 +37,10 @@ pub struct Activity {
 /// Amounts that rise and fall.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
-    /// 1, until reports are added up.
+    /// Trainers.
     pub workers: u64,
+    /// 1, until reports are added up. The workers of a host may share a cache, which then reports for them all.
+    pub caches: u64,
     /// Updates that would die with the worker.
     pub unacknowledged: u64,
     /// Memory in caches.
@@ -86,6 +88,7 @@ impl Holdings {
     pub fn plus(self, other: Self) -> Self {
         Self {
             workers: self.workers.saturating_add(other.workers),
+            caches: self.caches.saturating_add(other.caches),
             unacknowledged: self.unacknowledged.saturating_add(other.unacknowledged),
             cache_bytes: self.cache_bytes.saturating_add(other.cache_bytes),
         }

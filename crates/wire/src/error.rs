@@ -11,7 +11,7 @@ use crate::cluster::ServerId;
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed. An update that fails has accepted none of its rows.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// Fix the argument. Nothing changed.
     #[error("{0}")]
@@ -40,7 +40,7 @@ pub enum Error {
 }
 
 /// What did not answer.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{detail}")]
 pub struct Outage {
     /// The shards that the call was waiting for. Empty if it was waiting for a coordinator.
@@ -71,6 +71,8 @@ pub enum Cause {
     Full(#[from] Full),
     #[error("another cluster has started at this address: connect again")]
     ClusterReplaced,
+    #[error("this host's shared cache, in process {pid}, {detail}: connect again")]
+    AgentLost { pid: u32, detail: String },
     /// Someone else changed the same thing at the same time. Starting over may succeed.
     #[error("{0}")]
     Conflict(String),
@@ -124,7 +126,7 @@ pub enum Full {
 }
 
 /// Updates that were accepted and will never be acknowledged. Each is reported once.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{refused} updates were refused and {unknown} are of unknown outcome: {reason}")]
 pub struct Lost {
     /// How many were certainly not applied.

@@ -11,7 +11,7 @@ from __future__ import annotations
 import math
 import warnings
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, cast
 from weakref import WeakSet
 
 import numpy as np
@@ -20,6 +20,7 @@ from torch import Tensor, nn
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from embank import Batch
+from embank.torch import _steps
 
 # Optimizers that do not hold a module's anchor may well step more often than its rows do.
 _UNRELATED_STEPS_BEFORE_WARNING = 32
@@ -162,6 +163,7 @@ class PendingGradients:
 
     def _finish(self, module: nn.Module, backward_pass: int) -> None:
         self._running_passes.discard(backward_pass)
+        _steps.after_backward(cast(Any, module).tables[0].client)
         anchor = module.get_parameter("anchor")
         # It has no gradient while FSDP accumulates without synchronising.
         if not self._running_passes and anchor.grad is not None:

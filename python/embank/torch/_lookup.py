@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from embank import Batch, Client, Table
+from embank.torch import _steps
 
 Ids = NDArray[np.int64]
 ID_TYPES = torch.int32, torch.int64, torch.uint64
@@ -59,6 +60,7 @@ class Call:
 
 def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:
     """Fills in the rows of all the lookups, in one exchange with each server."""
+    _steps.before_lookup(client)
     for it in lookups:
         shape = len(it.batch), it.table.dim
         it.rows = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=pinned)

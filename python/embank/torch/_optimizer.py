@@ -12,6 +12,7 @@ from torch import Tensor, nn
 
 from embank import Batch, Client, Table
 from embank._local import check_that_ranks_share
+from embank.torch import _steps
 from embank.torch._gradients import RowGradient, merge
 from embank.torch._lookup import to_host
 from embank.torch._sharded import gather, is_sharded
@@ -72,8 +73,9 @@ class Optimizer(torch.optim.Optimizer):
         self._average = average
         self._group = group
         if self._ranks() > 1:
-            for table in self.tables:
-                check_that_ranks_share(table.client)
+            for client in self._clients():
+                check_that_ranks_share(client)
+                _steps.begin_numbering(client, group)
 
     @torch.no_grad()
     def step(self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None) -> Any:
@@ -107,7 +109,7 @@ class Optimizer(torch.optim.Optimizer):
             module._calls.ready = []  # Rows that were fetched ahead would lack this step.
         grad_scale = getattr(self, "grad_scale", None)
         divisor = self._divisor() * (1.0 if grad_scale is None else float(grad_scale))
-        for client in dict.fromkeys(table.client for table in self.tables):
+        for client in self._clients():
             self._push(client, divisor, None if loss is None else float(loss) / self._divisor())
         if self.dense is not None:
             self.dense.step()
@@ -117,6 +119,8 @@ class Optimizer(torch.optim.Optimizer):
         """Drops the gradients that have not been pushed."""
         for module in self._table_modules:
             module._gradients.clear()
+        for client in self._clients():
+            _steps.skip(client)
         super().zero_grad(set_to_none)
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -161,10 +165,14 @@ class Optimizer(torch.optim.Optimizer):
         updates = [
             (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
         ]
-        client.update_many(updates, lr=[lr for *_, lr in due], loss=loss)
+        client.update_many(updates, lr=[lr for *_, lr in due], loss=loss, step=_steps.number(client))
+        _steps.end(client)
         for module in self._table_modules:
             if module.tables[0].client is client:
                 module._gradients.clear()
+
+    def _clients(self) -> list[Client]:
+        return list(dict.fromkeys(table.client for table in self.tables))
 
     def _ranks(self) -> int:
         return dist.get_world_size(self._group) if dist.is_initialized() else 1

@@ -68,6 +68,12 @@ bugs! {
     IgnoresFreeSpace = "ignores-free-space",
     /// Updates in flight do not count towards the write bound.
     InFlightUncounted = "in-flight-uncounted",
+    /// A joint step takes only the first trainer's gradient for a row that several have.
+    JointStepDropsGradient = "joint-step-drops-gradient",
+    /// A host accepts a trainer's part in a joint step without asking for room.
+    JointStepIgnoresBound = "joint-step-ignores-bound",
+    /// A host serves a trainer's next lookup before the joint step that it handed over is complete.
+    LookupOvertakesStep = "lookup-overtakes-step",
     /// A push that is sent again is applied again.
     NoDedup = "no-dedup",
     /// A replica acknowledges the log of a primary that has been deposed.
@@ -86,6 +92,8 @@ bugs! {
     RemovedRowReturns = "removed-row-returns",
     /// A restart applies entries again to rows that were saved after them.
     ReplaysOverNewerRows = "replays-over-newer-rows",
+    /// A host hands out rows that it looked up in advance, however long ago that was.
+    ServesEarlyRows = "serves-early-rows",
     /// A cache ignores some of the feed's invalidations.
     SkippedAnnouncement = "skipped-announcement",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.
@@ -96,6 +104,8 @@ bugs! {
     TrustsStoredMap = "trusts-stored-map",
     /// A cache serves an older version of a row than it has served before.
     VersionFalls = "version-falls",
+    /// A host's joint steps go on waiting for a trainer that has died.
+    WaitsForDeadTrainer = "waits-for-dead-trainer",
     /// A server makes all workers wait for one that has fallen silent.
     WaitsForSlowWorker = "waits-for-slow-worker",
 }

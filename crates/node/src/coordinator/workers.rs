@@ -35,6 +35,7 @@ impl Workers {
     pub fn describe(&self, page: &mut MetricsPage) -> fmt::Result {
         let WorkerReport { done, held } = self.sum();
         page.gauge("embank_workers", "Workers that report to this coordinator.", held.workers)?;
+        page.gauge("embank_worker_caches", "Their caches: one for each host that shares.", held.caches)?;
         page.gauge("embank_worker_updates_unacknowledged", "Updates not yet saved.", held.unacknowledged)?;
         page.gauge("embank_worker_cache_bytes", "Memory in workers' caches.", held.cache_bytes)?;
         page.counter("embank_worker_lookups", "Ids looked up, duplicates included.", done.lookups)?;

@@ -1,0 +1,34 @@
+//! `embank agent`, which trainers start by themselves.
+
+use anyhow::{Context, Result};
+
+use crate::Respawn;
+
+/// Hold one cache for the trainers of this host. The first of them starts it
+#[derive(clap::Args)]
+#[command(
+    hide = true,
+    after_help = "\
+Examples:
+  embank agent    as a trainer runs it, with a listening socket as its standard input"
+)]
+pub(crate) struct Args {
+    /// Serve in this process, instead of starting one that is nobody's child
+    #[arg(long)]
+    detached: bool,
+}
+
+#[cfg(target_os = "linux")]
+pub(crate) fn run(args: Args, respawn: &Respawn) -> Result<()> {
+    if args.detached {
+        return embank_agent::serve().context("the agent cannot serve");
+    }
+    let mut agent = respawn.command();
+    agent.args(["agent", "--detached"]);
+    embank_agent::detach(agent).context("cannot start the agent")
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn run(_: Args, _: &Respawn) -> Result<()> {
+    None.context("a shared cache needs Linux")
+}

@@ -1,0 +1,248 @@
+//! A host's calls that read: prefetches, lookups and exact reads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use embank_cache::ExactRead;
+use embank_planted::planted;
+use embank_rows::Batch;
+use embank_wire::{Error, Time};
+
+use crate::host::Host;
+use crate::joint::{JointBatch, PieceRows, ServedRows};
+use crate::lookups::{Round, Start, Tick};
+use crate::threads::ROWS_WORTH_A_THREAD;
+use crate::{Handle, TrainerId};
+
+/// A lookup in several tables, until it is ready or given to [`Host::cancel_lookup`].
+#[must_use]
+pub struct Lookup {
+    trainer: TrainerId,
+    began: Time,
+    wanted: Vec<(Handle, Arc<Batch>)>,
+    /// The joint lookup that serves each of those, once the trainer's last step is complete.
+    claims: Vec<(Handle, Tick)>,
+    /// How many of them are known to be served.
+    served: usize,
+}
+
+/// An exact read from several tables, until it is ready or given to [`Host::cancel_read`].
+#[must_use]
+pub struct Read {
+    trainer: TrainerId,
+    tables: Vec<TableRead>,
+}
+
+struct TableRead {
+    handle: Handle,
+    batch: Arc<JointBatch>,
+    pieces: Vec<(Option<ExactRead>, PieceRows)>,
+}
+
+impl Lookup {
+    /// A lookup that begins `now`. Nothing happens until it is polled.
+    pub fn new(now: Time, trainer: TrainerId, wanted: Vec<(Handle, Arc<Batch>)>) -> Self {
+        Self { trainer, began: now, wanted, claims: Vec::new(), served: 0 }
+    }
+}
+
+impl Host {
+    /// Asks for the rows that a later lookup of the same batches will need.
+    pub fn prefetch(
+        &mut self,
+        now: Time,
+        trainer: TrainerId,
+        wanted: &[(Handle, Arc<Batch>)],
+    ) -> Result<(), Error> {
+        self.prepare(trainer, wanted)?;
+        let is_lookup_next = wanted.iter().any(|(it, _)| self.tables[*it].lookups.has_prefetched(trainer));
+        for (handle, batch) in wanted {
+            let table = &mut self.tables[*handle];
+            table.lookups.prefetch(trainer, batch, self.lockstep.group());
+            table.lookups.tidy(&mut table.partitions);
+            self.gathering.insert(*handle);
+        }
+        // That lookup goes first, so that the prefetch is worked on beside the model's arithmetic.
+        if self.lockstep.is_waiting(trainer) {
+            // The hold begins when the step is complete.
+        } else if is_lookup_next {
+            self.hold(now, trainer);
+        } else {
+            self.start_batches(now, true);
+            self.release(now, trainer);
+        }
+        Ok(())
+    }
+
+    /// Once they are good to serve, returns each table's rows. They include the trainer's own updates.
+    pub fn poll_lookup(&mut self, now: Time, lookup: &mut Lookup) -> Poll<Result<Vec<ServedRows>, Error>> {
+        let is_waiting = self.lockstep.is_waiting(lookup.trainer);
+        planted!(Bug::LookupOvertakesStep, let is_waiting = false);
+        if lookup.claims.is_empty() {
+            if is_waiting {
+                return Poll::Pending;
+            }
+            self.begin_lookup(now, lookup)?;
+        }
+        let result = ready!(self.poll_claims(lookup));
+        let (trainer, mut served) = (lookup.trainer, Vec::new());
+        for ((handle, id), (_, batch)) in lookup.claims.drain(..).zip(&lookup.wanted) {
+            let table = &mut self.tables[handle];
+            served.extend(table.lookups.take(id, trainer, &mut table.partitions));
+            if let (Ok(account), Ok(())) = (table.accounts.get(trainer), &result) {
+                account.lookups += batch.occurrences();
+                account.distinct_rows += batch.distinct().len() as u64;
+                account.wait_us.record((now - lookup.began).as_micros() as u64);
+            }
+        }
+        // Another of the trainer's threads may have closed a table since its rows were served.
+        let is_whole = served.len() == lookup.wanted.len();
+        Poll::Ready(result.and(if is_whole { Ok(served) } else { Err(Error::Closed) }))
+    }
+
+    /// Gives up on a lookup. Does nothing if it was ready.
+    pub fn cancel_lookup(&mut self, lookup: Lookup) {
+        for (handle, id) in lookup.claims {
+            let table = &mut self.tables[handle];
+            table.lookups.take(id, lookup.trainer, &mut table.partitions);
+        }
+    }
+
+    /// Starts to read rows from their shards. Buffered updates are not in them.
+    pub fn begin_read(
+        &mut self,
+        now: Time,
+        trainer: TrainerId,
+        wanted: &[(Handle, Arc<Batch>)],
+    ) -> Result<Read, Error> {
+        wanted.iter().try_for_each(|(handle, _)| self.tables.of(trainer, *handle)?.check_readable())?;
+        self.lockstep.note_call(trainer);
+        let tables = wanted.iter().flat_map(|&(handle, ref batch)| {
+            self.tables.each([(handle, batch.clone())], 0, |table, batch, spread| {
+                let batch = table.partitions.join(vec![(trainer, batch)], spread);
+                let dim = table.partitions.recipe.table.spec.dim;
+                let pieces = table.partitions.caches().zip(batch.pieces()).map(|(cache, piece)| {
+                    (
+                        Some(cache.begin_read(now, piece)),
+                        PieceRows::default().resized(piece.distinct().len(), dim),
+                    )
+                });
+                table.reads += 1;
+                TableRead { handle, pieces: pieces.collect(), batch }
+            })
+        });
+        Ok(Read { trainer, tables: tables.collect() })
+    }
+
+    /// Once every row has come, returns each table's. Afterwards, call [`Self::cancel_read`] in any case.
+    pub fn poll_read(&mut self, read: &mut Read) -> Poll<Result<Vec<ServedRows>, Error>> {
+        let trainer = read.trainer;
+        (self.is_urgent, self.wants_replies) = (true, true);
+        for TableRead { handle, pieces, .. } in &mut read.tables {
+            for (cache, (read, rows)) in self.tables.of(trainer, *handle)?.partitions.caches().zip(pieces) {
+                if let Some(under_way) = read {
+                    ready!(cache.poll_read(under_way, &mut rows.values, Some(&mut rows.versions)))?;
+                    *read = None;
+                }
+            }
+        }
+        let served = read.tables.iter_mut().map(|TableRead { handle, batch, pieces }| {
+            let table = &mut self.tables[*handle];
+            table.lookups.note_read(trainer);
+            let pieces = Arc::new(pieces.drain(..).map(|(_, rows)| rows).collect());
+            ServedRows { batch: batch.clone(), pieces, trainer, dim: table.partitions.recipe.table.spec.dim }
+        });
+        Poll::Ready(Ok(served.collect()))
+    }
+
+    /// Ends an exact read, whether or not it was ready.
+    pub fn cancel_read(&mut self, read: Read) {
+        for TableRead { handle, pieces, .. } in read.tables {
+            let table = &mut self.tables[handle];
+            table.reads -= 1;
+            for (cache, (read, _)) in table.partitions.caches().zip(pieces) {
+                read.into_iter().for_each(|read| cache.cancel_read(read));
+            }
+        }
+    }
+
+    /// Hands the caches every batch that is not waiting for the rest of its group.
+    pub(crate) fn start_batches(&mut self, now: Time, with_prefetches: bool) {
+        let round: Round = Arc::new(self.gathering.iter().copied().collect());
+        let start = Start { group: self.lockstep.group(), round: with_prefetches.then_some(&round) };
+        let rows = self.rows_to_start();
+        let ended = self.tables.each(round.iter().map(|&it| (it, ())), rows, |table, (), spread| {
+            if !table.partitions.all.is_empty() {
+                table.lookups.start(now, start, &mut table.partitions, spread);
+            }
+            table.advance(now, spread)
+        });
+        self.has_news |= ended.contains(&true);
+        self.gathering.retain(|&handle| self.tables[handle].lookups.rows_to_start().is_some());
+    }
+
+    fn begin_lookup(&mut self, now: Time, lookup: &mut Lookup) -> Result<(), Error> {
+        let trainer = lookup.trainer;
+        self.prepare(trainer, &lookup.wanted)?;
+        self.lockstep.note_lookup(trainer);
+        let mut rounds = Vec::<Round>::new();
+        for (handle, batch) in &lookup.wanted {
+            let lookups = &mut self.tables[*handle].lookups;
+            let (id, round) =
+                lookups.claim((trainer, batch), (lookup.began, self.early), self.lockstep.group());
+            lookup.claims.push((*handle, id));
+            rounds.extend(round.filter(|new| !rounds.iter().any(|old| Arc::ptr_eq(old, new))));
+            self.gathering.insert(*handle);
+        }
+        // A model with many tables looks them up one by one. This way they still share one round trip.
+        let claimed: BTreeSet<_> = lookup.claims.iter().map(|&(handle, _)| handle).collect();
+        for round in rounds.iter().filter(|_| !self.early.is_zero()) {
+            for &handle in round.iter().filter(|handle| !claimed.contains(handle)) {
+                self.tables[handle].lookups.anticipate(trainer, round);
+                self.gathering.insert(handle);
+            }
+        }
+        self.start_batches(now, false);
+        if self.lockstep.is_expecting() && self.lockstep.group().contains(&trainer) {
+            self.hold(now, trainer);
+        } else if self.rows_to_start() >= ROWS_WORTH_A_THREAD && self.poll_claims(lookup).is_ready() {
+            // The trainer need not wait while a large prefetch is worked on: the timer's thread does that.
+            self.is_prefetch_due = true;
+            self.hold(now, trainer);
+        } else {
+            self.start_batches(now, true);
+            self.release(now, trainer);
+        }
+        Ok(())
+    }
+
+    /// Lets the requests go, and holds back no more unless a batch still waits for its group.
+    fn release(&mut self, now: Time, trainer: TrainerId) {
+        let is_expecting = self.lockstep.is_expecting();
+        self.is_urgent |= !(is_expecting && self.lockstep.group().contains(&trainer));
+        if self.gathering.is_empty() && !is_expecting {
+            self.held_until = None;
+        } else {
+            self.hold(now, trainer);
+        }
+    }
+
+    fn poll_claims(&mut self, lookup: &mut Lookup) -> Poll<Result<(), Error>> {
+        while let Some(&(handle, id)) = lookup.claims.get(lookup.served) {
+            ready!(self.tables[handle].lookups.poll(id))?;
+            lookup.served += 1;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn prepare(&mut self, trainer: TrainerId, wanted: &[(Handle, Arc<Batch>)]) -> Result<(), Error> {
+        wanted.iter().try_for_each(|(handle, _)| self.tables.of(trainer, *handle)?.check_readable())?;
+        wanted.iter().for_each(|(handle, batch)| self.tables.begin_use(*handle, batch.distinct().len()));
+        Ok(())
+    }
+
+    fn rows_to_start(&self) -> usize {
+        self.gathering.iter().filter_map(|&handle| self.tables[handle].lookups.rows_to_start()).sum()
+    }
+}

@@ -1,0 +1,57 @@
+//! The threads over which one large call is spread.
+
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// Below this many rows, waking other threads costs more than they save.
+pub(crate) const ROWS_WORTH_A_THREAD: usize = 8192;
+
+/// A pool of threads, which starts when a call is first large enough to need it.
+pub struct Threads {
+    count: usize,
+    pool: OnceLock<Option<ThreadPool>>,
+}
+
+/// Whether the work under way runs on the pool, and so may be spread over it.
+#[derive(Clone, Copy)]
+pub(crate) struct Spread(bool);
+
+impl Threads {
+    /// With a `count` of 1, all work is done on the calling thread.
+    pub fn new(count: usize) -> Self {
+        Self { count: count.max(1), pool: OnceLock::new() }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Does `work` on so many `rows`, and returns when all of it is done.
+    pub(crate) fn run<R: Send>(&self, rows: usize, work: impl FnOnce(Spread) -> R + Send) -> R {
+        let start = || {
+            let builder = ThreadPoolBuilder::new().thread_name(|i| format!("embank-cache-{i}"));
+            builder.num_threads(self.count).build().ok()
+        };
+        let is_worth_it = self.count > 1 && rows >= 2 * ROWS_WORTH_A_THREAD;
+        match is_worth_it.then(|| self.pool.get_or_init(start)) {
+            Some(Some(pool)) => pool.install(|| work(Spread(true))),
+            _ => work(Spread(false)),
+        }
+    }
+}
+
+impl Spread {
+    /// Does `work` on each item, and returns the results in order.
+    pub fn map<T: Send, R: Send>(
+        self,
+        items: impl IntoIterator<Item = T>,
+        work: impl Fn(T) -> R + Sync + Send,
+    ) -> Vec<R> {
+        match self.0 {
+            true => Vec::from_iter(items).into_par_iter().map(work).collect(),
+            false => items.into_iter().map(work).collect(),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+"""A job for `torchrun`, with nothing set up for sharing. It leaves what each rank saw in the folder given.
+
+It trains one table under each optimizer. Ranks sleep before `step()`, skip steps, and accumulate gradients.
+"""
+
+import contextlib
+import sys
+import time
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import embank
+import embank.torch
+
+RANKS, ROWS, DIM, STEPS = 4, 300, 8, 40
+RULES = {
+    "sgd": embank.Sgd(0.5),
+    "adagrad": embank.Adagrad(0.1, initial_accumulator=0.001),
+    "rowwise": embank.RowwiseAdagrad(0.1),
+    "adam": embank.Adam(0.02, eps=1e-4),
+}
+# By step: the rank that sleeps before it hands over, and the rank that drops its rows' gradient.
+SLEEPS = {0: 3, 5: 1, 11: 0, 12: 2, 24: 1, STEPS - 1: 2}
+SKIPS = {8: 2, 11: 3, 17: 0, 18: 0}
+# These steps are made of two backward passes, the first under `no_sync`.
+ACCUMULATES = {20, 21, 30}
+
+
+class Model(nn.Module):
+    def __init__(self, bags: list[nn.Module]) -> None:
+        super().__init__()
+        torch.manual_seed(1)
+        self.bags, self.head = nn.ModuleList(bags), nn.Linear(DIM * len(bags), 1)
+
+    def forward(self, ids: torch.Tensor) -> torch.Tensor:
+        return self.head(torch.cat([bag(ids) for bag in self.bags], dim=1).tanh())
+
+
+def batches(rank: int) -> list[tuple[int, bool, torch.Tensor, torch.Tensor]]:
+    """For each backward pass: its step, whether it is that step's last, its ids and its targets."""
+    random = torch.Generator().manual_seed(rank)
+    passes = [
+        (step, it) for step in range(STEPS) for it in ([False, True] if step in ACCUMULATES else [True])
+    ]
+    return [
+        (*it, (torch.rand(8, 3, generator=random) ** 3 * ROWS).long(), torch.randn(8, 1, generator=random))
+        for it in passes
+    ]
+
+
+def open_tables(client: embank.Client, name: str) -> list[embank.Table]:
+    init = embank.Normal(0, 0.5, seed=0)
+    return [client.table(f"{name}-{key}", dim=DIM, optimizer=rule, init=init) for key, rule in RULES.items()]
+
+
+def train(client: embank.Client, name: str, depth: int) -> dict:
+    rank, tables = dist.get_rank(), open_tables(client, name)
+    model = nn.parallel.DistributedDataParallel(Model([embank.torch.EmbeddingBag(it) for it in tables]))
+    dense, sparse = torch.optim.SGD(model.parameters(), lr=0.1), embank.torch.Optimizer(model)
+    inputs = {bag: lambda batch: batch[2] for bag in model.module.bags}
+    for step, is_last, ids, targets in embank.torch.prefetch(batches(rank), inputs, depth=depth):
+        with contextlib.nullcontext() if is_last else model.no_sync():
+            nn.functional.mse_loss(model(ids), targets).backward()
+        if not is_last:
+            continue
+        time.sleep(0.5 if SLEEPS.get(step) == rank else 0)
+        dense.step()
+        if SKIPS.get(step) != rank:
+            sparse.step()
+        elif step % 2:
+            sparse.zero_grad()
+        # In the other skipped steps this drops the gradient, and only the next lookup shows the skip.
+        dense.zero_grad()
+    sparse.flush()
+    host = tables[0].stats().host
+    return {"head": model.module.head.weight, "agent": host.pid, "overdue": host.overdue_steps}
+
+
+if __name__ == "__main__":
+    address, name, folder, depth = sys.argv[1:]
+    torch.set_num_threads(1)
+    dist.init_process_group("gloo")
+    with embank.connect(address) as client:
+        torch.save(train(client, name, int(depth)), Path(folder) / f"result-{dist.get_rank()}")
+    dist.destroy_process_group()

@@ -1,0 +1,133 @@
+"""Trainers in processes of their own, which run what a test tells them and can be killed or paused."""
+
+import contextlib
+import ctypes
+import multiprocessing
+import os
+import re
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+
+import embank
+from harness.process import PATIENCE_S
+
+IDS = np.arange(1000, 1200)
+ONES = np.ones((len(IDS), 2), np.float32)
+
+
+def open_table(client: embank.Client, name: str) -> embank.Table:
+    """An update of `-ONES` adds one to each value, so a row counts its updates."""
+    return client.table(name, dim=2, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+
+
+def agent_of(table: embank.Table) -> int:
+    return table.stats().host.pid
+
+
+class Trainer:
+    """Runs Python source in which `client`, `table` and this module's names are defined."""
+
+    def __init__(self, address: str, name: str, timeout: float = 60) -> None:
+        context = multiprocessing.get_context("spawn")
+        self._pipe, theirs = context.Pipe()
+        self._process = context.Process(target=_obey, args=(theirs, address, name, timeout))
+        self._process.start()
+        self.result()
+
+    def __enter__(self) -> "Trainer":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+
+    def begin(self, source: str) -> None:
+        self._pipe.send(source)
+
+    def result(self):
+        assert self._pipe.poll(PATIENCE_S), "the trainer is stuck"
+        if isinstance(result := self._pipe.recv(), BaseException):
+            raise result
+        return result
+
+    def run(self, source: str):
+        self.begin(source)
+        return self.result()
+
+    def signal(self, number: signal.Signals) -> None:
+        os.kill(self._process.pid, number)
+
+    def kill(self) -> None:
+        self._process.kill()
+        self._process.join()
+
+
+def _obey(pipe, address: str, name: str, timeout: float) -> None:
+    client = embank.connect(address, timeout=timeout, cache=embank.CacheConfig(shared=name))
+    names = globals() | {"client": client, "table": open_table(client, name)}
+    pipe.send(None)
+    while True:
+        try:
+            pipe.send(eval(pipe.recv(), names))
+        except (embank.Error, KeyboardInterrupt) as error:
+            pipe.send(error)
+
+
+def train_for_ever(table: embank.Table, first_id: int) -> None:
+    ids = np.arange(first_id, first_id + 20_000)
+    while True:
+        table.prefetch(ids)
+        table.update(ids, -np.ones_like(table.lookup(ids)))
+
+
+def fork_a_sleeper() -> int:
+    """As a data loader does. The child has copies of all the trainer's sockets."""
+    if (pid := os.fork()) == 0:
+        time.sleep(2 * PATIENCE_S)
+        os._exit(0)
+    return pid
+
+
+def agent_sockets() -> list[socket.socket]:
+    found = []
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if os.readlink(f"/proc/self/fd/{descriptor}").startswith("socket:"):
+                copy = socket.socket(fileno=os.dup(descriptor))
+                found += [copy] if "embank-agent" in str(copy.getpeername()) else []
+    return found
+
+
+def shared_memory() -> list[tuple[int, int]]:
+    """The address and the size of each block that this process shares with an agent."""
+    ranges = re.findall(r"^(\w+)-(\w+) .*memfd:embank", Path("/proc/self/maps").read_text(), re.MULTILINE)
+    return [(int(start, 16), int(end, 16) - int(start, 16)) for start, end in ranges]
+
+
+def scribble_during_calls(table: embank.Table, calls: int) -> int:
+    """Overwrites the shared memory while the agent works on it. Returns how many calls were refused."""
+    ids, done, refused = np.arange(10**6, 10**6 + 5000), threading.Event(), 0
+    gradients = np.ones_like(table.lookup(ids))
+    [(address, _)] = shared_memory()
+
+    def scribble() -> None:
+        random = np.random.default_rng(0)
+        while not done.is_set():
+            junk = [random.bytes(512), b"\xff" * 512, b"\x01" * 512][random.integers(3)]
+            ctypes.memmove(address + int(random.integers(100_000)), junk, len(junk))
+
+    scribbler = threading.Thread(target=scribble)
+    scribbler.start()
+    for _ in range(calls):
+        try:
+            table.lookup(ids)
+            table.update(ids, gradients)
+        except ValueError:
+            refused += 1
+    done.set()
+    scribbler.join()
+    return refused
