@@ -60,7 +60,7 @@ def run(disk, args, cluster):
     backup.kill() if disk == "kept" else backup.destroy()
     time.sleep(args.away)
     backup.start()
-    while (shard := cluster.status()["shards"][0])["state"] != "healthy":
+    while (shard := cluster.status()["shards"][0])["state"] not in ("healthy", "moving"):
         if args.verbose:
             print(f"{time.monotonic() - began:5.1f} s, {steps.value} steps: {shard}")
         time.sleep(0.25)

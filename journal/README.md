@@ -19,6 +19,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [storage](storage.md): the index and rows in memory, the log and segments on disk.
 - [replication](replication.md): why two copies and a coordinator, and what the simulator found.
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
+- [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
 - [server](server.md): the server's threads, and what a row and a frame cost it.
 - [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
 - [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.

@@ -24,6 +24,8 @@ const LEASE_TRUSTED: u32 = 9;
 
 /// The most failure timeouts for which a copy waits for the holder that it replaces.
 const COPY_DELAY_TIMEOUTS: u32 = 10;
+/// The fewest failure timeouts for which it waits for one that is back. Most restarts take no longer.
+const RELIEF_TIMEOUTS: u32 = 5;
 
 pub(crate) struct Primary {
     pub epoch: Epoch,
@@ -34,6 +36,8 @@ pub(crate) struct Primary {
     start: Option<LogIndex>,
     /// The backup gets no rows before this.
     copy_after: Time,
+    /// After this, the copy no longer waits for a former holder that is back but still catching up.
+    relief_deadline: Time,
     backup: Option<Progress>,
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
@@ -45,6 +49,10 @@ pub(crate) struct Primary {
 impl Primary {
     /// `previous` is the last active pair.
     pub fn new(pair: Pair, previous: Option<Pair>, is_spread: bool, core: &mut Core) -> Self {
+        // A holder that was only paused, restarted or cut off needs just the log, so the copy waits for it.
+        // The waits are in proportion to the copy, so that neither guess costs much if it is wrong.
+        let (copy_time, timeout) = (copy_time(core), core.settings.failure_timeout);
+        let copy_delay = (copy_time / 2).min(timeout * COPY_DELAY_TIMEOUTS);
         let is_kept = |old: Member| pair.members().any(|member| member.server == old.server);
         let may_return = previous.is_some_and(|previous| !previous.members().all(is_kept));
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
@@ -53,7 +61,8 @@ impl Primary {
             is_active: false,
             is_spread,
             start: None,
-            copy_after: core.now + if may_return { copy_delay(core) } else { Duration::ZERO },
+            copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
+            relief_deadline: core.now + copy_time.max(timeout * RELIEF_TIMEOUTS),
             backup,
             is_backup_log_only: false,
             learner: None,
@@ -120,6 +129,7 @@ impl Primary {
         if let Some(backup) = &mut self.backup {
             // A retiring replica that is back to relieve it has the rows already, so copying them would be wasted.
             let has_relief = self.replaces == Some(backup.member.server)
+                && core.now < self.relief_deadline
                 && self
                     .learner
                     .as_ref()
@@ -229,10 +239,8 @@ fn lease_end(backup: &Progress) -> Option<Time> {
     backup.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
 }
 
-/// How long to wait for a holder that was replaced before copying the rows. If it was only paused, restarted or
-/// cut off, it needs just the log. Waiting for half the time of the copy makes either guess cost little.
-fn copy_delay(core: &Core) -> Duration {
+/// How long the copy to a new backup will take.
+fn copy_time(core: &Core) -> Duration {
     let bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
-    (time_for(bytes as usize, core.config.copy_bytes_per_s) / 2)
-        .min(core.settings.failure_timeout * COPY_DELAY_TIMEOUTS)
+    time_for(bytes as usize, core.config.copy_bytes_per_s)
 }

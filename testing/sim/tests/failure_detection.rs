@@ -150,3 +150,18 @@ fn a_primary_that_is_asked_to_stop_serves_on_until_its_backup_has_replayed_the_l
         assert!(trains(world, 3.0) && world.take_longest_wait() < seconds(0.3));
     });
 }
+
+#[test]
+fn a_holder_that_returns_but_catches_up_slowly_does_not_keep_the_shard_short_of_a_copy() {
+    let quick_copy = |plan: &mut Plan| plan.replica.copy_bytes_per_s = 8192;
+    stage(3, quick_copy, |world, _, backup| {
+        world.inject(Fault::Stop(backup, Stop::Kill));
+        world.inject(Fault::Refuse(backup));
+        world.run_for(seconds(0.2));
+        // Slow enough that it never catches up, but not so slow that it is given up.
+        world.inject(Fault::SlowDisk(backup, seconds(2.0)));
+        world.inject(Fault::Start(Server(backup)));
+        wait(world, |world| world.holders(0).len() == 3);
+        assert!(world.run_until(seconds(8.0), |world| world.map().is_redundant()));
+    });
+}

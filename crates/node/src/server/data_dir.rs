@@ -123,12 +123,16 @@ impl DataDir {
         self.path().join(format!("{REPLICA}{shard}"))
     }
 
-    /// Deletes a replica's folder. It is renamed first, so that no crash leaves half a replica.
-    pub fn retire(&self, shard: ShardId) -> std::io::Result<()> {
+    /// Renames a replica's folder, so that no crash leaves half a replica. Returns it, to be deleted.
+    pub fn retire(&self, shard: ShardId) -> std::io::Result<PathBuf> {
         let retired = self.path().join(format!("{RETIRED}{shard}"));
+        // The shard's last replica here may still be on its way out.
+        while retired.exists() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
         std::fs::rename(self.replica_path(shard), &retired)?;
         std::fs::File::open(self.path())?.sync_all()?;
-        std::fs::remove_dir_all(retired)
+        Ok(retired)
     }
 
     /// With no identity, nobody knows which cluster the replicas are of. The server joins as a new one.

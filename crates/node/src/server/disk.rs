@@ -49,10 +49,12 @@ fn run_disk(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
         Shutdown::Retire(replica) => {
             server.replicas.write().insert(shard, None);
             drop((replica, disk));
-            server.data_dir.retire(shard)?;
-            tracing::info!(shard = shard.0, "deleted a replica that is no longer needed");
+            let retired = server.data_dir.retire(shard)?;
+            // Deleting gigabytes takes seconds, and the next failover may need a new replica here at once.
             server.replicas.write().remove(&shard);
             server.open_all_in_map();
+            std::fs::remove_dir_all(retired)?;
+            tracing::info!(shard = shard.0, "deleted a replica that is no longer needed");
         }
     }
     Ok(())
