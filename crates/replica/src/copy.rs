@@ -4,6 +4,7 @@
 //! where the scan began, and each row skips the entries that it already contains.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use embank_placement::RowsHeld;
 use embank_shard::Scan;
@@ -14,11 +15,16 @@ use crate::interface::time_for;
 use crate::message::{Ack, Chunk, Content};
 use crate::saving::BLOCKS_AT_ONCE;
 
+/// The wait before trying again doubles this often, from one failure timeout.
+const MAX_DOUBLINGS: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct Copier {
     attempt: Option<Attempt>,
     /// The follower gave the last attempt up, for lack of room. The next starts no sooner than this.
     retry_at: Time,
+    /// How often in a row the follower has given up.
+    failures: u32,
     /// What was committed when the follower was found to lack rows. Under load, what is committed
     /// now may never all be applied.
     earliest: Option<LogIndex>,
@@ -36,6 +42,8 @@ struct Attempt {
     next_block: Time,
     /// When the window is sent again, if nothing more is written by then.
     resend_at: Time,
+    /// Rises with each resending and falls with each chunk written, so that a slow link is not flooded.
+    resends: u32,
 }
 
 impl Copier {
@@ -45,13 +53,15 @@ impl Copier {
             *self = Self::default();
         } else if ack.copy == attempt.copy {
             let Some(written) = ack.chunks else {
-                *self = Self { retry_at: core.now + core.settings.failure_timeout, ..Self::default() };
+                let retry_at = core.now + backoff(self.failures, core);
+                *self = Self { retry_at, failures: self.failures.saturating_add(1), ..Self::default() };
                 return;
             };
             while attempt.written < written && attempt.window.pop_front().is_some() {
                 attempt.written += 1;
                 attempt.sent = attempt.sent.saturating_sub(1);
-                attempt.resend_at = core.now + core.settings.failure_timeout;
+                attempt.resends = attempt.resends.saturating_sub(1);
+                attempt.resend_at = core.now + backoff(attempt.resends, core);
             }
         }
     }
@@ -86,12 +96,22 @@ impl Copier {
         {
             let (position, scan) = (shard.applied(), Some(shard.scan()));
             let (copy, window, next_block) = (core.next_serial(), VecDeque::new(), core.now);
-            self.attempt =
-                Some(Attempt { copy, position, scan, written: 0, window, sent: 0, next_block, resend_at });
+            self.attempt = Some(Attempt {
+                copy,
+                position,
+                scan,
+                written: 0,
+                window,
+                sent: 0,
+                next_block,
+                resend_at,
+                resends: 0,
+            });
         }
         let attempt = self.attempt.as_mut()?;
         if core.now >= attempt.resend_at {
-            (attempt.sent, attempt.resend_at) = (0, resend_at);
+            attempt.resends = MAX_DOUBLINGS.min(attempt.resends + 1);
+            (attempt.sent, attempt.resend_at) = (0, core.now + backoff(attempt.resends, core));
         }
         if attempt.sent == attempt.window.len() && attempt.window.len() < BLOCKS_AT_ONCE as usize {
             attempt.scan_on(core);
@@ -119,4 +139,8 @@ impl Attempt {
         let number = self.written + self.window.len() as u64;
         self.window.push_back(Chunk { copy: self.copy, number, position: self.position, content });
     }
+}
+
+fn backoff(setbacks: u32, core: &Core) -> Duration {
+    core.settings.failure_timeout * (1 << setbacks.min(MAX_DOUBLINGS))
 }

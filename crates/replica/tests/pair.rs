@@ -1,5 +1,6 @@
 //! A primary and its backup, wired together by hand, for what the simulator cannot stage or see.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embank_placement::{
@@ -7,7 +8,7 @@ use embank_placement::{
     ServerState,
 };
 use embank_planted::Bug;
-use embank_replica::{ConnectionId, Output, Replica, ReplicaConfig};
+use embank_replica::{ConnectionId, Headroom, Output, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_store::{Disk, DiskConfig, SimFs};
 use embank_wire::{
@@ -23,6 +24,8 @@ struct Pair {
     now: Time,
     answers: Vec<ReplyBody>,
     is_cut: bool,
+    /// When the primary sent rows or entries, whether or not they arrived.
+    sendings: Vec<Time>,
     backup_bug: Option<Bug>,
 }
 
@@ -56,6 +59,7 @@ impl Pair {
             now: Time(0),
             answers: Vec::new(),
             is_cut: false,
+            sendings: Vec::new(),
             backup_bug: None,
         };
 
@@ -108,6 +112,9 @@ impl Pair {
         let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
         let was_busy = !outputs.is_empty();
         for output in outputs {
+            if matches!(&output, Output::Peer(_, message) if message.bytes() > 0) {
+                self.sendings.push(self.now);
+            }
             match output {
                 Output::Reply(_, reply) => self.answers.push(reply.body),
                 Output::Peer(..) if self.is_cut => {}
@@ -249,6 +256,26 @@ fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
     let [(primary, _), (backup, _)] = &pair.replicas;
     assert_eq!(backup.report().rows, RowsHeld::Ready);
     assert_eq!(backup.shard().unwrap().digest(), primary.shard().unwrap().digest());
+}
+
+#[test]
+fn a_copy_that_gets_nowhere_is_tried_less_and_less_often() {
+    for is_cut in [true, false] {
+        let mut pair = Pair::new();
+        let writer = pair.open();
+        pair.backup_bug = Some(Bug::HalfAppliedPush);
+        let mut sequences = 1..1000;
+        while pair.replicas[1].0.stats().digests_mismatched == 0 {
+            pair.push(writer, sequences.next().expect("it noticed"), 1.0);
+        }
+        // The backup has thrown its rows away. Either the new ones do not arrive, or it has no room for them.
+        pair.is_cut = is_cut;
+        pair.replicas[1].0.set_headroom(Headroom { memory: is_cut, disk: true });
+        pair.sendings.clear();
+        pair.wait(Duration::from_secs(7));
+        let seconds: BTreeSet<u64> = pair.sendings.iter().map(|time| time.0 / 1_000_000_000).collect();
+        assert!((2..=4).contains(&seconds.len()), "rows were sent in the seconds {seconds:?}");
+    }
 }
 
 #[test]
