@@ -2,8 +2,8 @@
 
     python benchmarks/rebuild.py [kept] [wiped] [--rows 4000000] [--away 2]
 
-The backup comes back after `--away` seconds, with its disk `kept` or `wiped`. Once the status says healthy, the
-primary is asked to stop, which shows whether that was true. Figures are added to results/rebuild.csv.
+The backup comes back after `--away` seconds, with its disk `kept` or `wiped`. Once the status says
+healthy, the primary is asked to stop, which shows whether that was true. Figures go to results/rebuild.csv.
 With 4 million rows of 64 floats it needs 8 cores, 6 GB of memory and 15 GB of disk.
 """
 

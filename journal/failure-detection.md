@@ -87,13 +87,14 @@ is the quicker source. It is not. `benchmarks/rebuild.py`, with 4 million rows o
 |---|--:|--:|
 | The copy waits for the returning server | 22.6 and 37.2 s | 12.3 s |
 | It waits only as long as it would itself take | 15.5 and 16.8 s | 12.5 and 12.6 s |
+| The same, once rows were kept in extents and the log was short | 12.6 and 14.0 s | 11.9 and 11.9 s |
 
-The returning server read its rows at 200 MB/s and replayed its log at 400 MB/s, since the one disk thread took a few
+With segments, the returning server read its rows at 200 MB/s and replayed its log at 400 MB/s, since the one disk thread took a few
 reads between syncs of the log that it was also receiving. So both now race, and the returning server still takes its
 place back when it has caught up. That bounds the harm; only a faster restart can remove it. A server that returns
 after the new backup has caught up has its old copy deleted, and gets a new one.
 
 The same benchmark stops the primary as soon as the status says healthy. Once that stalled training for 2.5 s. The likely cause was that
 the next backup was still deleting gigabytes of its retired copy of that shard, so a replica now opens first. Since
-then the longest step was 0.05 to 0.06 s, and 0.17 to 0.24 s while the returning server was still catching up.
-Training kept 66% to 93% of its speed during the rebuild.
+then the longest step was 0.05 to 0.25 s in eight runs, on that busy machine: not yet the 0.1 s that we want.
+Training kept 66% to 103% of its speed during the rebuild.
