@@ -79,9 +79,8 @@ def test_the_loss_exposes_a_worker_that_drops_the_updates_of_cold_rows():
 
 
 def test_a_constant_of_the_staleness_rules_can_be_changed():
-    flags = "--workload clicks --workers 2 --batch 64 --dim 8 --steps 200 --heldout 1k"
-    loosened = report(f"{flags} --tune adagrad_scale=7 --tune adagrad_max_scale=7")
-    assert report(flags)["rows_pushed"] > 1.3 * loosened["rows_pushed"]
+    flags = "--workload clicks --workers 1 --batch 64 --dim 8 --steps 200 --heldout 1k"
+    assert report(f"{flags} --tune write_bound_share=0")["rows_pushed"] > 1.3 * report(flags)["rows_pushed"]
     assert "no constant" in run(f"{flags} --tune nonsense=1").stderr
 
 

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::zero_copy;
 
 /// Raised with every change to any message. Processes that differ in it refuse each other.
-pub const PROTOCOL: u16 = 1;
+pub const PROTOCOL: u16 = 2;
 /// Bytes before the body.
 pub const HEADER_BYTES: usize = 12;
 /// The largest body allowed.

@@ -1,7 +1,7 @@
 //! The map as the register holds it: its format, its creation, and the guard against going back in time.
 //!
 //! ```text
-//! "embank map 1\n" | CRC-32C of the body: u32 | body (postcard)
+//! "embank map 2\n" | CRC-32C of the body: u32 | body (postcard)
 //! ```
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use super::NewClusterConfig;
 use super::etcd::Unreachable;
 use super::register::{Found, Register, Revision};
 
-const MAGIC: &[u8] = b"embank map 1\n";
+const MAGIC: &[u8] = b"embank map 2\n";
 /// etcd refuses requests of over 1.5 MiB unless told otherwise.
 const MAX_BYTES: usize = 1 << 20;
 /// No register gets this far, so with it no swap succeeds before a read has.
