@@ -325,7 +325,12 @@ impl Cache {
         let (core, pushes, ids) = (&mut self.core, self.writes.stream(shard), read.rows.ids());
         let found = rows.rows.iter(read.rows.format(), &core.spec);
         let taken = match read.purpose {
-            Purpose::Copies { ref slots, .. } => read::refresh(core, pushes, shard, slots, found, as_of),
+            Purpose::Copies { ref slots, after_own_pushes } => {
+                if after_own_pushes {
+                    read::drop_miscounted(core, slots, &read.rows);
+                }
+                read::refresh(core, pushes, shard, slots, found, as_of)
+            }
             Purpose::Exact { ref positions } => {
                 self.exact_reads.gather(core, read.call, positions, ids.clone().zip(found))
             }

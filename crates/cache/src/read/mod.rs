@@ -14,7 +14,7 @@ use embank_staleness::HeldCopy;
 use embank_wire::{Time, WantedRow, WantedRows, WantedRowsBuilder};
 
 pub(crate) use self::exact::ExactReads;
-pub(crate) use self::refresh::{decode_row, refresh};
+pub(crate) use self::refresh::{decode_row, drop_miscounted, refresh};
 pub(crate) use self::stream::{PendingRead, Purpose, ReadOptions, ReadStream};
 use crate::core::Core;
 use crate::directory::{AHEAD, Slot};

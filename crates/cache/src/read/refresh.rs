@@ -4,8 +4,8 @@
 //! apply it. The answer says which pushes it holds. The rest are still in flight, or in the row's buffer.
 
 use embank_planted::planted;
-use embank_rows::{Format, RowId, ShardId, TableSpec};
-use embank_wire::{Found, FoundState, Time};
+use embank_rows::{Format, RowId, ShardId, TableSpec, Version};
+use embank_wire::{Found, FoundState, Time, WantedRows};
 
 use crate::core::Core;
 use crate::directory::{AHEAD, Slot};
@@ -38,6 +38,20 @@ pub(crate) fn refresh<'a>(
     }
     core.stats.rows_moved[shard.0 as usize] += core.stats.rows_pulled - pulled_before;
     taken
+}
+
+/// Drops each copy that was checked as if it had more own updates than the shard turns out to have applied.
+///
+/// A late read counts the updates in flight, since it waits for them. But it is answered without them if their
+/// writer has been closed, and the shard then takes other caches' updates for ours.
+pub(crate) fn drop_miscounted(core: &mut Core, slots: &[Slot], wanted: &WantedRows) {
+    for (&slot, wanted) in slots.iter().zip(wanted.iter()) {
+        let entry = &mut core.directory[slot];
+        let claimed = wanted.held.map_or(0, |held| held.version.0.saturating_add(held.own_updates.into()));
+        if entry.lag_behind(Version(claimed)) > 0 {
+            entry.copy = CopyState::Missing;
+        }
+    }
 }
 
 /// Writes a row that came back new, and says whether its optimizer state is exact.

@@ -65,8 +65,10 @@ pub(crate) struct PushStream {
     /// How many pushes have had their outcome.
     settled: u64,
     outcomes: VecDeque<(Vec<RowRef>, Outcome)>,
-    /// A writer to close, without waiting for the answer.
-    pending_close: Option<WriterId>,
+    /// An earlier writer that the shard may still take for open, and so for a second cache. Nothing waits
+    /// for it to be closed, but the request is repeated with any others that may have been lost.
+    retired: Option<WriterId>,
+    is_close_sent: bool,
     backoff: Backoff,
     window: CongestionWindow,
     full_since: Option<Time>,
@@ -192,15 +194,17 @@ impl PushStream {
         new_report: impl FnOnce() -> CacheReport,
         stats: &mut Stats,
     ) -> Option<RequestBody> {
-        if let Some(id) = self.pending_close.take() {
-            return Some(RequestBody::Close(id));
-        }
         if self.backoff.gives_up(now) {
             self.window.lost(self.sent);
             self.rewind();
         }
         if !self.backoff.may_send(now) {
             return None;
+        }
+        if let Some(id) = self.retired
+            && !std::mem::replace(&mut self.is_close_sent, true)
+        {
+            return Some(RequestBody::Close(id));
         }
         let ask = match &mut self.state {
             WriterState::Absent if !self.pushes.is_empty() => {
@@ -251,6 +255,7 @@ impl PushStream {
     }
 
     pub fn handle_closed(&mut self, now: Time, id: WriterId, applied: Sequence) {
+        self.retired.take_if(|retired| *retired == id);
         if self.id() != Some(id) {
             return;
         }
@@ -308,14 +313,14 @@ impl PushStream {
     pub fn give_up(&mut self, reason: &Error) {
         self.settle(self.ever_sent, &Outcome::Unknown(reason.clone()));
         self.settle(self.pushes.len(), &Outcome::Refused(reason.clone()));
-        self.pending_close = self.id();
+        (self.retired, self.is_close_sent) = (self.id(), false);
         self.end();
     }
 
     /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.
     pub fn retire(&mut self) {
         if self.pushes.is_empty() && self.id().is_some() {
-            self.pending_close = self.id();
+            (self.retired, self.is_close_sent) = (self.id(), false);
             self.end();
         }
     }
@@ -331,7 +336,7 @@ impl PushStream {
 
     /// Takes everything unanswered for lost.
     fn rewind(&mut self) {
-        self.sent = 0;
+        (self.sent, self.is_close_sent) = (0, false);
         match &mut self.state {
             WriterState::Opening => self.state = WriterState::Absent,
             WriterState::Closing { is_sent, .. } => *is_sent = false,

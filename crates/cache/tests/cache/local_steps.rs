@@ -57,10 +57,27 @@ fn update(rig: &mut Rig, worker: usize, batch: &Arc<Batch>, gradients: &[f32], l
         .unwrap();
 }
 
+/// Ends the first worker's writers, or loses what is on its way between that worker and a shard.
+fn disturb(rig: &mut Rig, rng: &mut StdRng) {
+    let shard = ShardId(rng.random_range(0..SHARDS));
+    rig.holds_pushes = false;
+    rig.settle();
+    if rng.random_bool(0.2) {
+        return rig.expire_writers(shard);
+    }
+    // The cache lets a writer go that has been idle for this long.
+    rig.now = rig.now + Duration::from_secs(25);
+    rig.workers[0].handle_timer(rig.now);
+    rig.collect();
+    rig.network.retain(|packet| packet.shard != shard);
+    rig.workers[0].handle_reset(shard);
+    rig.workers[0].handle_connected(shard);
+}
+
 #[test]
 fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked() {
     let mut merged_pushes = 0;
-    for seed in 0..200 {
+    for seed in 0..400 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let optimizer = OPTIMIZERS[seed as usize % 4];
         let staleness = *[Staleness::default(), fixed(1000, 64), fixed(3, 5)].choose(rng).unwrap();
@@ -70,6 +87,9 @@ fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked()
             (Rig::new(optimizer, staleness, &[config]), Plain(optimizer, BTreeMap::new()));
         let (mut prefetched, mut served, mut lr) = (VecDeque::new(), VecDeque::new(), 0.05);
         for action in 0..600 {
+            if seed >= 200 && rng.random_bool(0.02) {
+                disturb(&mut rig, rng);
+            }
             let new =
                 batch((0..rng.random_range(0..8)).map(|_| (rng.random::<f64>().powi(4) * 100.0) as u64));
             match rng.random_range(0..100) {
@@ -110,7 +130,7 @@ fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked()
         let stats = rig.workers[0].stats();
         merged_pushes += stats.updates_accepted - stats.rows_pushed;
     }
-    assert!(merged_pushes > 20_000, "only {merged_pushes} updates were held back");
+    assert!(merged_pushes > 40_000, "only {merged_pushes} updates were held back");
 }
 
 #[test]
