@@ -107,6 +107,7 @@ test-torchrec: setup .venv/test.installed ## Convert and train models of the rea
 bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log
 	cargo bench -p embank-store --bench index
 	cargo bench -p embank-shard --bench hot_path
+	cargo bench -p embank-shard --bench extents
 	cargo bench -p embank-store --bench log
 
 bench-restart: setup ## Measure peak disk, disk writes, a restart and a rebuild (16 cores, 16 GB, 30 GB of disk)

@@ -16,6 +16,11 @@ use crate::log::Log;
 
 /// How many blocks of rows may be on their way to or from a disk. A busy one takes them a sync at a time.
 pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
+/// How many may gather for the disk while a flush is behind, unless their extent ends first.
+const MAX_GATHERED_BLOCKS: u64 = 32;
+/// A flush that is behind takes up to this many bytes in a turn for each byte logged since the last turn. A busy
+/// server gives few turns, so a fixed amount would let the log run away.
+const CATCH_UP_RATIO: u64 = 8;
 /// How long to wait after the disk had no room.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// On a disk that is short of room, a flush begins after this part of [`ReplicaConfig::min_log_bytes`].
@@ -28,15 +33,22 @@ pub(crate) struct Pacer {
     jitter: u64,
     /// How many bytes had been logged when the latest flush began.
     logged_at_flush: u64,
+    logged_at_turn: u64,
     next_block: Time,
 }
 
 impl Pacer {
     pub fn new(saver: Saver, seed: u64, logged_at_flush: u64) -> Self {
-        Self { saver, jitter: mix(seed), logged_at_flush, next_block: Time::default() }
+        Self {
+            saver,
+            jitter: mix(seed),
+            logged_at_flush,
+            logged_at_turn: logged_at_flush,
+            next_block: Time::default(),
+        }
     }
 
-    /// Takes one step, if it is due now that so many bytes are `logged`. Returns when the next may be.
+    /// Takes the steps that are due now that so many bytes are `logged`. Returns when the next may be.
     pub fn advance(
         &mut self,
         now: Time,
@@ -55,21 +67,24 @@ impl Pacer {
             self.saver.begin_flush(shard);
             self.logged_at_flush = logged;
         }
-        if !queue.has_room() {
-            return None;
-        }
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
-        let is_behind = is_disk_low || self.saver.flush_progress().is_some_and(|progress| progress < due);
-        if now < self.next_block && !is_behind {
-            return Some(self.next_block);
-        }
-        match self.saver.step(shard, is_disk_low)? {
-            SaveStep::Block(extent, block) => {
-                self.next_block = now + time_for(block.len(), config.save_bytes_per_s);
-                queue.add_block(extent, block);
+        let logged_lately = logged - std::mem::replace(&mut self.logged_at_turn, logged);
+        for _ in 0..=CATCH_UP_RATIO * logged_lately / config.batch_bytes as u64 {
+            let is_behind = self.saver.flush_progress().is_some_and(|progress| progress < due);
+            if !queue.has_room(if is_behind { MAX_GATHERED_BLOCKS } else { BLOCKS_AT_ONCE }) {
+                return None;
             }
-            SaveStep::Manifest(manifest) => queue.add_manifest(manifest),
-            SaveStep::Nothing => {}
+            if now < self.next_block && !is_behind && !is_disk_low {
+                return Some(self.next_block);
+            }
+            match self.saver.step(shard, is_disk_low)? {
+                SaveStep::Block(extent, block) => {
+                    self.next_block = now + time_for(block.len(), config.save_bytes_per_s);
+                    queue.add_block(extent, block);
+                }
+                SaveStep::Manifest(manifest) => queue.add_manifest(manifest),
+                SaveStep::Nothing => {}
+            }
         }
         Some(now)
     }
@@ -122,8 +137,8 @@ impl SaveQueue {
         self.retry_at = Some(now + RETRY_DELAY);
     }
 
-    fn has_room(&self) -> bool {
-        self.gathered.manifest.is_none() && parts_of(&self.gathered) < BLOCKS_AT_ONCE
+    fn has_room(&self, max_blocks: u64) -> bool {
+        self.gathered.manifest.is_none() && parts_of(&self.gathered) < max_blocks
     }
 }
 

@@ -39,15 +39,19 @@ impl Pair {
     }
 
     fn on(machines: [&str; 2]) -> Self {
+        Self::with(machines, 4096, 0)
+    }
+
+    fn with(machines: [&str; 2], min_log_bytes: u64, reserve_bytes: u64) -> Self {
         let open = |server| {
             let (disk, found) =
-                Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes: 0 }).unwrap();
+                Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes }).unwrap();
             let settings = embank_shard::ShardConfig {
                 tombstones: 1,
                 ..embank_shard::ShardConfig::new(ShardId(0), 1, 0)
             };
             let config = ReplicaConfig {
-                min_log_bytes: 4096,
+                min_log_bytes,
                 batch_bytes: 256,
                 writer_expiry: EXPIRY,
                 ..ReplicaConfig::default()
@@ -291,4 +295,53 @@ fn the_disk_does_not_grow_with_the_length_of_training() {
         *half = used.max(*half);
     }
     assert!(most[1] <= most[0] * 5 / 4, "{most:?}");
+}
+
+/// As many blocks as in a real server, so that an extent has sixteen.
+const USUAL_LOG_BYTES: u64 = 128 * 256;
+
+/// Pushes to 8,000 rows in turn, with just one turn of each replica for each push, as on a very busy server.
+/// Returns the most that the primary's disk held, over the size of its rows.
+fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range<u64>) -> f64 {
+    let mut most_bytes = 0;
+    for sequence in sequences {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 40);
+        for id in (sequence * 40..(sequence + 1) * 40).map(|number| RowId(number * 7919 % 8000)) {
+            rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &[1.0], 0);
+        }
+        let push =
+            Push { writer, sequence: Sequence(sequence), report: Default::default(), rows: rows.finish() };
+        let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
+        let request =
+            Request { target, cluster: ClusterId(1), history: History(0), body: RequestBody::Push(push) };
+        pair.replicas[0].0.handle_request(pair.now, ConnectionId(0), request);
+        let _ = (pair.turn(0), pair.turn(1));
+        most_bytes = most_bytes.max(pair.replicas[0].1.fs_mut().used_bytes());
+    }
+    most_bytes as f64 / pair.replicas[0].0.shard().unwrap().rows_bytes() as f64
+}
+
+#[test]
+fn a_busy_replica_keeps_its_disk_under_twice_its_rows() {
+    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 0);
+    let writer = pair.open();
+    let peak = push_in_a_hurry(&mut pair, writer, 1..2000);
+    assert!(peak <= 2.0 && pair.updates() > 1990 * 40, "{peak}");
+}
+
+#[test]
+fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
+    let mut pair = Pair::with(["one", "other"], USUAL_LOG_BYTES, 1 << 30);
+    let writer = pair.open();
+    push_in_a_hurry(&mut pair, writer, 1..300);
+    pair.replicas[0].1.fs_mut().set_capacity(Some(1 << 30));
+    push_in_a_hurry(&mut pair, writer, 300..600);
+    let stuck_at = pair.replicas[0].0.report().base;
+    pair.wait(Duration::from_secs(3));
+    assert_eq!(pair.replicas[0].0.report().base, stuck_at);
+
+    pair.replicas[0].1.fs_mut().set_capacity(None);
+    pair.wait(Duration::from_secs(3));
+    push_in_a_hurry(&mut pair, writer, 600..900);
+    assert!(pair.replicas[0].0.report().base.index.0 > 600);
 }

@@ -134,6 +134,19 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
 }
 
 #[test]
+fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_their_slots() {
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    let writer = logged.open(TABLE);
+    logged.apply(push(TABLE, writer, 1, &[(1, 0, 1.0), (2, 0, 2.0), (3, 0, 3.0)]));
+    let expected = all_rows(&mut logged.shard);
+    let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
+    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1), RowId(2)] });
+    logged.apply(push(TABLE, writer, 2, &[(2, 0, 5.0), (9, 0, 9.0)]));
+    while take(&logged.shard, &snapshot, &mut rows) {}
+    assert_eq!(rows, expected);
+}
+
+#[test]
 fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
     let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
     let writer = logged.open(TABLE);
