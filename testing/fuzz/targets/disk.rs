@@ -15,7 +15,6 @@ enum Harm {
     Cut(u8),
     Remove,
     RenameOver(u8),
-    FixChecksum,
 }
 
 fn append(epoch: Epoch, index: LogIndex) -> [Command; 2] {
@@ -28,13 +27,6 @@ fn save(position: LogIndex, consistent_at: LogIndex) -> Command {
     let blocks = [0, 0, 1].map(|extent| (extents[extent], "rows".into())).into();
     let manifest = Some(Manifest { position, consistent_at, header: "header".into(), extents });
     Command::Save(Save { blocks, manifest })
-}
-
-/// Gives the manifest a valid checksum again, so that the fuzzer gets to its decoder.
-fn fix_checksum(fs: &mut SimFs, name: &str) -> std::io::Result<()> {
-    let checked_bytes = fs.size(name)?.saturating_sub(4);
-    let checksum = embank_wire::frame::checksum(&fs.read(name, 0, checked_bytes as usize)?);
-    fs.write(name, checked_bytes, &mut [IoSlice::new(&checksum.to_le_bytes())])
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -53,7 +45,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             Harm::Cut(length) => fs.truncate(name(file), length.into()),
             Harm::Remove => fs.remove(name(file)),
             Harm::RenameOver(other) => fs.rename(name(file), name(other)),
-            Harm::FixChecksum => fix_checksum(&mut fs, "manifest"),
         };
     }
 

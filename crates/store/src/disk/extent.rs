@@ -107,8 +107,8 @@ pub(super) struct ExtentReader {
 impl ExtentReader {
     pub fn open(fs: &mut impl Fs, whole: ExtentFile) -> io::Result<Self> {
         let name = whole.name();
-        if checked::unwrap(&name, &fs.read(&name, 0, HEADER_BYTES)?)? != whole.serial.to_le_bytes() {
-            return Err(damage(format_args!("{name} has the header of another file")));
+        if fs.read(&name, 0, HEADER_BYTES)? != checked::wrap(&whole.serial.to_le_bytes()) {
+            return Err(damage(format_args!("{name} does not have its header")));
         }
         Ok(Self { whole, read: ExtentFile::empty(whole.serial) })
     }
