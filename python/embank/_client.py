@@ -62,10 +62,10 @@ class Client:
     """One worker's connections to a cluster, made by `connect` or `local`.
 
     It flushes when it is closed. At the latest that happens when nothing refers to it or to its tables any
-    more, or when the program exits. A failure that late is printed, and makes the exit status 120; use a
-    `with` block to get it as an exception. It cannot be used in a forked child. It pickles as its address
-    and settings: the copy takes its token from `token_file` or the environment, and connects when it is
-    first used.
+    more, or when the program exits. A failure that late is printed, and makes the exit status 120 unless
+    a restore caused it; use a `with` block to get it as an exception. It cannot be used in a forked child.
+    It pickles as its address and settings: the copy takes its token from `token_file` or the environment,
+    and connects when it is first used.
     """
 
     def __init__(

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any, TextIO
 
 from embank import _native
+from embank._errors import HistoryChanged, UpdatesLost
 
 # Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
 _SECONDS_AFTER_CTRL_C = 2.0
@@ -56,7 +57,10 @@ class Connection:
     def _close_unasked(self, cause: BaseException | None) -> None:
         try:
             self.close(cause)
-        except BaseException:
+        except BaseException as error:
+            # A restore would have undone these updates even if they had been flushed, so nothing has failed.
+            if isinstance(error, UpdatesLost) and isinstance(error.reason, HistoryChanged):
+                raise
             _failed_pids.add(os.getpid())
             if multiprocessing.parent_process():
                 multiprocessing.util.Finalize(None, _exit_child, exitpriority=-sys.maxsize)
