@@ -118,7 +118,8 @@ class CacheConfig:
         bytes: The memory for all of the client's tables together, as a number or as text such as
             `"8GiB"`. 0 turns caching off.
         wire: How rows and gradients travel. `"f32"` is exact. `"int8"` sends about a quarter of the
-            bytes, with unbiased rounding.
+            bytes, with unbiased rounding. `"compact"` about halves that again, for more CPU: it rotates rows,
+            gives small gradients fewer bits, and sends the smallest only now and then, scaled up.
         max_read_delay: Other workers' updates count against the read bound once they are this many
             seconds old. With 0, every lookup checks its rows with the servers.
         flush_interval: Every buffered gradient is sent within this many seconds.
@@ -129,7 +130,7 @@ class CacheConfig:
     """
 
     bytes: int | str = DEFAULTS["bytes"]
-    wire: Literal["f32", "int8"] = DEFAULTS["wire"]
+    wire: Literal["f32", "int8", "compact"] = DEFAULTS["wire"]
     max_read_delay: float = DEFAULTS["max_read_delay"]
     flush_interval: float = DEFAULTS["flush_interval"]
     shared: str | Literal[False] | None = None

@@ -125,7 +125,7 @@ def test_an_output_that_cannot_be_filled_is_refused(new_table, out, error):
 @pytest.mark.parametrize(
     "optimizer", [embank.Sgd(1e6), embank.Adagrad(1e6), embank.RowwiseAdagrad(1e6), embank.Adam(1e6)]
 )
-@pytest.mark.parametrize("wire", ["f32", "int8"])
+@pytest.mark.parametrize("wire", ["f32", "int8", "compact"])
 def test_the_largest_gradients_allowed_poison_no_row(connect, new_table, optimizer, wire):
     table = new_table(connect(wire=wire), optimizer=optimizer)
     for _ in range(100):

@@ -70,6 +70,8 @@ impl Job {
         job.table.staleness().check()?;
         let has_wire = job.wire() != Wire::F16 || job.peer == Some(Peer::TorchRpc);
         ensure!(has_wire, "only --peer torch-rpc has --wire f16");
+        let is_compact = job.wire() == Wire::Embank(embank_rows::Format::Compact);
+        ensure!(!(is_compact && job.peer == Some(Peer::TorchRpc)), "--peer torch-rpc has no --wire compact");
         ensure!(job.training.hosts <= Some(job.training.workers), "there are more --hosts than --workers");
         ensure!(job.fault(0) == WorkerFault::Healthy, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");

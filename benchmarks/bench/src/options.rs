@@ -257,7 +257,7 @@ pub(crate) struct CacheArgs {
     /// The size of each cache
     #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_node::bytes::parse)]
     pub cache_bytes: u64,
-    /// How rows and gradients are sent: f32 or int8, or f16 for the PyTorch RPC peer
+    /// How rows and gradients are sent: f32, int8 or compact, or f16 for the PyTorch RPC peer
     #[arg(long, value_name = "FORMAT", default_value_t = Wire::Embank(CacheConfig::default().wire))]
     pub wire: Wire,
     /// How many batches ahead to fetch

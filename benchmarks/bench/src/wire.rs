@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use embank_rows::Format;
+use embank_rows::{Format, Precision};
 use half::f16;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ impl Wire {
     /// Appends a row to `out`. `noise` decides any random rounding.
     pub fn encode(self, floats: &[f32], noise: u64, out: &mut Vec<u8>) {
         match self {
-            Self::Embank(format) => format.encode(floats, noise, out),
+            Self::Embank(format) => format.encode(floats, Precision::FINEST, noise, out),
             Self::F16 => out.extend(floats.iter().flat_map(|&float| f16::from_f32(float).to_le_bytes())),
         }
     }
@@ -39,7 +39,7 @@ impl Wire {
     /// Reads one row of [`Self::row_bytes`] into `floats`.
     pub fn decode(self, row: &[u8], floats: &mut [f32]) {
         match self {
-            Self::Embank(format) => format.decode(row, floats),
+            Self::Embank(format) => format.decode(row, 0, floats),
             Self::F16 => {
                 for (float, &bytes) in floats.iter_mut().zip(row.as_chunks().0) {
                     *float = f16::from_le_bytes(bytes).to_f32();

@@ -24,7 +24,7 @@ const PHASES: [&str; 4] = ["prefetch", "lookup", "update", "replies"];
 fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-')).unwrap_or_default();
     println!("{:<14}{PHASES:>8?}  in CPU-s per million distinct rows", "");
-    for wire in [Format::F32, Format::Int8] {
+    for wire in [Format::F32, Format::Int8, Format::Compact] {
         for (size, bytes) in [("none", 0), ("64MiB", 64 << 20), ("1GiB", 1 << 30)] {
             let name = format!("{wire}-{size}");
             if name.contains(&filter) {

@@ -71,6 +71,7 @@ impl Cache {
             spec,
             config,
             policy: CachePolicy::new(staleness),
+            typical_gradient: Default::default(),
             seed,
             shards,
             shard_salt: table.shard_salt(),

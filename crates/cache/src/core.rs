@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use embank_rows::{RowId, ShardId, ShardSalt, TableSpec};
-use embank_staleness::CachePolicy;
+use embank_staleness::{CachePolicy, TypicalGradient};
 
 use crate::config::CacheConfig;
 use crate::directory::{Directory, Slot};
@@ -15,6 +15,8 @@ pub(crate) struct Core {
     pub spec: TableSpec,
     pub config: CacheConfig,
     pub policy: CachePolicy,
+    /// Of the latest step. Only the compact wire needs it.
+    pub typical_gradient: TypicalGradient,
     pub seed: u64,
     pub shards: u32,
     pub shard_salt: ShardSalt,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use embank_rows::{HeldSteps, RowId, ShardId, mix};
 use embank_staleness::CostReading;
-use embank_wire::{Found, WantedRow, WantedRows, WantedRowsBuilder};
+use embank_wire::{Found, WantedRows, WantedRowsBuilder};
 
 use crate::core::Core;
 use crate::entry::Flags;
@@ -109,7 +109,7 @@ impl Meter {
             let weight = plan.period as f32 / chance;
             self.probes
                 .insert((self.steps, id), Probe { weight, difference, own: Some(own), gradient: None });
-            wanted.entry(shard).or_default().add(WantedRow { id, held: None, with_state: false });
+            wanted.entry(shard).or_default().add_id(id);
         }
         let read = |shard, rows: WantedRowsBuilder| PendingRead {
             // No call cancels it, so each probe is sure to be answered or to end with the cache.

@@ -6,7 +6,7 @@
 //! that square is up to k times larger. Oscillation is the ratio, on a few of the hottest rows. It has no
 //! unit, and depends neither on the optimizer nor on the scale of the loss.
 
-use embank_rows::{Format, RowId, Version, largest_magnitude, mix};
+use embank_rows::{Format, RowId, Version, largest_magnitude, mean_square, mix};
 use embank_staleness::Tuning;
 
 use crate::entry::CacheEntry;
@@ -81,6 +81,8 @@ impl Oscillation {
         let rounding = match self.wire {
             Format::F32 => 0.0,
             Format::Int8 => (largest_magnitude(values) / 127.0).powi(2) / 3.0 * values.len() as f32,
+            // A row that is not cached comes at 4 bits, with an error of about 1% of its square.
+            Format::Compact => 0.02 * mean_square(values) * values.len() as f32,
         };
         let walk = (entry.version.0 - row.version.0) as f32 * row.step_squared + rounding;
         if row.updates == UPDATES_REMEMBERED && walk.is_normal() {

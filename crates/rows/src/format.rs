@@ -6,11 +6,12 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use crate::compact::{self, Precision};
 use crate::invalid::Invalid;
 use crate::simd::{largest_magnitude, random_bits, unit, vectorised};
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
-const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+pub(crate) const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
 
 /// The encoding of a row of floats. Shards always keep `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,21 +22,32 @@ pub enum Format {
     F32,
     /// A two-byte scale, then a byte for each float, rounded up or down at random without bias.
     Int8,
+    /// Rotated at random, then 1 to 8 bits for each float as a [`Precision`] says, without bias.
+    Compact,
 }
 
 impl Format {
-    /// Bytes in a row of `dim` floats.
+    /// The most bytes that a row of `dim` floats takes. Only a compact row can take fewer.
     #[inline]
     pub fn row_bytes(self, dim: usize) -> usize {
         match self {
             Self::F32 => 4 * dim,
             Self::Int8 => 2 + dim,
+            Self::Compact => compact::max_bytes(dim),
         }
+    }
+
+    /// Takes a row of `dim` floats from the front of `rows`, unless it is cut short or malformed.
+    #[inline]
+    pub fn take_row<'a>(self, rows: &mut &'a [u8], dim: usize) -> Option<&'a [u8]> {
+        let bytes =
+            if self == Self::Compact { compact::encoded_bytes(rows, dim)? } else { self.row_bytes(dim) };
+        rows.split_off(..bytes)
     }
 
     /// Appends finite `floats` to `out`. `noise` decides the rounding: give each row new random bits.
     #[inline]
-    pub fn encode(self, floats: &[f32], noise: u64, out: &mut Vec<u8>) {
+    pub fn encode(self, floats: &[f32], precision: Precision, noise: u64, out: &mut Vec<u8>) {
         match self {
             Self::F32 => out.extend_from_slice(floats.as_bytes()),
             Self::Int8 => {
@@ -47,19 +59,23 @@ impl Format {
                 let start = out.len();
                 out.resize(start + floats.len(), 0);
                 vectorised!({
+                    // Copies, because the loop is not vectorised if its bytes might overwrite the originals.
+                    let (noise, inverse) = (noise, inverse);
                     for (lane, (byte, x)) in out[start..].iter_mut().zip(floats).enumerate() {
                         let nudge = unit(random_bits(noise, lane)) - 0.5;
                         *byte = (x * inverse + nudge + ROUNDER).to_bits() as u8;
                     }
                 });
             }
+            Self::Compact => compact::encode(floats, precision, noise, out),
         }
     }
 
-    /// Reads one row of [`Self::row_bytes`] into `floats`.
+    /// Reads one whole row into `floats`. A compact row needs the `noise` that it was encoded with.
     #[inline]
-    pub fn decode(self, row: &[u8], floats: &mut [f32]) {
+    pub fn decode(self, row: &[u8], noise: u64, floats: &mut [f32]) {
         match self {
+            Self::Compact => compact::decode(row, noise, floats),
             Self::F32 => floats.as_mut_bytes().copy_from_slice(row),
             Self::Int8 => {
                 assert_eq!(row.len(), self.row_bytes(floats.len()));
@@ -123,6 +139,7 @@ impl Format {
                 magnitudes.fold(0, u32::max) <= limit.to_bits()
             }),
             Self::Int8 => rows.chunks_exact(2 + dim).all(|row| scale_of(row).abs() * 128.0 <= limit),
+            Self::Compact => compact::MAX_DECODED <= limit,
         }
     }
 }
@@ -146,7 +163,8 @@ impl FromStr for Format {
         match name {
             "f32" => Ok(Self::F32),
             "int8" => Ok(Self::Int8),
-            _ => Err(Invalid(format!("wire must be \"f32\" or \"int8\"; got {name:?}"))),
+            "compact" => Ok(Self::Compact),
+            _ => Err(Invalid(format!("wire must be \"f32\", \"int8\" or \"compact\"; got {name:?}"))),
         }
     }
 }
@@ -156,6 +174,7 @@ impl fmt::Display for Format {
         f.pad(match self {
             Self::F32 => "f32",
             Self::Int8 => "int8",
+            Self::Compact => "compact",
         })
     }
 }
@@ -169,8 +188,8 @@ mod tests {
 
     fn round_trip(format: Format, floats: &[f32], noise: u64) -> Vec<f32> {
         let (mut row, mut decoded) = (Vec::new(), vec![f32::NAN; floats.len()]);
-        format.encode(floats, noise, &mut row);
-        format.decode(&row, &mut decoded);
+        format.encode(floats, Precision::FINEST, noise, &mut row);
+        format.decode(&row, noise, &mut decoded);
         decoded
     }
 

@@ -6,6 +6,7 @@
 //! A *row* is `dim` values followed by its optimizer's state: [`TableSpec::row_floats`] in all.
 
 mod batch;
+mod compact;
 mod format;
 mod ids;
 mod init;
@@ -16,6 +17,7 @@ mod simd;
 mod table;
 
 pub use batch::Batch;
+pub use compact::Precision;
 pub use format::Format;
 pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;
@@ -24,5 +26,5 @@ pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
-pub use simd::{accumulate, largest_magnitude, prefetch};
+pub use simd::{accumulate, largest_magnitude, mean_square, prefetch};
 pub use table::{MAX_DIM, TableSpec};

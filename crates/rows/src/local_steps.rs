@@ -173,6 +173,48 @@ impl Optimizer {
         }
     }
 
+    /// Changes a `row` that has just had `update`, as if that had had the `rounded` gradient.
+    ///
+    /// A cache does this to its copy when it sends an update coarsely. The copy then stays with the shard's row,
+    /// so training sees the rounding errors and corrects them, instead of letting them add up unseen.
+    #[inline]
+    pub fn amend(&self, row: &mut [f32], update: RowUpdate<'_>, rounded: &[f32]) {
+        let RowUpdate { lr, gradient, .. } = update;
+        let (values, state) = row.split_at_mut(gradient.len());
+        let weight = match self {
+            Self::Sgd { .. } => -lr,
+            Self::Adam { beta1, beta2, .. } if update.state.is_empty() => {
+                self.adam_move(values, state, -lr);
+                let (means, squares) = state[2..].split_at_mut(gradient.len());
+                for ((mean, squares), (&new, &old)) in
+                    means.iter_mut().zip(squares).zip(rounded.iter().zip(gradient))
+                {
+                    *mean += (1.0 - beta1) * (new - old);
+                    *squares = (*squares + (1.0 - beta2) * (square(new) - square(old))).max(0.0);
+                }
+                return self.adam_move(values, state, lr);
+            }
+            Self::Adam { .. } => 1.0,
+            Self::Adagrad { .. } | Self::RowwiseAdagrad { .. } => {
+                let share = |g: f32, divisor: f32| lr * (g / divisor).clamp(-MAX_LR, MAX_LR);
+                self.with_divisors(values, gradient, state, |value, g, divisor| value + share(g, divisor));
+                if update.state.is_empty() {
+                    self.add_squares_of(state, gradient, -1.0);
+                    state.iter_mut().for_each(|sum| *sum = sum.max(0.0));
+                    return self.step(row, rounded, lr);
+                }
+                return self
+                    .with_divisors(values, rounded, state, |value, g, divisor| value - share(g, divisor));
+            }
+        };
+        vectorised!({
+            values
+                .iter_mut()
+                .zip(rounded.iter().zip(gradient))
+                .for_each(|(x, (new, old))| *x += weight * (new - old))
+        });
+    }
+
     /// Under the Adagrads: adds `sign` times the squares of `gradient` to `sums`, which are shaped as the state.
     #[inline]
     pub fn add_squares_of(&self, sums: &mut [f32], gradient: &[f32], sign: f32) {
@@ -238,6 +280,25 @@ mod tests {
                 prop_assert_eq!(&copy, &plain);
                 for (found, wanted) in shard.iter().zip(&plain) {
                     prop_assert!((found - wanted).abs() <= 1e-5 * wanted.abs().max(1.0), "{optimizer:?}");
+                }
+            }
+        }
+
+        #[test]
+        fn an_amended_copy_is_where_the_rounded_update_takes_the_shards_row(
+            gradients in prop::collection::vec(prop::collection::vec(-2.0..2.0f32, DIM), 1..4),
+            rounded in prop::collection::vec(-2.0..2.0f32, DIM),
+        ) {
+            for optimizer in ALL {
+                let mut shard = vec![0.0; DIM + optimizer.state_floats(DIM)];
+                optimizer.step(&mut shard, &[0.5; DIM], 0.1);
+                let (mut copy, mut buffer, mut held) = (shard.clone(), shard.clone(), HeldSteps::default());
+                gradients.iter().for_each(|gradient| held.step(&optimizer, &mut copy, &mut buffer, gradient, 0.1));
+                let update = held.update(&buffer, DIM);
+                optimizer.amend(&mut copy, update, &rounded);
+                optimizer.apply(&mut shard, RowUpdate { gradient: &rounded, ..update });
+                for (found, wanted) in copy.iter().zip(&shard) {
+                    prop_assert!((found - wanted).abs() <= 1e-4, "{optimizer:?}");
                 }
             }
         }

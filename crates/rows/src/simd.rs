@@ -5,13 +5,20 @@
 /// Rust never fuses or reorders floating-point operations, so every width gives the same bits.
 macro_rules! vectorised {
     ($body:block) => {
-        pulp::Arch::new().dispatch(
+        $crate::simd::dispatch(
             #[inline(always)]
             || $body,
         )
     };
 }
 pub(crate) use vectorised;
+
+/// The bound makes the closure a plain `FnOnce`. Any other kind is called through a shim, and a large one is then
+/// not inlined, and so is compiled without the wide vectors.
+#[inline(always)]
+pub(crate) fn dispatch<T>(body: impl FnOnce() -> T) -> T {
+    pulp::Arch::new().dispatch(body)
+}
 
 const LANES: usize = 8;
 const CACHE_LINE_BYTES: usize = 64;
@@ -28,6 +35,12 @@ pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
 pub fn largest_magnitude(floats: &[f32]) -> f32 {
     // Without their signs, floats sort as their bits do, with NaN above infinity.
     vectorised!({ f32::from_bits(floats.iter().fold(0, |most, x| most.max(x.abs().to_bits()))) })
+}
+
+/// The mean of the floats' squares.
+#[inline]
+pub fn mean_square(floats: &[f32]) -> f32 {
+    vectorised!({ mean_of(floats, |x| x * x) })
 }
 
 /// Asks the processor to start loading `items`, so that a batch's cache misses overlap.

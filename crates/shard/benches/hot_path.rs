@@ -44,13 +44,13 @@ fn main() {
     println!("{:36} {:>6} {:>6} {:>6} {:>6}   ns a row", "push", "check", "encode", "decode", "apply");
     pushes("new rows, f32", &mut shard, rows / BATCH, Format::F32, fresh, |n| n);
     let bytes_a_row = shard.memory_bytes() as f64 / rows as f64;
-    for format in [Format::F32, Format::Int8] {
+    for format in [Format::F32, Format::Int8, Format::Compact] {
         pushes(&format!("any row, {format}"), &mut shard, BATCHES, format, fresh, |n| mix(n) % rows);
         pushes(&format!("50,000 rows, all in windows, {format}"), &mut shard, BATCHES, format, stale, |n| {
             n * 7919 % 50_000
         });
     }
-    for format in [Format::F32, Format::Int8] {
+    for format in [Format::F32, Format::Int8, Format::Compact] {
         reads(&format!("read any row, {format}"), &shard, format, None, |n| mix(n) % rows);
     }
     reads("read, still good", &shard, Format::F32, Some(Version(1)), |n| mix(n) % rows);
@@ -97,8 +97,9 @@ fn reads(name: &str, shard: &Shard, format: Format, held: Option<Version>, row: 
     for batch in 0..BATCHES {
         let mut rows = WantedRowsBuilder::new(BATCH as usize);
         let held = held.map(|version| HeldCopy { version, own_updates: 0 });
-        (batch * BATCH..(batch + 1) * BATCH)
-            .for_each(|n| rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false }));
+        (batch * BATCH..(batch + 1) * BATCH).for_each(|n| {
+            rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false, is_used_once: true })
+        });
         let (id, after, rows) = (RequestId(batch), Sequence(0), rows.finish(format));
         let read = Read { id, revision: 1, writer: None, after, cursor: None, confirm: false, rows };
         timed(&mut spent, || shard.read(TABLE, &read)).expect("the read is sound");

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
 use embank_staleness::{
-    Budgets, Overlap, ShardReport, Staleness, Training, join_window, open_window, window_floats,
+    Budgets, Overlap, ShardReport, Staleness, Training, join_window, open_window, pull_precision,
+    window_floats,
 };
 use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
 use embank_wire::{
@@ -147,7 +148,7 @@ impl ShardTable {
         let budgets = self.budgets();
         let probe = self.rows.probe(wanted.ids());
         let mut found = FoundRowsBuilder::new(wanted.format(), self.spec.dim, wanted.ids().len());
-        for (i, WantedRow { id, held, with_state }) in wanted.iter().enumerate() {
+        for (i, WantedRow { id, held, with_state, is_used_once }) in wanted.iter().enumerate() {
             let Some(slot) = self.rows.find(&probe, i, id) else {
                 found.unwritten();
                 continue;
@@ -162,7 +163,15 @@ impl ShardTable {
                     true => FoundState::Whole(state),
                     false => FoundState::MeanSquare(self.spec.optimizer.squares(state)),
                 };
-                found.row(version, budgets.terms(version, usage), values, state, mix(noise ^ id.0));
+                let precision = pull_precision(&self.staleness.tuning, self.spec.dim, is_used_once);
+                found.row(
+                    version,
+                    budgets.terms(version, usage),
+                    values,
+                    state,
+                    precision,
+                    mix(noise ^ id.0),
+                );
             }
         }
         found.finish()

@@ -9,6 +9,7 @@
 mod budget;
 mod cache_policy;
 mod config;
+mod precision;
 mod steering;
 mod training;
 mod tuning;
@@ -18,6 +19,7 @@ mod window;
 pub use budget::{Budgets, CopyTerms, HeldCopy};
 pub use cache_policy::{CachePolicy, Merge, ProbePlan};
 pub use config::Staleness;
+pub use precision::{TypicalGradient, pull_precision};
 pub use steering::{CostReading, Steering};
 pub use training::{CacheReport, ShardReport, Training};
 pub use tuning::Tuning;

@@ -142,6 +142,14 @@ tuning! {
     oscillation_limit: f32 = 8.0,
     /// How many such steps it takes to warn. Healthy runs of 500 workers have 30 to 60 at their start.
     oscillation_steps: u32 = 96,
+
+    /// The compact wire measures a gradient in units of this share of a typical one-sample gradient, and gives it
+    /// a bit more for each doubling. `journal/compact-wire.md` has the runs behind this and the next two.
+    compact_unit: f32 = 0.15,
+    /// The fewest bits a float of a gradient that may not be skipped. One that may gets two.
+    compact_least_bits: u32 = 3,
+    /// The bits a float of a row that is pulled for one batch only.
+    compact_pull_bits: u32 = 4,
 }
 
 impl Tuning {

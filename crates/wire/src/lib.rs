@@ -12,6 +12,7 @@ mod error;
 pub mod frame;
 mod hello;
 mod histogram;
+mod noise;
 mod pulled;
 mod pushed;
 pub mod status;

@@ -1,12 +1,13 @@
 //! The rows of a read and of its answer, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Format, RowId, TableSpec, Version};
+use embank_rows::{Format, Precision, RowId, TableSpec, Version};
 use embank_staleness::{CopyTerms, HeldCopy};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
+use crate::noise::BlockSeed;
 
 /// What a read says about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,11 +18,14 @@ pub struct WantedRow {
     pub held: Option<HeldCopy>,
     /// Whether the cache needs the whole optimizer state too, to take exact steps on its copy.
     pub with_state: bool,
+    /// Whether the values serve one batch only, so that the compact format may send them coarsely.
+    pub is_used_once: bool,
 }
 
 const WANTS_STATE: u64 = 1;
 const HOLDS_COPY: u64 = 2;
-const WANTED_FLAG_BITS: u32 = 2;
+const USED_ONCE: u64 = 4;
+const WANTED_FLAG_BITS: u32 = 3;
 
 /// The rows that a read asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +67,7 @@ impl WantedRows {
             let version = if flags & HOLDS_COPY == 0 { None } else { columns::take(&mut counts) };
             let own_updates = (flags >> WANTED_FLAG_BITS) as u32;
             let held = version.map(|version| HeldCopy { version: Version(version), own_updates });
-            WantedRow { id, held, with_state: flags & WANTS_STATE != 0 }
+            WantedRow { id, held, with_state: flags & WANTS_STATE != 0, is_used_once: flags & USED_ONCE != 0 }
         })
     }
 
@@ -89,14 +93,14 @@ impl WantedRowsBuilder {
     /// Asks for a row's values, whatever the cache holds.
     #[inline]
     pub fn add_id(&mut self, id: RowId) {
-        self.add(WantedRow { id, held: None, with_state: false });
+        self.add(WantedRow { id, held: None, with_state: false, is_used_once: false });
     }
 
     /// Adds a row.
     #[inline]
-    pub fn add(&mut self, WantedRow { id, held, with_state }: WantedRow) {
+    pub fn add(&mut self, WantedRow { id, held, with_state, is_used_once }: WantedRow) {
         self.ids.extend_from_slice(&id.0.to_le_bytes());
-        let flags = WANTS_STATE * u64::from(with_state);
+        let flags = (WANTS_STATE * u64::from(with_state)) | (USED_ONCE * u64::from(is_used_once));
         let Some(HeldCopy { version, own_updates }) = held else { return self.counts.push(flags as u8) };
         columns::put(&mut self.counts, (u64::from(own_updates) << WANTED_FLAG_BITS) | HOLDS_COPY | flags);
         columns::put(&mut self.counts, version.0);
@@ -116,8 +120,8 @@ pub enum Found<'a> {
     Unwritten,
     /// The held copy may still be used, though the row is now at `version`.
     StillGood { version: Version, terms: CopyTerms },
-    /// The row. `values` is for [`Format::decode`].
-    Row { version: Version, terms: CopyTerms, values: &'a [u8], state: FoundState<&'a [u8]> },
+    /// The row. `values` and `noise` are for [`Format::decode`].
+    Row { version: Version, terms: CopyTerms, values: &'a [u8], noise: u64, state: FoundState<&'a [u8]> },
 }
 
 /// What comes with a row of its optimizer state.
@@ -149,6 +153,7 @@ const FOUND_FLAG_BITS: u32 = 4;
 /// The answer to [`WantedRows`], in the same order and without the ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundRows {
+    seed: BlockSeed,
     /// For each row its version; and unless that is 0, its terms and flags.
     counts: Bytes,
     /// For each row that is sent, its values and its state.
@@ -169,8 +174,7 @@ impl FoundRows {
         format: Format,
         spec: &TableSpec,
     ) -> impl Iterator<Item = Found<'_>> + Clone + use<'_> {
-        let (values_bytes, state_bytes) =
-            (format.row_bytes(spec.dim), format.state_bytes(spec.state_floats()));
+        let (dim, state_bytes) = (spec.dim, format.state_bytes(spec.state_floats()));
         let (mut counts, mut floats) = (&self.counts[..], &self.floats[..]);
         std::iter::from_fn(move || {
             let version = Version(columns::take(&mut counts)?);
@@ -183,12 +187,13 @@ impl FoundRows {
             if flags & HAS_VALUES == 0 {
                 return Some(Found::StillGood { version, terms });
             }
-            let values = floats.split_off(..values_bytes)?;
+            let noise = self.seed.noise_at(self.floats.len() - floats.len());
+            let values = format.take_row(&mut floats, dim)?;
             let state = match flags & HAS_STATE {
                 0 => FoundState::MeanSquare(f32::from_le_bytes(floats.split_off(..4)?.try_into().ok()?)),
                 _ => FoundState::Whole(floats.split_off(..state_bytes)?),
             };
-            Some(Found::Row { version, terms, values, state })
+            Some(Found::Row { version, terms, values, noise, state })
         })
     }
 }
@@ -197,6 +202,7 @@ impl FoundRows {
 #[derive(Debug)]
 pub struct FoundRowsBuilder {
     format: Format,
+    seed: BlockSeed,
     counts: Vec<u8>,
     floats: Vec<u8>,
 }
@@ -205,7 +211,7 @@ impl FoundRowsBuilder {
     /// Sets aside room for `rows` rows, with one float of state each.
     pub fn new(format: Format, dim: usize, rows: usize) -> Self {
         let floats = Vec::with_capacity(rows * (format.row_bytes(dim) + format.state_bytes(1)));
-        Self { format, counts: Vec::with_capacity(rows * 5), floats }
+        Self { format, seed: BlockSeed::default(), counts: Vec::with_capacity(rows * 5), floats }
     }
 
     /// Adds a [`Found::Unwritten`].
@@ -220,7 +226,7 @@ impl FoundRowsBuilder {
         self.written(version, terms, 0);
     }
 
-    /// Adds a [`Found::Row`]. `noise` is as for [`Format::encode`].
+    /// Adds a [`Found::Row`]. `precision` and `noise` are as for [`Format::encode`].
     #[inline]
     pub fn row(
         &mut self,
@@ -228,6 +234,7 @@ impl FoundRowsBuilder {
         terms: CopyTerms,
         values: &[f32],
         state: FoundState<&[f32]>,
+        precision: Precision,
         noise: u64,
     ) {
         self.written(
@@ -235,7 +242,7 @@ impl FoundRowsBuilder {
             terms,
             HAS_VALUES | (HAS_STATE * u64::from(matches!(state, FoundState::Whole(_)))),
         );
-        self.format.encode(values, noise, &mut self.floats);
+        self.seed.encode(self.format, values, precision, noise, &mut self.floats);
         match state {
             FoundState::Whole(state) => self.format.encode_state(state, &mut self.floats),
             FoundState::MeanSquare(squares) => self.floats.extend_from_slice(&squares.to_le_bytes()),
@@ -244,7 +251,7 @@ impl FoundRowsBuilder {
 
     /// The rows, ready to send.
     pub fn finish(self) -> FoundRows {
-        FoundRows { counts: self.counts.into(), floats: self.floats.into() }
+        FoundRows { seed: self.seed, counts: self.counts.into(), floats: self.floats.into() }
     }
 
     #[inline]
@@ -265,8 +272,10 @@ mod tests {
     #[test]
     fn wanted_rows_tell_version_zero_from_nothing_held() {
         let held = |version, own_updates| Some(HeldCopy { version: Version(version), own_updates });
-        let wanted = [(0, None, true), (u64::MAX, held(0, 0), false), (5, held(u64::MAX, u32::MAX), true)]
-            .map(|(id, held, with_state)| WantedRow { id: RowId(id), held, with_state });
+        let wanted =
+            [(0, None, true), (u64::MAX, held(0, 0), false), (5, held(u64::MAX, u32::MAX), true)].map(
+                |(id, held, with_state)| WantedRow { id: RowId(id), held, with_state, is_used_once: id == 5 },
+            );
         let mut builder = WantedRowsBuilder::default();
         wanted.iter().for_each(|&row| builder.add(row));
         assert_eq!(builder.finish(Format::F32).iter().collect::<Vec<_>>(), wanted);
@@ -278,8 +287,8 @@ mod tests {
         let (version, terms) = (Version(300), CopyTerms { hold: u16::MAX, watched: true, late: true });
         let mut builder = FoundRowsBuilder::new(Format::F32, 1, 3);
         builder.unwritten();
-        builder.row(version, terms, &[1.0], FoundState::Whole(&[2.5]), 0);
-        builder.row(version, terms, &[3.0], FoundState::MeanSquare(0.5), 0);
+        builder.row(version, terms, &[1.0], FoundState::Whole(&[2.5]), Precision::FINEST, 0);
+        builder.row(version, terms, &[3.0], FoundState::MeanSquare(0.5), Precision::FINEST, 0);
         builder.still_good(version, terms);
         let found = builder.finish();
         assert_eq!(found.floats.len(), 16);
@@ -291,12 +300,14 @@ mod tests {
                     version,
                     terms,
                     values: &1f32.to_le_bytes(),
+                    noise: found.seed.noise_at(0),
                     state: FoundState::Whole(&2.5f32.to_le_bytes())
                 },
                 Found::Row {
                     version,
                     terms,
                     values: &3f32.to_le_bytes(),
+                    noise: found.seed.noise_at(8),
                     state: FoundState::MeanSquare(0.5)
                 },
                 Found::StillGood { version, terms },

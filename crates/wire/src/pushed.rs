@@ -1,11 +1,12 @@
 //! The rows of a push, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Format, MAX_LR, MAX_PUSHED_GRADIENT, RowId, RowUpdate, TableSpec, Version};
+use embank_rows::{Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowId, RowUpdate, TableSpec, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
+use crate::noise::BlockSeed;
 
 const HAS_LR: u64 = 1;
 const HAS_STATE: u64 = 2;
@@ -42,6 +43,7 @@ pub struct PushedRows {
     format: Format,
     /// The learning rate of the rows that name none of their own.
     lr: f32,
+    seed: BlockSeed,
     ids: Bytes,
     counts: Bytes,
     #[serde(with = "crate::zero_copy")]
@@ -64,8 +66,8 @@ impl PushedRows {
     /// Each row, and where its update lies. Stops early where malformed.
     #[inline]
     pub fn iter(&self, spec: &TableSpec) -> impl Iterator<Item = (PushedRow, UpdateAt)> + use<'_> {
-        let (gradient_bytes, state_bytes) = widths(self.format, spec);
-        let (mut counts, mut gradients_end, mut states_end) = (&self.counts[..], 0, 0);
+        let (dim, state_bytes) = (spec.dim, self.format.state_bytes(spec.state_floats()));
+        let (mut counts, mut gradients, mut states_end) = (&self.counts[..], &self.gradients[..], 0);
         self.ids().map_while(move |id| {
             let flags = columns::take(&mut counts)?;
             let updates = (flags >> FLAG_BITS).try_into().ok().filter(|&updates| updates > 0)?;
@@ -73,11 +75,11 @@ impl PushedRows {
             let read_at = Version(columns::take(&mut counts)?);
             let mut at = UpdateAt {
                 lr: self.lr,
-                gradient_offset: gradients_end as u32,
+                gradient_offset: (self.gradients.len() - gradients.len()) as u32,
                 state_offset: states_end as u32,
                 steps: 0,
             };
-            gradients_end += gradient_bytes;
+            self.format.take_row(&mut gradients, dim)?;
             if flags & HAS_LR != 0 {
                 at.lr = f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?);
             }
@@ -88,7 +90,7 @@ impl PushedRows {
                     .filter(|&steps| steps > 0 && state_bytes > 0)?;
                 states_end += state_bytes;
             }
-            let is_whole = gradients_end <= self.gradients.len() && states_end <= self.states.len();
+            let is_whole = states_end <= self.states.len();
             is_whole.then_some((PushedRow { id, updates, samples, read_at }, at))
         })
     }
@@ -97,8 +99,7 @@ impl PushedRows {
     #[inline]
     pub fn decode<'a>(&self, at: UpdateAt, dim: usize, scratch: &'a mut [f32]) -> RowUpdate<'a> {
         let (gradient, state) = scratch.split_at_mut(dim);
-        self.format
-            .decode(&self.gradients[at.gradient_offset as usize..][..self.format.row_bytes(dim)], gradient);
+        decode_gradient(self.format, self.seed, &self.gradients, at, gradient);
         if at.steps == 0 {
             return RowUpdate::plain(gradient, at.lr);
         }
@@ -109,9 +110,11 @@ impl PushedRows {
 
     /// Makes sure that the rows are whole, fit the table, and cannot overflow what they are applied to.
     pub fn check(&self, spec: &TableSpec) -> Result<(), Malformed> {
-        let (rows, (gradient_bytes, state_bytes)) = (self.ids().len(), widths(self.format, spec));
+        let (rows, state_bytes) = (self.ids().len(), self.format.state_bytes(spec.state_floats()));
         ensure(self.bytes() <= MAX_ROWS_BYTES, "the push is too large")?;
-        ensure(self.gradients.len() == rows * gradient_bytes, "gradients of the wrong width")?;
+        let mut rest = &self.gradients[..];
+        let are_whole = (0..rows).all(|_| self.format.take_row(&mut rest, spec.dim).is_some());
+        ensure(are_whole && rest.is_empty(), "gradients of the wrong width")?;
         let (mut whole, mut with_state, mut are_rates_sound) = (0, 0, true);
         for (_, at) in self.iter(spec) {
             (whole, with_state) = (whole + 1, with_state + usize::from(at.steps > 0));
@@ -133,6 +136,7 @@ impl PushedRows {
 pub struct PushedRowsBuilder {
     format: Format,
     lr: f32,
+    seed: BlockSeed,
     ids: Vec<u8>,
     counts: Vec<u8>,
     gradients: Vec<u8>,
@@ -145,6 +149,7 @@ impl PushedRowsBuilder {
         Self {
             format,
             lr,
+            seed: BlockSeed::default(),
             ids: Vec::with_capacity(rows * 8),
             counts: Vec::with_capacity(rows * 5),
             gradients: Vec::with_capacity(rows * format.row_bytes(dim)),
@@ -154,18 +159,24 @@ impl PushedRowsBuilder {
 
     /// The most rows that are sure to fit in one push.
     pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
-        let (gradient_bytes, state_bytes) = widths(format, spec);
-        MAX_ROWS_BYTES / (MAX_HEADER_BYTES + gradient_bytes + state_bytes)
+        MAX_ROWS_BYTES
+            / (MAX_HEADER_BYTES + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
     }
 
     /// Adds a row with a plain gradient, at the push's own learning rate.
     pub fn add(&mut self, row: PushedRow, gradient: &[f32], noise: u64) {
-        self.add_update(row, RowUpdate::plain(gradient, self.lr), noise);
+        self.add_update(row, RowUpdate::plain(gradient, self.lr), Precision::FINEST, noise);
     }
 
-    /// Adds a row. `noise` is as for [`Format::encode`].
+    /// Adds a row. `precision` and `noise` are as for [`Format::encode`].
     #[inline]
-    pub fn add_update(&mut self, row: PushedRow, update: RowUpdate<'_>, noise: u64) -> UpdateAt {
+    pub fn add_update(
+        &mut self,
+        row: PushedRow,
+        update: RowUpdate<'_>,
+        precision: Precision,
+        noise: u64,
+    ) -> UpdateAt {
         let (has_lr, has_state) = (update.lr != self.lr, !update.state.is_empty());
         let at = UpdateAt {
             lr: update.lr,
@@ -185,8 +196,14 @@ impl PushedRowsBuilder {
             columns::put(&mut self.counts, update.steps.into());
             self.format.encode_state(update.state, &mut self.states);
         }
-        self.format.encode(update.gradient, noise, &mut self.gradients);
+        self.seed.encode(self.format, update.gradient, precision, noise, &mut self.gradients);
         at
+    }
+
+    /// Writes the `gradient` of a row that was added, as its shard will decode it.
+    #[inline]
+    pub fn decode_gradient(&self, at: UpdateAt, gradient: &mut [f32]) {
+        decode_gradient(self.format, self.seed, &self.gradients, at, gradient);
     }
 
     /// How many rows were added.
@@ -196,10 +213,11 @@ impl PushedRowsBuilder {
 
     /// The rows, ready to send.
     pub fn finish(self) -> PushedRows {
-        let Self { format, lr, ids, counts, gradients, states } = self;
+        let Self { format, lr, seed, ids, counts, gradients, states } = self;
         PushedRows {
             format,
             lr,
+            seed,
             ids: ids.into(),
             counts: counts.into(),
             gradients: gradients.into(),
@@ -208,9 +226,11 @@ impl PushedRowsBuilder {
     }
 }
 
-/// The bytes of one row's gradient, and of its state.
-fn widths(format: Format, spec: &TableSpec) -> (usize, usize) {
-    (format.row_bytes(spec.dim), format.state_bytes(spec.state_floats()))
+#[inline]
+fn decode_gradient(format: Format, seed: BlockSeed, gradients: &[u8], at: UpdateAt, gradient: &mut [f32]) {
+    let offset = at.gradient_offset as usize;
+    let row = format.take_row(&mut &gradients[offset..], gradient.len()).expect("`at` lies in this push");
+    format.decode(row, seed.noise_at(offset), gradient);
 }
 
 #[cfg(test)]
@@ -229,7 +249,7 @@ mod tests {
 
     fn push(row: PushedRow, gradient: &[f32], state: &[f32], lr: f32) -> PushedRows {
         let mut builder = PushedRowsBuilder::new(Format::F32, gradient.len(), 0.1, 1);
-        builder.add_update(row, RowUpdate { lr, steps: 3, gradient, state }, 0);
+        builder.add_update(row, RowUpdate { lr, steps: 3, gradient, state }, Precision::FINEST, 0);
         builder.finish()
     }
 
@@ -243,12 +263,38 @@ mod tests {
             local_steps,
         ];
         let mut builder = PushedRowsBuilder::new(Format::F32, 2, 0.1, 1);
-        let added = updates.map(|update| (ROW, builder.add_update(ROW, update, 0)));
+        let added = updates.map(|update| (ROW, builder.add_update(ROW, update, Precision::FINEST, 0)));
         let rows = builder.finish();
         rows.check(&spec(2)).unwrap();
         assert_eq!(rows.iter(&spec(2)).collect::<Vec<_>>(), added);
         for ((_, at), update) in added.into_iter().zip(updates) {
             assert_eq!(rows.decode(at, 2, &mut [0.0; 4]), update);
+        }
+    }
+
+    #[test]
+    fn compact_rows_of_any_length_decode_on_the_shard_as_their_sender_sees_them() {
+        let (spec, mut builder) = (spec(16), PushedRowsBuilder::new(Format::Compact, 16, 0.1, 1));
+        let precision = Precision::Variable { unit: 0.01, least_bits: 2, may_skip: true };
+        let sent = [1.0, 0.0, 0.03, 1.0].map(|size| {
+            let (at, mut seen) =
+                (builder.add_update(ROW, RowUpdate::plain(&[size; 16], 0.1), precision, 7), [0.0; 16]);
+            builder.decode_gradient(at, &mut seen);
+            assert!(seen.iter().all(|x| (x - size).abs() < 0.05), "{seen:?}");
+            seen
+        });
+        assert_ne!(sent[0], sent[3], "each row has noise of its own");
+        let rows = builder.finish();
+        rows.check(&spec).unwrap();
+        assert_eq!(rows.gradients.len(), 16 + 1 + 6 + 16);
+        let decoded = rows.iter(&spec).map(|(_, at)| rows.decode(at, 16, &mut [0.0; 32]).gradient.to_vec());
+        assert_eq!(decoded.collect::<Vec<_>>(), sent);
+
+        let too_large = [&[0xff], &rows.gradients[1..]].concat();
+        for gradients in [&rows.gradients[..38], &[&rows.gradients[..], &[0]].concat(), &too_large] {
+            assert!(
+                PushedRows { gradients: gradients.to_vec().into(), ..rows.clone() }.check(&spec).is_err()
+            );
         }
     }
 

@@ -205,7 +205,7 @@ impl World {
         else {
             return (Version(0), cells);
         };
-        Format::F32.decode(line, &mut cells);
+        Format::F32.decode(line, 0, &mut cells);
         (version, cells)
     }
 

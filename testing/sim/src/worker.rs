@@ -188,7 +188,7 @@ impl Worker {
                 && self.counts()
             {
                 let mut cells = vec![0.0; dim];
-                Format::F32.decode(line, &mut cells);
+                Format::F32.decode(line, 0, &mut cells);
                 env.oracle.check_cells(table, id, version, &cells, asked);
             }
         }

@@ -208,13 +208,14 @@ impl ReadPath {
                 let mut rows = WantedRowsBuilder::new(slots.len());
                 for &slot in slots {
                     let with_state = needs_state(core, &core.directory[slot]);
+                    let is_used_once = is_used_once(core, &core.directory[slot]);
                     let entry = &mut core.directory[slot];
                     let is_usable = if with_state { entry.has_exact_state() } else { entry.has_copy() };
                     let surely_applied = if after_own_pushes { entry.in_flight } else { 0 };
                     let own_updates = entry.acknowledged.saturating_add(surely_applied);
                     let held = (is_conditional && is_usable)
                         .then_some(HeldCopy { version: entry.version, own_updates });
-                    rows.add(WantedRow { id: entry.id, held, with_state });
+                    rows.add(WantedRow { id: entry.id, held, with_state, is_used_once });
                     entry.pins += 1;
                     entry.flags |=
                         Flags::REQUESTED | if with_state { Flags::STATE_REQUESTED } else { Flags::empty() };
@@ -236,4 +237,11 @@ fn needs_state(core: &Core, entry: &CacheEntry) -> bool {
     core.policy.caches() <= 1
         && core.spec.state_floats() > 1
         && (entry.is_cached() || entry.pins > 1 || entry.has_pending())
+}
+
+/// Whether a coarse copy of the row will do. A lone cache keeps any row while it has room, and never reads it
+/// again. Among several, a row that turns out to be worth keeping is read finely at its next refresh.
+#[inline]
+fn is_used_once(core: &Core, entry: &CacheEntry) -> bool {
+    !entry.is_cached() && (core.policy.caches() > 1 || !core.is_caching())
 }

@@ -1,18 +1,19 @@
 //! A push that is being put together. Adding a row moves its updates from the buffer into flight.
 
-use embank_rows::{RowUpdate, ShardId, mix};
+use embank_rows::{Format, Precision, RowUpdate, ShardId, mix};
 use embank_wire::{PushedRow, PushedRowsBuilder, Time};
 
 use super::stream::{PushStream, RowRef};
 use crate::core::Core;
 use crate::directory::Slot;
-use crate::entry::CacheEntry;
 use crate::stats::{PushCause, Stats};
 
 pub(super) struct PushDraft {
     rows: PushedRowsBuilder,
     row_refs: Vec<RowRef>,
     max_rows: usize,
+    /// Under the compact wire, room for one gradient as its shard will decode it.
+    rounded: Vec<f32>,
 }
 
 impl PushDraft {
@@ -23,6 +24,7 @@ impl PushDraft {
             rows: PushedRowsBuilder::new(core.config.wire, core.spec.dim, lr, rows),
             row_refs: Vec::with_capacity(rows),
             max_rows: PushedRowsBuilder::max_rows(core.config.wire, &core.spec),
+            rounded: if core.config.wire == Format::Compact { vec![0.0; core.spec.dim] } else { Vec::new() },
         }
     }
 
@@ -39,11 +41,9 @@ impl PushDraft {
     /// Adds the steps in a row's buffer.
     #[inline]
     pub fn add_buffer(&mut self, core: &mut Core, stream: &PushStream, slot: Slot, cause: PushCause) {
-        let noise = count_row(&mut core.stats, cause) ^ core.seed;
         let entry = &mut core.directory[slot];
-        let update = std::mem::take(&mut entry.held).update(core.values.buffer(slot), core.spec.dim);
         let counts = (std::mem::take(&mut entry.buffered), std::mem::take(&mut entry.samples));
-        self.add(stream, (slot, entry), update, counts, noise);
+        self.add(core, stream, slot, None, counts, cause);
         core.directory.set_dirty(slot, false);
     }
 
@@ -58,8 +58,7 @@ impl PushDraft {
         counts: (u32, u32),
         cause: PushCause,
     ) {
-        let noise = count_row(&mut core.stats, cause) ^ core.seed;
-        self.add(stream, (slot, &mut core.directory[slot]), step, counts, noise);
+        self.add(core, stream, slot, Some(step), counts, cause);
     }
 
     /// Hands the push to its shard's stream, unless it is empty.
@@ -71,17 +70,34 @@ impl PushDraft {
         }
     }
 
-    #[inline]
+    /// Adds `step`, or else what the row's buffer holds. It must be the latest that the row's copy has had.
+    #[inline(always)]
     fn add(
         &mut self,
+        core: &mut Core,
         stream: &PushStream,
-        (slot, entry): (Slot, &mut CacheEntry),
-        update: RowUpdate<'_>,
+        slot: Slot,
+        step: Option<RowUpdate<'_>>,
         (updates, samples): (u32, u32),
-        noise: u64,
+        cause: PushCause,
     ) {
+        let noise = mix(count_row(&mut core.stats, cause) ^ core.seed);
+        let is_compact = core.config.wire == Format::Compact;
+        let amends_copy = is_compact && core.can_step(&core.directory[slot]);
+        let (entry, (copy, buffer)) = (&mut core.directory[slot], core.values.both_mut(slot));
+        let update = step.unwrap_or_else(|| std::mem::take(&mut entry.held).update(buffer, core.spec.dim));
         let row = PushedRow { id: entry.id, updates, samples, read_at: entry.version_read() };
-        let at = self.rows.add_update(row, update, mix(noise));
+        let precision = if is_compact {
+            let (tuning, seen) = (&core.policy.staleness().tuning, (entry.version, &copy[core.spec.dim..]));
+            core.typical_gradient.push_precision(tuning, &core.spec, &update, seen)
+        } else {
+            Precision::FINEST
+        };
+        let at = self.rows.add_update(row, update, precision, noise);
+        if amends_copy {
+            self.rows.decode_gradient(at, &mut self.rounded);
+            core.spec.optimizer.amend(copy, update, &self.rounded);
+        }
         let number = stream.next_row().wrapping_add(self.row_refs.len() as u32);
         let rows_back = if entry.in_flight > 0 { number.wrapping_sub(entry.last_pushed) } else { 0 };
         self.row_refs.push(RowRef { slot, updates, steps: update.steps, rows_back, at });

@@ -10,8 +10,8 @@ mod stream;
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_rows::{Batch, RowUpdate, ShardId, prefetch};
-use embank_staleness::Merge;
+use embank_rows::{Batch, Format, RowUpdate, ShardId, prefetch};
+use embank_staleness::{Merge, TypicalGradient};
 use embank_wire::{Error, Lost, Time};
 
 use self::draft::PushDraft;
@@ -120,6 +120,9 @@ impl WritePath {
         lr: f32,
     ) {
         self.lr = lr;
+        if core.config.wire == Format::Compact {
+            core.typical_gradient = TypicalGradient::of(batch, gradients, core.spec.dim);
+        }
         // Before the buffers fill, so that what they get now has a whole turn of the timer.
         self.queue_aged(core, now);
         let expected_rows = slots.len() / self.shards.len();

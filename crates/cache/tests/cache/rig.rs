@@ -275,7 +275,7 @@ impl Rig {
         else {
             return (values, Version(0));
         };
-        Format::F32.decode(encoded, &mut values);
+        Format::F32.decode(encoded, 0, &mut values);
         (values, version)
     }
 

@@ -1,0 +1,64 @@
+//! How many bits the compact wire gives a row: its part in the trade between model quality and traffic.
+
+use embank_rows::{Batch, Optimizer, Precision, RowUpdate, TableSpec, Version, mean_square};
+
+use crate::tuning::Tuning;
+
+/// A step's typical gradient is judged from about this many of its rows.
+const SAMPLED_ROWS: usize = 512;
+/// Narrower rows always get 8 bits: their ids cost more than their floats, and a rotation cannot help them.
+const MIN_COARSE_DIM: usize = 8;
+/// At one bit the error would be twice the gradient's square, so skipping does better.
+const BITS_OF_SKIPPABLE: u32 = 2;
+/// A row counts as ordinary if its updates' mean square has been at least this share of the typical one.
+const ORDINARY_SHARE: f32 = 0.25;
+
+/// The precision of a pulled row.
+#[inline]
+pub fn pull_precision(tuning: &Tuning, dim: usize, is_used_once: bool) -> Precision {
+    let is_coarse = is_used_once && dim >= MIN_COARSE_DIM;
+    if is_coarse { Precision::Bits(tuning.compact_pull_bits) } else { Precision::FINEST }
+}
+
+/// The root mean square of the floats in a gradient that came from one sample. With 0, it is unknown, and
+/// every gradient gets 8 bits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TypicalGradient(f32);
+
+impl TypicalGradient {
+    /// Measures one step's `gradients`. No earlier step counts, so a change in the loss's scale does no harm.
+    pub fn of(batch: &Batch, gradients: &[f32], dim: usize) -> Self {
+        let rows = gradients.chunks_exact(dim).zip(batch.counts());
+        let sampled = rows.step_by(batch.counts().len().div_ceil(SAMPLED_ROWS).max(1));
+        let singles = sampled.filter(|(_, samples)| **samples == 1);
+        let (sum, count) =
+            singles.fold((0.0, 0.0), |(sum, count), (row, _)| (sum + mean_square(row), count + 1.0));
+        let typical: f32 = (sum / count).sqrt();
+        Self(if typical.is_finite() { typical } else { 0.0 })
+    }
+
+    /// The precision of an `update` to a row, of which the cache last saw this `version` and optimizer `state`.
+    #[inline]
+    pub fn push_precision(
+        self,
+        tuning: &Tuning,
+        spec: &TableSpec,
+        update: &RowUpdate<'_>,
+        (version, state): (Version, &[f32]),
+    ) -> Precision {
+        let may_skip = match spec.optimizer {
+            _ if spec.dim < MIN_COARSE_DIM => return Precision::FINEST,
+            // Its held steps travel as a move, which is not in a gradient's units.
+            Optimizer::Adam { .. } if !update.state.is_empty() => return Precision::FINEST,
+            Optimizer::Sgd { .. } => true,
+            // It scales a row's small gradients up again, but cannot make up for those that never came.
+            Optimizer::RowwiseAdagrad { .. } => {
+                state[0] >= ORDINARY_SHARE * self.0 * self.0 * (version.0 as f32 + 1.0)
+            }
+            // The same holds for each column.
+            Optimizer::Adagrad { .. } | Optimizer::Adam { .. } => false,
+        } && update.steps == 1;
+        let least_bits = if may_skip { BITS_OF_SKIPPABLE } else { tuning.compact_least_bits };
+        Precision::Variable { unit: tuning.compact_unit * self.0, least_bits, may_skip }
+    }
+}

@@ -1,0 +1,100 @@
+"""The `compact` wire on a real cluster: few bytes, and rows that train as they would under `f32`."""
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster
+
+OPTIMIZERS = [embank.Sgd(0.05), embank.Adagrad(0.05), embank.RowwiseAdagrad(0.05), embank.Adam(0.01)]
+IDS = np.arange(500)
+
+
+def relative_error(found, expected):
+    return np.linalg.norm(found - expected) / np.linalg.norm(expected)
+
+
+def flushed_rows(table):
+    table.flush()
+    return table.read(IDS)[0]
+
+
+@pytest.mark.parametrize("dim", [1, 2, 7, 8, 16, 17, 64, 100, 129, 1024])
+def test_rows_of_any_width_go_both_ways(connect, new_table, dim):
+    table = new_table(connect(wire="compact", bytes=0), dim=dim)
+    gradients = np.random.default_rng(0).normal(size=(len(IDS), dim))
+    table.update(IDS, gradients)
+    rows, is_narrow = flushed_rows(table), dim < 8
+    assert relative_error(rows, -gradients) < (0.01 if is_narrow else 0.35)
+    assert 0 < relative_error(table.lookup(IDS), rows) < (0.01 if is_narrow else 0.15)
+
+
+def test_rows_that_pass_through_take_half_the_bytes_of_int8(connect, new_table):
+    stats = {}
+    for wire in "int8", "compact":
+        table, rng = new_table(connect(wire=wire, bytes=0), dim=64), np.random.default_rng(0)
+        for _ in range(10):
+            table.update(IDS, rng.normal(size=(len(IDS), 64)))
+            table.flush()
+            table.lookup(IDS)
+        stats[wire] = table.stats()
+    assert stats["compact"].bytes_sent < 0.56 * stats["int8"].bytes_sent
+    assert stats["compact"].bytes_received < 0.56 * stats["int8"].bytes_received
+
+
+def test_tiny_gradients_are_mostly_skipped_yet_are_counted_and_add_up(connect, new_table):
+    table = new_table(connect(wire="compact", bytes=0), dim=16)
+    gradients = np.where(IDS[:, None] < 50, 1, np.full(16, 0.01))
+    table.update(IDS, gradients)
+    assert (flushed_rows(table)[50:] == 0).all(axis=1).mean() > 0.7
+    for _ in range(199):
+        table.update(IDS, gradients)
+    assert flushed_rows(table)[50:].mean() == pytest.approx(-2, rel=0.06)
+    assert (table.read(IDS)[1] == 200).all()
+
+
+@pytest.mark.parametrize("optimizer", OPTIMIZERS[1:], ids=repr)
+def test_rows_whose_gradients_are_always_small_learn_as_fast_as_under_f32(client, connect, name, optimizer):
+    """Such as the rows of a long bag that is averaged. These optimizers scale their steps up again."""
+    gradients, moved = np.where(IDS[:, None] < 250, 1, np.full(16, 0.01)), {}
+    for wire in "f32", "compact":
+        worker = connect(wire=wire, bytes=0)
+        table = worker.table(f"{name}.{wire}", 16, optimizer=optimizer, init=embank.Zeros())
+        for _ in range(30):
+            table.lookup(IDS)
+            table.update(IDS, gradients)
+        moved[wire] = flushed_rows(table)[250:].mean()
+    assert moved["compact"] == pytest.approx(moved["f32"], rel=0.12)
+
+
+@pytest.mark.parametrize("flush_interval", [0, 30])
+@pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=repr)
+def test_a_lone_caches_copies_do_not_drift_from_the_shards_rows(
+    connect, new_table, optimizer, flush_interval
+):
+    """It never reads them again, so nothing else would keep the pushes' rounding errors from adding up."""
+    worker = connect(wire="compact", flush_interval=flush_interval)
+    table, rng = new_table(worker, dim=16, optimizer=optimizer), np.random.default_rng(0)
+    targets = rng.normal(0, 0.1, (len(IDS), 16))
+    for _ in range(400):
+        table.update(IDS, table.lookup(IDS) - targets + rng.normal(0, 0.3, targets.shape))
+    rows = flushed_rows(table)
+    assert relative_error(table.lookup(IDS), rows) < 0.03
+    assert relative_error(rows, targets) < 0.9
+
+
+def test_a_backup_and_a_replayed_log_decode_to_the_same_bits(tmp_path):
+    cache, rng = embank.CacheConfig(wire="compact"), np.random.default_rng(0)
+    with (
+        Cluster(tmp_path, servers=3, shards=2) as cluster,
+        embank.connect(cluster.address, cache=cache) as client,
+    ):
+        table = client.table("ads", dim=24)
+        for _ in range(20):
+            table.update(IDS, rng.normal(size=(len(IDS), 24)) * rng.lognormal(0, 2, (len(IDS), 1)))
+            rows = flushed_rows(table)
+        cluster.holders()[0].kill()
+        assert (table.read(IDS)[0] == rows).all()
+        cluster.kill_all()
+        cluster.start_all()
+        assert (table.read(IDS)[0] == rows).all()
