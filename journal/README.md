@@ -11,6 +11,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [feed](feed.md): shards announce the rows that have moved, against asking at every use.
 - [cache-policy](cache-policy.md): which rows the cache keeps.
 - [max-age](max-age.md): how long a gradient may wait.
+- [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [client](client.md): one lock, one thread, one frame a step.
 

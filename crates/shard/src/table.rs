@@ -163,7 +163,7 @@ impl ShardTable {
                     true => FoundState::Whole(state),
                     false => FoundState::MeanSquare(self.spec.optimizer.squares(state)),
                 };
-                let precision = pull_precision(&self.staleness.tuning, self.spec.dim, is_used_once);
+                let precision = pull_precision(&self.staleness.tuning, &self.spec, is_used_once);
                 found.row(
                     version,
                     budgets.terms(version, usage),

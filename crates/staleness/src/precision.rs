@@ -13,10 +13,10 @@ const BITS_OF_SKIPPABLE: u32 = 2;
 /// A row counts as ordinary if its updates' mean square has been at least this share of the typical one.
 const ORDINARY_SHARE: f32 = 0.25;
 
-/// The precision of a pulled row.
+/// The precision of a pulled row. SGD's steps never shrink, and with coarse rows its loss wandered.
 #[inline]
-pub fn pull_precision(tuning: &Tuning, dim: usize, is_used_once: bool) -> Precision {
-    let is_coarse = is_used_once && dim >= MIN_COARSE_DIM;
+pub fn pull_precision(tuning: &Tuning, spec: &TableSpec, is_used_once: bool) -> Precision {
+    let is_coarse = is_used_once && spec.dim >= MIN_COARSE_DIM && !spec.optimizer.is_linear();
     if is_coarse { Precision::Bits(tuning.compact_pull_bits) } else { Precision::FINEST }
 }
 
