@@ -13,12 +13,12 @@ use crate::config::CacheConfig;
 use crate::core::Core;
 use crate::directory::{AHEAD, Directory};
 use crate::eviction::Eviction;
-use crate::memory::Traffic;
 use crate::meter::{Meter, Readings};
 use crate::oscillation::Oscillation;
 use crate::read::{self, ExactReads, Purpose, ReadOptions, ReadPath};
 use crate::stats::{PushCause, Stats};
 use crate::steps::{Step, Steps};
+use crate::traffic::Traffic;
 use crate::values::Values;
 use crate::write::WritePath;
 

@@ -28,6 +28,7 @@ mod planted_bugs;
 mod read;
 mod stats;
 mod steps;
+mod traffic;
 mod update;
 mod values;
 mod write;

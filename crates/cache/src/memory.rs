@@ -11,21 +11,12 @@ use crate::stats::PushCause;
 
 /// Freeing memory takes time in proportion to the cache, so a cache may stay above its share by this factor.
 const TOLERANCE: f64 = 1.125;
-/// How much of its remembered traffic a cache keeps at each division in which some cache had any.
-const TRAFFIC_KEPT: f64 = 0.95;
-
-/// What a cache has looked up lately.
-#[derive(Default)]
-pub(crate) struct Traffic {
-    recent_rows: f64,
-    rows_counted: u64,
-}
 
 /// Divides `total` bytes among `caches`, which are then no longer limited by their own [`crate::CacheConfig::bytes`].
 ///
 /// Call it whenever one is opened or closed, and a few times a second while they are in use.
 pub fn share_bytes(total: u64, caches: &mut [&mut Cache]) {
-    let is_active = caches.iter().any(|cache| cache.core.stats.distinct_rows > cache.traffic.rows_counted);
+    let is_active = caches.iter().any(|cache| cache.traffic.is_behind(cache.core.stats.distinct_rows));
     let claims: Vec<_> = caches.iter_mut().map(|cache| cache.claim(is_active)).collect();
     let shares = divide(total as f64, &claims);
     let mut free = total as f64;
@@ -67,15 +58,13 @@ fn divide(mut left: f64, claims: &[Claim]) -> Vec<f64> {
 
 impl Cache {
     fn claim(&mut self, is_any_active: bool) -> Claim {
-        let (rows, traffic) = (self.core.stats.distinct_rows, &mut self.traffic);
         if is_any_active {
-            let new_rows = rows - std::mem::replace(&mut traffic.rows_counted, rows);
-            traffic.recent_rows = TRAFFIC_KEPT * traffic.recent_rows + new_rows as f64;
+            self.traffic.catch_up(self.core.stats.distinct_rows);
         }
         let wanted_rows = 2 * (self.eviction.cached_rows() + self.steps.reserved_rows());
         Claim {
             bytes: wanted_rows as f64 * self.row_bytes(),
-            weight: (self.traffic.recent_rows + 1.0) * self.row_bytes(),
+            weight: (self.traffic.recent_rows() + 1.0) * self.row_bytes(),
         }
     }
 
