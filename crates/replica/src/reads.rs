@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Shard, WriterState};
-use embank_wire::{Read, Refusal, ReplyBody, Sequence, Time};
+use embank_wire::{LogIndex, Read, Refusal, ReplyBody, Sequence, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
@@ -23,6 +23,17 @@ pub(crate) struct Reads {
     pub held_bytes: usize,
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
+    last_pass: Option<Pass>,
+}
+
+/// What the held reads were waiting for when they were last looked at. Until some of that changes, only newer
+/// reads can be answered. Every request causes a pass, and a large job has thousands of reads waiting.
+#[derive(Clone, Copy)]
+struct Pass {
+    last_read: u64,
+    applied: LogIndex,
+    has_lease: bool,
+    first_unconfirmed: Option<u64>,
 }
 
 struct HeldRead {
@@ -49,10 +60,20 @@ impl Reads {
         let has_lease = primary.has_lease(core);
         planted!(Bug::NoLease, let has_lease = true);
         let Some(shard) = core.state.shard() else { return };
-        self.held.retain(|HeldRead { number, caller, read, bytes, .. }| {
+        let applied = shard.applied();
+        let unchanged = self.last_pass.filter(|pass| {
+            (pass.applied, pass.has_lease) == (applied, has_lease)
+                && pass.first_unconfirmed.is_none_or(|read| !primary.has_confirmed(read))
+        });
+        let (last_read, mut first_unconfirmed) =
+            unchanged.map_or((0, None), |pass| (pass.last_read, pass.first_unconfirmed));
+        let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
+        let mut lacks_room = false;
+        reads.retain(|HeldRead { number, caller, read, bytes, .. }| {
             let Caller::Worker { connection, target, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
+                first_unconfirmed.get_or_insert(*number);
                 return true;
             }
             if awaits_pushes(shard, read) {
@@ -60,6 +81,7 @@ impl Reads {
             }
             if !reserve_reply(connection, shard.max_reply_bytes(target.table, read)) {
                 core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
+                lacks_room = true;
                 return true;
             }
             match shard.check_history(history).and_then(|()| shard.read(target.table, read)) {
@@ -75,6 +97,10 @@ impl Reads {
             self.held_bytes -= bytes;
             false
         });
+        self.held.append(&mut reads);
+        // Nothing tells us when there is room again.
+        self.last_pass =
+            (!lacks_room).then_some(Pass { last_read: core.reads, applied, has_lease, first_unconfirmed });
     }
 
     pub fn give_up_overdue(&mut self, core: &mut Core) {

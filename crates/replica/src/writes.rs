@@ -5,6 +5,7 @@
 //! its whole log is applied. Every answer is read from the applied state, so it is a committed fact.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{Full, LogIndex, Refusal, Sequence, Time, WriterId};
@@ -19,6 +20,11 @@ use crate::queue::{Write, WriteQueue};
 /// Writes are batched until there are enough for this many commits to take one from every writer.
 const COMMITS_PER_ROUND: usize = 16;
 
+/// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
+/// request meanwhile. It goes through the 400,000 writers of a very large job in a few seconds.
+const EXPIRY_SLICE: usize = 512;
+const EXPIRY_PAUSE: Duration = Duration::from_millis(2);
+
 #[derive(Default)]
 pub(crate) struct Writes {
     pub held: WriteQueue,
@@ -31,6 +37,10 @@ pub(crate) struct Writes {
     growth: PendingGrowth,
     writers: BTreeMap<WriterId, WriterProgress>,
     next_expiry_check: Time,
+    /// Where the search for silent writers goes on, if one is under way.
+    expiry_cursor: Option<WriterId>,
+    /// The last entry that the search logged.
+    last_expiry: LogIndex,
 }
 
 struct Waiter {
@@ -112,8 +122,13 @@ impl Writes {
             }
         }
         if core.now >= self.next_expiry_check {
-            self.next_expiry_check = core.now + core.config.writer_expiry / 8;
             self.close_silent_writers(primary, core);
+            let pause =
+                if self.expiry_cursor.is_some() { EXPIRY_PAUSE } else { core.config.writer_expiry / 8 };
+            self.next_expiry_check = core.now + pause;
+        }
+        if self.expiry_cursor.is_some() {
+            core.wake_by(self.next_expiry_check);
         }
     }
 
@@ -188,24 +203,40 @@ impl Writes {
         self.waiting.push_back(Waiter { index, caller: write.caller, bytes: write.bytes });
     }
 
-    /// Expiry goes through the log like any close, so that all replicas agree on which pushes came first.
+    /// Looks at the next slice of the writers. Expiry goes through the log like any close, so that all replicas
+    /// agree on which pushes came first.
     fn close_silent_writers(&mut self, primary: &mut Primary, core: &mut Core) {
         let Some(shard) = core.state.shard() else { return };
-        self.writers.retain(|&id, _| matches!(shard.writer(id), WriterState::Open { .. }));
-        for id in shard.writers() {
+        // No push should have to wait behind more than one slice's entries.
+        if self.expiry_cursor.is_some() && shard.applied() < self.last_expiry.min(core.log.tip()) {
+            return;
+        }
+        let first = self.expiry_cursor.unwrap_or_default();
+        let known = self.writers.range(first..).map(|(&id, _)| id).take(EXPIRY_SLICE + 1);
+        let mut slice: Vec<_> = shard.writers_from(first).take(EXPIRY_SLICE + 1).chain(known).collect();
+        slice.sort();
+        slice.dedup();
+        self.expiry_cursor = slice.get(EXPIRY_SLICE).copied();
+        slice.truncate(EXPIRY_SLICE);
+
+        let mut silent = Vec::new();
+        for id in slice {
+            if !matches!(shard.writer(id), WriterState::Open { .. }) {
+                self.writers.remove(&id);
+                continue;
+            }
             // A writer that waits for its turn is not silent.
-            if !self.writers.contains_key(&id) || self.held.holds(id) {
-                self.open_writer(shard, id, core.now);
+            match self.writers.get(&id).filter(|_| !self.held.holds(id)) {
+                None => drop(self.open_writer(shard, id, core.now)),
+                Some(writer) if writer.is_closing => {}
+                Some(writer) if core.now < writer.last_seen + core.config.writer_expiry => {}
+                Some(_) => silent.push(id),
             }
         }
-        let is_silent = |writer: &WriterProgress| {
-            !writer.is_closing && core.now >= writer.last_seen + core.config.writer_expiry
-        };
-        let silent: Vec<WriterId> =
-            self.writers.iter().filter(|(_, w)| is_silent(w)).map(|(&id, _)| id).collect();
         for writer in silent {
             core.out.stats.writers_expired += 1;
             self.log(&LogEntry::Close { writer }, primary, core);
+            self.last_expiry = core.log.tip();
         }
     }
 

@@ -345,3 +345,36 @@ fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
     push_in_a_hurry(&mut pair, writer, 600..900);
     assert!(pair.replicas[0].0.report().base.index.0 > 600);
 }
+
+#[test]
+fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
+    const DEAD: usize = 3000;
+    let mut pair = Pair::new();
+    let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
+    for id in (0..DEAD as u64).map(RequestId) {
+        let request =
+            Request { target, cluster: ClusterId(1), history: History(0), body: RequestBody::Open(id) };
+        pair.replicas[0].0.handle_request(pair.now, ConnectionId(0), request);
+    }
+    let live = pair.open();
+    let mut open = DEAD + 1;
+    for sequence in 1..=EXPIRY.as_millis() as u64 * 2 / 50 {
+        pair.wait(Duration::from_millis(50));
+        let acknowledged = ReplyBody::Acknowledged { writer: live, applied: Sequence(sequence) };
+        assert_eq!(pair.push(live, sequence, 1.0), Some(acknowledged));
+        let before = std::mem::replace(&mut open, pair.replicas[0].0.shard().unwrap().writers().count());
+        assert!(before - open <= 1000, "{} writers were closed at once", before - open);
+    }
+    assert_eq!(open, 1);
+}
+
+#[test]
+fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_other() {
+    let mut pair = Pair::new();
+    let (writer, rows) = (Some(pair.open()), WantedRowsBuilder::new(0).finish(Format::F32));
+    let (id, after) = (RequestId(7), Sequence(1));
+    let read = Read { id, revision: 1, writer, after, cursor: None, confirm: true, rows };
+    assert_eq!(pair.ask(RequestBody::Read(read)), None);
+    assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
+    assert!(matches!(pair.push(writer.unwrap(), 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
+}

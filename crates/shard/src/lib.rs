@@ -22,6 +22,7 @@ mod shard;
 mod sizes;
 mod snapshot;
 mod table;
+mod tables;
 mod writers;
 
 pub use block::{BlockRow, RowBlock, RowBlockBuilder};

@@ -204,12 +204,12 @@ impl Saver {
 impl Shard {
     /// The bytes that its rows take in blocks, without their windows.
     pub fn rows_bytes(&self) -> u64 {
-        self.tables.values().map(|table| u64::from(table.rows.count()) * table.row_bytes()).sum()
+        self.tables.footprint().rows_bytes
     }
 
     /// The same, of the rows that have a copy in any extent.
     pub(crate) fn saved_bytes(&self) -> u64 {
-        self.tables.values().map(|table| u64::from(table.rows.count_saved()) * table.row_bytes()).sum()
+        self.tables.footprint().saved_bytes
     }
 
     /// The same, of the rows whose latest copy is in `extent`.
@@ -222,7 +222,8 @@ impl Shard {
     }
 
     fn take_tombstones(&mut self, until: LogIndex, max_bytes: usize) -> Option<Block> {
-        let (&id, table) = self.tables.iter_mut().find(|(_, table)| table.has_tombstones(until))?;
+        let (&id, _) = self.tables.iter().find(|(_, table)| table.has_tombstones(until))?;
+        let table = self.tables.get_mut(&id)?;
         Some(Block::Tombstones(id, table.take_tombstones(until, max_bytes.div_ceil(size_of::<Tombstone>()))))
     }
 }

@@ -1,7 +1,5 @@
 //! The state machine: what may be logged, what an entry does, and what a read returns.
 
-use std::collections::BTreeMap;
-
 use embank_rows::{Format, RowId, TableId, Version, mix};
 use embank_store::RowStore;
 use embank_wire::{
@@ -15,12 +13,13 @@ use crate::config::ShardConfig;
 use crate::copy_on_write::Snapshots;
 use crate::entry::LogEntry;
 use crate::table::{ApplyContext, ShardTable};
+use crate::tables::Tables;
 use crate::writers::{WriterState, Writers, is_repeated_push};
 
 /// One push in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
 const DIGEST_ONE_IN: u64 = 32;
 
-/// A table's workers are counted again after this many pushes, and whenever one comes or goes.
+/// Budgets follow a new count of a table's workers after this many pushes, and whenever one comes or goes.
 const RECOUNT_EVERY: u64 = 64;
 
 /// The size of one table on one shard.
@@ -44,7 +43,7 @@ pub struct Shard {
     pub(crate) consistent_at: LogIndex,
     pub(crate) catalog: Catalog,
     /// Exactly the catalog's tables.
-    pub(crate) tables: BTreeMap<TableId, ShardTable>,
+    pub(crate) tables: Tables,
     pub(crate) writers: Writers,
     pub(crate) snapshots: Snapshots,
 }
@@ -57,7 +56,7 @@ impl Shard {
             applied: LogIndex(0),
             consistent_at: LogIndex(0),
             catalog: Catalog::default(),
-            tables: BTreeMap::new(),
+            tables: Tables::default(),
             writers: Writers::default(),
             snapshots: Snapshots::default(),
         }
@@ -86,7 +85,12 @@ impl Shard {
 
     /// The open writers.
     pub fn writers(&self) -> impl Iterator<Item = WriterId> {
-        self.writers.open_ids()
+        self.writers_from(WriterId(0))
+    }
+
+    /// The open writers from `first` on, in order.
+    pub fn writers_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
+        self.writers.open_ids(first)
     }
 
     /// The size of a table, if the shard has it.
@@ -103,7 +107,7 @@ impl Shard {
 
     /// The memory that the tables and the writers take.
     pub fn memory_bytes(&self) -> u64 {
-        self.tables.values().map(ShardTable::bytes).sum::<u64>() + self.writers.bytes()
+        self.tables.footprint().memory_bytes + self.writers.bytes()
     }
 
     /// Whether pushes have to wait for a snapshot to catch up.
@@ -217,6 +221,7 @@ impl Shard {
     pub fn check_invariants(&self) {
         let listed = self.catalog.tables.iter().map(|table| &table.id);
         assert!(listed.eq(self.tables.keys()), "a shard has exactly the catalog's tables");
+        self.tables.check_invariants();
         self.writers.check_invariants(self.applied, self.config.tombstones);
         for table in self.tables.values() {
             table.check_invariants(self.applied.max(self.consistent_at));
@@ -231,11 +236,13 @@ impl Shard {
         if catalog.history != self.catalog.history {
             self.writers.begin_history(self.applied);
         }
-        self.tables.retain(|&id, _| catalog.table(id).is_some());
+        self.tables.retain(|id| catalog.table(id).is_some());
         for listed in &catalog.tables {
-            let table = self.tables.entry(listed.id);
-            let table = table.or_insert_with(|| ShardTable::new(listed.spec, listed.staleness, &self.config));
+            if !self.tables.contains_key(&listed.id) {
+                self.tables.insert(listed.id, ShardTable::new(listed.spec, listed.staleness, &self.config));
+            }
             if self.catalog.table(listed.id) != Some(listed) {
+                let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
                 table.staleness = listed.staleness;
                 table.feed.lapse(self.applied);
             }
@@ -297,14 +304,14 @@ impl Shard {
     }
 
     fn push(&mut self, at: ApplyContext, id: TableId, push: &Push) {
-        let Some(writer) = self.writers.get_mut(push.writer) else { return };
+        let Some(writer) = self.writers.get(push.writer) else { return };
         let Some(table) = self.tables.get_mut(&id) else { return };
         if is_repeated_push(push.sequence, writer.applied) != Ok(false) {
             return;
         }
         let pushes = table.push_stats.training.pushes + 1;
-        (writer.applied, writer.last_push) = (writer.applied.max(push.sequence), pushes);
-        let is_count_due = writer.applied == Sequence(1) || pushes.is_multiple_of(RECOUNT_EVERY);
+        let is_count_due = writer.applied == Sequence(0) || pushes.is_multiple_of(RECOUNT_EVERY);
+        self.writers.record_push(push.writer, push.sequence, pushes);
         table.change_training(at.index, |training, staleness| {
             training.pushes = pushes;
             if is_count_due {

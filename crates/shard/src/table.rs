@@ -68,7 +68,8 @@ impl ShardTable {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes()
+        size_of::<Self>() as u64
+            + self.rows.bytes()
             + self.windows.bytes()
             + self.feed.bytes()
             + (self.tombstones.len() * size_of::<Tombstone>()) as u64
@@ -113,6 +114,10 @@ impl ShardTable {
                 continue;
             }
             let (slot, is_new) = self.rows.find_or_insert(&probe, i, pushed.id);
+            if let Some(burst) = probe.burst(i) {
+                self.windows
+                    .prefetch_pages(burst.iter().flatten().map(|&slot| self.rows.row(slot).header.window));
+            }
             if let Some(ahead) = probe.guess(i + WINDOWS_AHEAD) {
                 self.windows.prefetch(self.rows.row(ahead).header.window);
             }
@@ -129,10 +134,13 @@ impl ShardTable {
             let (from, to) =
                 (header.version, Version(header.version.0.saturating_add(pushed.updates.into())));
             (header.version, header.changed_at) = (to, at.index);
-            header.usage.record_push(&self.staleness.tuning, writer_hash, pushed.updates, pushed.samples, to);
-            if budgets.passes_mark(pushed.id, from, to, &mut header.usage) {
+            // A copy, because reading all of it back just after writing its bytes would stall.
+            let mut usage = header.usage;
+            usage.record_push(&self.staleness.tuning, writer_hash, pushed.updates, pushed.samples, to);
+            if budgets.passes_mark(pushed.id, from, to, &mut usage) {
                 marked.push(pushed.id);
             }
+            header.usage = usage;
             self.versions = self.versions.wrapping_add(to.0 - from.0);
         }
 

@@ -4,7 +4,7 @@
 //! writer leaves a tombstone with its final count, from which a worker that was paused for long still learns
 //! exactly which pushes to send again. Only the oldest tombstones are forgotten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use embank_planted::planted;
 use embank_rows::TableId;
@@ -12,11 +12,11 @@ use embank_staleness::{Training, Tuning};
 use embank_wire::{Full, LogIndex, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
-/// Many times a thousand workers on dozens of tables, and still a few megabytes.
-const MAX_OPEN_WRITERS: usize = 1 << 18;
+/// Ten thousand caches on a hundred tables. All of them still fit in the one frame that begins a copy.
+const MAX_OPEN_WRITERS: usize = 1 << 20;
 
 /// About what a writer takes, here and in its primary.
-const WRITER_BYTES: u64 = 128;
+const WRITER_BYTES: u64 = 160;
 
 /// What a shard knows of a writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,13 +43,23 @@ pub fn is_repeated_push(sequence: Sequence, last: Sequence) -> Result<bool, Refu
 pub(crate) struct OpenWriter {
     pub table: TableId,
     pub applied: Sequence,
-    /// How many pushes its table had had at its latest.
-    pub last_push: u64,
+    /// The number of its latest push among all of its table's, or 0.
+    last_push: u64,
+}
+
+/// Counts one table's writers as they come and go, so that nobody has to look through them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct TableWriters {
+    open: u32,
+    /// The `last_push` of each one that has pushed lately.
+    active: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Writers {
     open: BTreeMap<WriterId, OpenWriter>,
+    /// The tables that have open writers.
+    by_table: BTreeMap<TableId, TableWriters>,
     tombstones: BTreeMap<WriterId, Sequence>,
     closing_order: VecDeque<WriterId>,
     /// Writers opened before this entry belong to an older history.
@@ -65,16 +75,22 @@ impl Writers {
         }
     }
 
-    pub fn open_ids(&self) -> impl Iterator<Item = WriterId> {
-        self.open.keys().copied()
+    pub fn open_ids(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
+        self.open.range(first..).map(|(&id, _)| id)
     }
 
     pub fn get(&self, id: WriterId) -> Option<&OpenWriter> {
         self.open.get(&id)
     }
 
-    pub fn get_mut(&mut self, id: WriterId) -> Option<&mut OpenWriter> {
-        self.open.get_mut(&id)
+    /// Notes that an open writer's push `sequence` is applied, as its table's push number `table_push`.
+    pub fn record_push(&mut self, id: WriterId, sequence: Sequence, table_push: u64) {
+        let writer = self.open.get_mut(&id).expect("only an open writer's push is applied");
+        writer.applied = writer.applied.max(sequence);
+        if let Some(TableWriters { active, .. }) = self.by_table.get_mut(&writer.table) {
+            active.remove(&std::mem::replace(&mut writer.last_push, table_push));
+            active.insert(table_push);
+        }
     }
 
     /// Why a writer that is neither open nor has a tombstone is refused.
@@ -98,6 +114,7 @@ impl Writers {
     pub fn open(&mut self, index: LogIndex, table: TableId) {
         if self.check_capacity().is_ok() {
             self.open.insert(WriterId(index.0), OpenWriter { table, applied: Sequence(0), last_push: 0 });
+            self.by_table.entry(table).or_default().open += 1;
         }
     }
 
@@ -115,11 +132,24 @@ impl Writers {
             "every tombstone is forgotten in its turn"
         );
         assert!(self.tombstones.len() <= max_tombstones.max(1), "tombstones are bounded");
+        for (&table, TableWriters { open, active }) in &self.by_table {
+            let writers = || self.open.values().filter(|writer| writer.table == table);
+            assert_eq!(writers().count(), *open as usize, "a table's writers are counted");
+            let listed = writers().filter(|writer| active.contains(&writer.last_push));
+            assert_eq!(listed.count(), active.len(), "only open writers are active, each once");
+        }
     }
 
     /// Closes a writer if it is open, and returns it.
     pub fn close(&mut self, id: WriterId, max_tombstones: usize) -> Option<OpenWriter> {
         let writer = self.open.remove(&id)?;
+        if let Some(of_table) = self.by_table.get_mut(&writer.table) {
+            of_table.open = of_table.open.saturating_sub(1);
+            of_table.active.remove(&writer.last_push);
+            if of_table.open == 0 {
+                self.by_table.remove(&writer.table);
+            }
+        }
         self.tombstones.insert(id, writer.applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));
@@ -134,14 +164,17 @@ impl Writers {
         *self = Self { history_began: index, ..Self::default() };
     }
 
-    /// Counts the writers of `table` anew, and those of them that have pushed lately.
-    pub fn count(&self, table: TableId, tuning: &Tuning, training: &mut Training) {
-        let writers = || self.open.values().filter(|writer| writer.table == table);
-        training.writers = writers().count() as u32;
-        let lately = training
-            .pushes
-            .saturating_sub(u64::from(tuning.idle_rounds) * u64::from(training.writers))
-            .max(1);
-        training.caches = writers().filter(|writer| writer.last_push >= lately).count() as u32;
+    /// Tells `training` how many writers its table has, and how many of them have pushed lately.
+    ///
+    /// A writer that has been idle for some rounds is not counted again until it pushes.
+    pub fn count(&mut self, table: TableId, tuning: &Tuning, training: &mut Training) {
+        let Some(TableWriters { open, active }) = self.by_table.get_mut(&table) else {
+            return (training.writers, training.caches) = (0, 0);
+        };
+        let lately = training.pushes.saturating_sub(u64::from(tuning.idle_rounds) * u64::from(*open));
+        while active.first().is_some_and(|&last_push| last_push < lately) {
+            active.pop_first();
+        }
+        (training.writers, training.caches) = (*open, active.len() as u32);
     }
 }

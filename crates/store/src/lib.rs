@@ -11,5 +11,5 @@ pub use disk::{Command, Completion, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifes
 pub use fs::{Fs, RealFs, SimFs};
 pub use memory::{
     ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, WindowHeader,
-    WindowSlot, Windows,
+    WindowSlot, Windows, drop_in_background,
 };

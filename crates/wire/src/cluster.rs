@@ -86,7 +86,7 @@ pub struct Catalog {
 impl Catalog {
     /// The table with this id, loading or not.
     pub fn table(&self, id: TableId) -> Option<&TableInfo> {
-        self.tables.iter().find(|table| table.id == id)
+        self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])
     }
 
     /// The table that workers get under this name.

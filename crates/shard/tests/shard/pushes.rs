@@ -137,3 +137,29 @@ fn entries_that_would_harm_the_shard_are_refused_before_the_log() {
     logged.change_catalog(|catalog| catalog.tables.clear());
     assert_eq!(check(&logged, TABLE, ours, 1.0), Err(Refusal::Dropped));
 }
+
+#[test]
+fn four_thousand_workers_with_a_hundred_tables_are_counted_as_they_come_idle_and_go() {
+    let mut logged = Logged::new(config(), SGD, Staleness::default());
+    let tables = || (1..=100).map(TableId);
+    logged.change_catalog(|catalog| {
+        catalog.tables = tables().map(|id| crate::table(id, SGD, Staleness::default())).collect()
+    });
+    let mut shard = logged.shard;
+    let mut apply = |entry: LogEntry| {
+        assert_eq!(shard.check(&entry), Ok(()));
+        shard.apply(shard.applied().next(), &entry);
+        (crate::WriterId(shard.applied().0), shard.table_stats(TABLE).unwrap().workers)
+    };
+    let mut writers = Vec::new();
+    for table in (0..4000).flat_map(|_| tables()) {
+        writers.push(apply(LogEntry::Open { table }).0);
+        apply(push(table, writers[writers.len() - 1], 1, &[]));
+    }
+    // Only one worker goes on, so after some rounds' worth of pushes the others count as idle.
+    let idle_pushes = u64::from(Staleness::default().tuning.idle_rounds) * 4000;
+    let workers: Vec<_> = (2..idle_pushes + 100).map(|n| apply(push(TABLE, writers[0], n, &[])).1).collect();
+    assert_eq!((workers[0], workers[workers.len() / 2], workers[workers.len() - 1]), (4000, 4000, 1));
+    assert_eq!(writers.into_iter().map(|writer| apply(LogEntry::Close { writer }).1).last(), Some(0));
+    assert_eq!(shard.writers().count(), 0);
+}

@@ -8,6 +8,7 @@
 use embank_rows::prefetch;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use super::BURST;
 use super::slab::Slab;
 
 const LANES: usize = 8;
@@ -72,10 +73,16 @@ impl Index {
         }
     }
 
-    #[inline(always)]
-    pub fn prefetch(&self, tag: Tag) {
-        // With the next bucket, into which many spill.
-        prefetch(&self.partition(self.partition_of(tag))[tag.home()..BUCKETS.min(tag.home() + 2)]);
+    /// Starts loading the buckets of up to a [`BURST`] of tags.
+    #[inline(never)]
+    pub fn prefetch(&self, tags: &[Tag]) {
+        let mut burst = [&[][..]; BURST];
+        for (buckets, &tag) in burst.iter_mut().zip(tags) {
+            // With the next bucket, into which many spill.
+            *buckets = &self.partition(self.partition_of(tag))[tag.home()..BUCKETS.min(tag.home() + 2)];
+        }
+        burst[..tags.len()].iter().for_each(|buckets| prefetch(&buckets[0].tags[..1]));
+        burst[..tags.len()].iter().for_each(|buckets| prefetch(&buckets[buckets.len() - 1].tags[..1]));
     }
 
     /// The first slot filed under `tag` that `is_match` accepts.

@@ -3,15 +3,18 @@
 //! A table is far larger than any cache and is touched at random, so the cost of a row is the cost of
 //! waiting for memory. All access therefore goes a batch at a time: [`RowStore::probe`] guesses every slot
 //! while it prefetches the index, and [`RowStore::find`] confirms one guess while it prefetches later rows.
+//!
+//! Most of the wait is for the page table, and not for the row. A prefetch that misses the TLB holds up all
+//! that follows it, so with one for each row the misses come one by one. Hence pages are asked for in *bursts*:
+//! tight loops that prefetch one line of many rows, and whose misses overlap (`journal/shard-hot-path.md`).
 
 mod cursor;
+mod freeing;
 mod homes;
 mod index;
 mod pages;
 mod slab;
 mod windows;
-
-use std::collections::VecDeque;
 
 use embank_rows::{RowId, Version, mix, prefetch};
 use embank_staleness::RowUsage;
@@ -19,18 +22,19 @@ use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use self::cursor::RowCursor;
+pub use self::freeing::drop_in_background;
 pub use self::homes::{ExtentId, Selection};
 use self::homes::{Home, Homes};
 use self::index::{Index, Tag};
 use self::slab::Slab;
 pub use self::windows::{WindowHeader, WindowSlot, Windows};
 
-/// How many ids ahead the index is prefetched, at one cache line each.
-const BUCKETS_AHEAD: usize = 32;
-/// How many ids ahead rows are prefetched.
-const ROWS_AHEAD: usize = 16;
 /// The most slots that one call of [`RowStore::select`] looks at, so that it keeps nobody waiting.
 const MAX_SLOTS_SELECTED_FROM: usize = 1 << 18;
+/// How many pages are asked for at once.
+const BURST: usize = 64;
+/// How many ids ahead whole rows are prefetched.
+const ROWS_AHEAD: usize = 8;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
@@ -81,6 +85,13 @@ impl SlotGuesses {
     #[inline(always)]
     pub fn guess(&self, i: usize) -> Option<Slot> {
         *self.guesses.get(i)?
+    }
+
+    /// The likely slots of the burst that begins at `i`, if one does.
+    #[inline(always)]
+    pub fn burst(&self, i: usize) -> Option<&[Option<Slot>]> {
+        let guesses = self.guesses.get(i..).filter(|_| i.is_multiple_of(BURST))?;
+        Some(&guesses[..guesses.len().min(BURST)])
     }
 }
 
@@ -146,17 +157,18 @@ impl RowStore {
     ) {
         let window = cursor.slots.clone().take(MAX_SLOTS_SELECTED_FROM);
         let end = cursor.slots.start + window.len() as u32;
-        let mut selected = window.filter(|&slot| selection.takes(self.homes.get(slot))).map(Slot);
-        let mut ahead = VecDeque::with_capacity(ROWS_AHEAD);
-        loop {
-            for slot in selected.by_ref().take(ROWS_AHEAD - ahead.len()) {
-                self.prefetch_row(slot);
-                ahead.push_back(slot);
-            }
-            let Some(slot) = ahead.pop_front() else { break };
-            if !visit(slot, self.row(slot)) {
-                cursor.slots.start = slot.0 + 1;
-                return;
+        let mut selected = window.filter(|&slot| selection.takes(self.homes.get(slot))).map(Slot).peekable();
+        let mut burst = Vec::with_capacity(BURST);
+        while selected.peek().is_some() {
+            burst.clear();
+            burst.extend(selected.by_ref().take(BURST));
+            self.rows.prefetch_pages(burst.iter().map(|slot| slot.0));
+            for (i, &slot) in burst.iter().enumerate() {
+                burst.get(i + ROWS_AHEAD).inspect(|&&ahead| self.prefetch_row(ahead));
+                if !visit(slot, self.row(slot)) {
+                    cursor.slots.start = slot.0 + 1;
+                    return;
+                }
             }
         }
         cursor.slots.start = end;
@@ -172,14 +184,12 @@ impl RowStore {
     /// and remove no row meanwhile.
     pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> SlotGuesses {
         let tags: Vec<Tag> = ids.map(|id| self.tag(id)).collect();
-        tags.iter().take(BUCKETS_AHEAD).for_each(|&tag| self.index.prefetch(tag));
-        let guesses = tags.iter().enumerate().map(|(i, &tag)| {
-            if let Some(&ahead) = tags.get(i + BUCKETS_AHEAD) {
-                self.index.prefetch(ahead);
-            }
-            self.index.find(tag, |_| true).map(Slot)
-        });
-        let probe = SlotGuesses { guesses: guesses.collect() };
+        let mut probe = SlotGuesses { guesses: Vec::with_capacity(tags.len()) };
+        for tags in tags.chunks(BURST) {
+            self.index.prefetch(tags);
+            probe.guesses.extend(tags.iter().map(|&tag| self.index.find(tag, |_| true).map(Slot)));
+        }
+        self.prefetch_pages(&probe.guesses[..tags.len().min(BURST)]);
         (0..ROWS_AHEAD).for_each(|i| self.prefetch(&probe, i));
         probe
     }
@@ -187,6 +197,9 @@ impl RowStore {
     /// The slot that `id`, which was at `i` in the probed batch, had at the time of the probe.
     #[inline(always)]
     pub fn find(&self, probe: &SlotGuesses, i: usize, id: RowId) -> Option<Slot> {
+        if let Some(burst) = probe.burst(i + BURST) {
+            self.prefetch_pages(burst);
+        }
         self.prefetch(probe, i + ROWS_AHEAD);
         let guess = probe.guess(i)?;
         if self.holds(guess, id) { Some(guess) } else { self.search(id) }
@@ -197,8 +210,8 @@ impl RowStore {
     /// The row counts as unsaved from now on, so this is how to look up a row that is to be changed.
     #[inline(always)]
     pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
-        if let Some(ahead) = probe.guess(i + ROWS_AHEAD) {
-            self.homes.prefetch(ahead.0);
+        if let Some(burst) = probe.burst(i) {
+            burst.iter().flatten().for_each(|slot| self.homes.prefetch(slot.0));
         }
         // The search finds a row that an earlier id in this batch made.
         if let Some(slot) = self.find(probe, i, id).or_else(|| self.search(id)) {
@@ -263,6 +276,11 @@ impl RowStore {
     #[inline(always)]
     fn raw(&self, slot: Slot) -> &[u8] {
         self.rows.get(slot.0)
+    }
+
+    #[inline(never)]
+    fn prefetch_pages(&self, burst: &[Option<Slot>]) {
+        self.rows.prefetch_pages(burst.iter().flatten().map(|slot| slot.0));
     }
 
     #[inline(always)]

@@ -13,7 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// Two huge pages, and room for several of the widest slots.
 pub(super) const CHUNK_BYTES: usize = 4 << 20;
-const SMALL_PAGE_BYTES: usize = 4096;
+pub(super) const SMALL_PAGE_BYTES: usize = 4096;
 
 /// The most chunks that are made ready before they are needed.
 const MAX_CHUNKS_AHEAD: usize = 4;

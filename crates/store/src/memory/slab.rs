@@ -1,10 +1,10 @@
 //! Fixed-size slots that never move.
 
+use embank_rows::prefetch;
 use memmap2::MmapMut;
 
-use super::pages::{CHUNK_BYTES, ChunkAllocator};
-
-const MAX_CHUNKS_FREED_IN_PLACE: usize = 16;
+use super::BURST;
+use super::pages::{CHUNK_BYTES, ChunkAllocator, SMALL_PAGE_BYTES};
 
 /// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
@@ -13,17 +13,6 @@ pub(crate) struct Slab {
     len: u32,
     chunks: Vec<MmapMut>,
     allocator: ChunkAllocator,
-}
-
-impl Drop for Slab {
-    /// Giving gigabytes back to the kernel takes seconds, for which whoever drops a table must not be held up.
-    fn drop(&mut self) {
-        if self.chunks.len() > MAX_CHUNKS_FREED_IN_PLACE {
-            let chunks = std::mem::take(&mut self.chunks);
-            // If no thread is to be had, they are freed here instead.
-            let _ = std::thread::Builder::new().name("free-pages".into()).spawn(move || drop(chunks));
-        }
-    }
 }
 
 impl Slab {
@@ -59,11 +48,26 @@ impl Slab {
         &mut self.chunks[chunk][offset..offset + self.slot_bytes]
     }
 
+    /// Prefetches both ends of up to a [`BURST`] of slots, since a slot may lie on two pages.
+    ///
+    /// The addresses are found first. The fewer instructions lie between two prefetches, the more of them overlap.
+    #[inline(always)]
+    pub fn prefetch_pages(&self, slots: impl Iterator<Item = u32>) {
+        let mut burst = [&[][..]; BURST];
+        let count = burst.iter_mut().zip(slots).map(|(bytes, slot)| *bytes = self.get(slot)).count();
+        for bytes in &burst[..count] {
+            prefetch(&bytes[..1]);
+            prefetch(&bytes[bytes.len() - 1..]);
+        }
+    }
+
     /// The memory taken, with the chunks that wait for slots.
     pub fn bytes(&self) -> u64 {
         let unused_slots = self.chunks.len() * self.slots_a_chunk as usize - self.len as usize;
-        (self.len as usize * self.slot_bytes + self.allocator.spare_bytes(unused_slots * self.slot_bytes))
-            as u64
+        let used_bytes = (self.len as usize * self.slot_bytes).next_multiple_of(SMALL_PAGE_BYTES);
+        // The kernel needs a page of its own to map even one slot, which tells with thousands of tiny tables.
+        let page_table_bytes = self.chunks.len() * SMALL_PAGE_BYTES;
+        (used_bytes + page_table_bytes + self.allocator.spare_bytes(unused_slots * self.slot_bytes)) as u64
     }
 
     #[inline(always)]

@@ -104,6 +104,14 @@ impl Windows {
         FromBytes::mut_from_bytes(self.floats.get_mut(at.0 - 1)).expect("slots are aligned")
     }
 
+    /// Asks for the pages of a burst of windows.
+    #[inline(never)]
+    pub fn prefetch_pages(&self, windows: impl Iterator<Item = WindowSlot>) {
+        let slots = windows.filter_map(WindowSlot::slot);
+        self.floats
+            .prefetch_pages(slots.inspect(|&slot| prefetch(&self.headers[slot as usize].1.as_bytes()[..1])));
+    }
+
     /// Starts loading a window that is about to be used.
     #[inline]
     pub fn prefetch(&self, at: WindowSlot) {
@@ -120,6 +128,12 @@ impl Windows {
     }
 
     fn vacant(&mut self, rows_pushed: u64) -> usize {
+        // Whether the hand finds a slot or the table grows, one of the next few is about to be filled.
+        if self.hand + CLOCK_TRIES < self.headers.len()
+            && self.headers[self.hand + CLOCK_TRIES].1.lapses_at <= rows_pushed
+        {
+            self.prefetch(WindowSlot((self.hand + CLOCK_TRIES) as u32 + 1));
+        }
         for _ in 0..CLOCK_TRIES.min(self.headers.len()) {
             self.hand = if self.hand + 1 < self.headers.len() { self.hand + 1 } else { 0 };
             if self.headers[self.hand].1.lapses_at <= rows_pushed {

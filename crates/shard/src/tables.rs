@@ -1,0 +1,106 @@
+//! A shard's tables, and their total size.
+//!
+//! Every request asks for the totals, and there may be thousands of tables, so they are not added up each time.
+//! The table that was last lent out for change is left out of the running totals, and added when they are read.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use embank_rows::TableId;
+use embank_store::drop_in_background;
+
+use crate::table::ShardTable;
+
+/// The size of one table, or of several together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Footprint {
+    pub memory_bytes: u64,
+    /// What the rows take in blocks, without their windows.
+    pub rows_bytes: u64,
+    /// The same, of the rows that have a copy in any extent.
+    pub saved_bytes: u64,
+}
+
+impl Footprint {
+    fn of(table: &ShardTable) -> Self {
+        Self {
+            memory_bytes: table.bytes(),
+            rows_bytes: u64::from(table.rows.count()) * table.row_bytes(),
+            saved_bytes: u64::from(table.rows.count_saved()) * table.row_bytes(),
+        }
+    }
+
+    fn sum<'a>(tables: impl Iterator<Item = &'a ShardTable>) -> Self {
+        tables.fold(Self::default(), |sum, table| sum.combine(table, |sum, part| sum + part))
+    }
+
+    fn combine(self, table: &ShardTable, operation: fn(u64, u64) -> u64) -> Self {
+        let part = Self::of(table);
+        Self {
+            memory_bytes: operation(self.memory_bytes, part.memory_bytes),
+            rows_bytes: operation(self.rows_bytes, part.rows_bytes),
+            saved_bytes: operation(self.saved_bytes, part.saved_bytes),
+        }
+    }
+}
+
+/// Reads like a map. Tables that leave it are freed in the background.
+#[derive(Default)]
+pub(crate) struct Tables {
+    tables: BTreeMap<TableId, ShardTable>,
+    lent: Option<TableId>,
+    /// Of all tables but `lent`.
+    others: Footprint,
+}
+
+impl Tables {
+    pub fn footprint(&self) -> Footprint {
+        let lent = self.lent.map(|id| &self.tables[&id]);
+        lent.map_or(self.others, |table| self.others.combine(table, |sum, part| sum + part))
+    }
+
+    pub fn get_mut(&mut self, id: &TableId) -> Option<&mut ShardTable> {
+        let all = self.footprint();
+        let table = self.tables.get_mut(id)?;
+        (self.lent, self.others) = (Some(*id), all.combine(table, |sum, part| sum - part));
+        Some(table)
+    }
+
+    /// Adds a table under an id that is not in use.
+    pub fn insert(&mut self, id: TableId, table: ShardTable) {
+        self.others = self.others.combine(&table, |sum, part| sum + part);
+        assert!(self.tables.insert(id, table).is_none(), "table {id} is new");
+    }
+
+    /// Drops the tables that are not to be kept.
+    pub fn retain(&mut self, keep: impl Fn(TableId) -> bool) {
+        let dropped: Vec<_> =
+            self.tables.extract_if(.., |&id, _| !keep(id)).map(|(_, table)| table).collect();
+        (self.lent, self.others) = (None, Footprint::sum(self.tables.values()));
+        let bytes = Footprint::sum(dropped.iter()).memory_bytes;
+        drop_in_background(dropped, bytes);
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(
+            self.footprint(),
+            Footprint::sum(self.tables.values()),
+            "the totals are those of the tables"
+        );
+    }
+}
+
+impl Deref for Tables {
+    type Target = BTreeMap<TableId, ShardTable>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.tables
+    }
+}
+
+impl Drop for Tables {
+    fn drop(&mut self) {
+        let bytes = self.footprint().memory_bytes;
+        drop_in_background(std::mem::take(&mut self.tables), bytes);
+    }
+}
