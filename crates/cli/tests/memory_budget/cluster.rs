@@ -107,7 +107,7 @@ pub async fn exchange(link: &mut Link, requests: &[Request]) -> Vec<ReplyBody> {
 }
 
 pub struct Table {
-    info: TableInfo,
+    pub info: TableInfo,
     routes: Routes,
 }
 
