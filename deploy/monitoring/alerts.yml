@@ -67,12 +67,12 @@ groups:
           runbook: docs/runbook.md#grow-or-shrink
 
       - alert: EmbankDiskRunningOut
-        # A server writes a new segment beside the old one, so it needs room for all its rows again.
-        expr: embank_disk_free_bytes < embank_memory_bytes
+        # The log grows by up to a third of the rows between two trims.
+        expr: embank_disk_free_bytes < embank_memory_bytes / 3
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has less free disk than its rows take."
+          summary: "{{ $labels.instance }} has less free disk than a third of its rows."
           runbook: docs/runbook.md#a-disk-or-the-memory-filled
 
       - alert: EmbankSlowDisk
