@@ -115,3 +115,32 @@ def test_a_disk_that_something_else_fills_to_the_last_byte(tmp_path: Path) -> No
             refused = lost.refused
         assert table.read(np.arange(ROWS) + ROWS)[1].sum() == ROWS - refused
         wait_until_writable(cluster, table)
+
+
+def test_a_log_is_trimmed_on_a_disk_with_no_room_for_the_rows_again(tmp_path: Path) -> None:
+    """The rows take 175 MB of a disk of 400, and the log of four updates to each would take 700."""
+    cluster = Cluster(tmp_path, servers=1, shards=1)
+    cluster.servers[0].args += ["--disk-reserve", "100MiB"]
+    on_a_small_disk(cluster.servers[0], "400m")
+    batches = [np.arange(first, first + 10 * ROWS) for first in range(0, 600_000, 10 * ROWS)]
+    ones, applied = np.ones((10 * ROWS, DIM), np.float32), 0
+    with cluster, embank.connect(cluster.address, cache=NO_CACHE) as client:
+        table = open_table(client)
+        for ids in batches * 4:
+
+            def is_taken(ids: np.ndarray = ids) -> bool:
+                nonlocal applied
+                applied += len(ids)
+                try:
+                    table.update(ids, -ones)
+                    table.flush()
+                except embank.UpdatesLost as lost:
+                    applied -= lost.refused
+                    return False
+                return True
+
+            wait_until(is_taken, "a trim makes room")
+        values, versions = table.read(np.concatenate(batches))
+        assert versions.min() >= 4
+        assert versions.sum() == applied
+        assert (values == versions[:, None]).all()

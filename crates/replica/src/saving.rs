@@ -18,6 +18,9 @@ use crate::log::Log;
 pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
 /// How many may gather for the disk while a flush is behind, unless their extent ends first.
 const MAX_GATHERED_BLOCKS: u64 = 32;
+/// How many on a disk that is short of room. Replicas check the free space without knowing of each other's
+/// writes, so together they must not write much at once.
+const LOW_DISK_BLOCKS: u64 = 2;
 /// A flush that is behind takes up to this many bytes in a turn for each byte logged since the last turn. A busy
 /// server gives few turns, so a fixed amount would let the log run away.
 const CATCH_UP_RATIO: u64 = 8;
@@ -71,7 +74,12 @@ impl Pacer {
         let logged_lately = logged - std::mem::replace(&mut self.logged_at_turn, logged);
         for _ in 0..=CATCH_UP_RATIO * logged_lately / config.batch_bytes as u64 {
             let is_behind = self.saver.flush_progress().is_some_and(|progress| progress < due);
-            if !queue.has_room(if is_behind { MAX_GATHERED_BLOCKS } else { BLOCKS_AT_ONCE }) {
+            let max_blocks = match () {
+                () if is_disk_low => LOW_DISK_BLOCKS,
+                () if is_behind => MAX_GATHERED_BLOCKS,
+                () => BLOCKS_AT_ONCE,
+            };
+            if !queue.has_room(max_blocks) {
                 return None;
             }
             if now < self.next_block && !is_behind && !is_disk_low {

@@ -1,0 +1,99 @@
+# Extents: saving only the rows that changed
+
+Version 0.1 wrote a whole shard to one file, a segment, once the log had outgrown the shard ([storage](storage.md)). That was simple and
+wrote little, but a review at larger sizes found three faults. The disk peaked at 4.2 times the rows: the old segment, the new one and
+a log of twice the rows. A restart replayed that log, and took 26 to 43 s at 16 M rows. And a log could not be trimmed without room for a
+second segment, so a full disk stayed full. Rows could not be removed either. [docs/storage.md](../docs/storage.md) describes what replaced it.
+
+## Libraries
+
+What we need is unusual in one way: **all rows are in memory, and the disk is read only at a restart, from end to end.** A key-value
+store pays for lookups by key, with sorting or with a tree, and finds its garbage by reading its own files. We need neither.
+
+We ran two, with default settings, on a million rows of 296 bytes. Each got the same sorted batches of changed rows that our flushes
+write under Zipf ids. This was a throwaway program, run once on a busy machine, so trust the bytes more than the times. The libraries' times include
+their system calls and making the values, and ours includes neither; writing costs us about another 150 ns, going by the log's figures.
+
+| | Bytes written an update | Peak disk over rows | CPU an update, ns |
+|---|--:|--:|--:|
+| fjall 3.1 (LSM tree), by its bulk ingestion, which skips its own log | 271 | 3.46 | 610 |
+| redb 5.0 (copy-on-write B-tree) | 1,048 | 1.85 | 3,450 |
+| **Extents** | 242 | 1.41 | 200 |
+
+- **fjall** writes about as little as we do, but held too much disk, and reading it all back cost 1,260 ns a row. Tuning might mend the
+  first. It also compacts on its own threads and uses the real file system, so our simulator could not cut its power.
+- **redb** takes a custom back end, so it could be simulated. It rewrites a page for each changed row.
+- **RocksDB** (not run) is fjall's design with a C++ build. DeepRec left LevelDB for a hashed log of its own.
+- **SlateDB** (not run) is an asynchronous LSM tree for object storage, and **foyer** (not run) is a cache, which may drop entries.
+  foyer is worth another look for a tier on SSD.
+
+So extents are ours, over `zerocopy` and `crc-fast`.
+
+## The design, and the two that we only reasoned about
+
+**Rewriting ranges of slots in turn** needs no compaction, and the disk holds just the rows and the log. But hot rows are scattered, so
+every range is always dirty. With a log of a fifth of the rows it would write five bytes for each byte of log, whatever the traffic.
+
+**A ring of deltas, with a hand that rewrites one range of hashes in each pass,** needs no record for each row, and tombstones expire by
+themselves. But it rewrites rows that have just been written, about 3 bytes for each changed byte against 1.8 under even traffic,
+and each pass would read every row's header to find its hash.
+
+**We chose a log-structured store that compacts from memory.** Two bytes for each slot, apart from the rows, say which extent has the
+row's latest copy and whether it has changed since. A push sets one bit there. A flush or a compaction sweeps those bytes and touches only the rows
+that it wants. The emptiest extents are compacted first, and their survivors go to extents of their own, so cold rows settle.
+
+Three details carry the safety argument, and each has a test that fails without it:
+
+- A changed row still counts as live in its old extent until it is saved again, because the replay starts from that copy.
+- A tombstone names the entry that removed the row. A flush can write a row that has come back before it writes the tombstone of its former life.
+- A tombstone stays while any older extent does. When tombstones reach a 32nd of the rows, the oldest extents are compacted to release them.
+
+Any mix of rows that are newer than the replay's start is a valid state. So a manifest can follow every extent, even in the middle of a
+flush, and that is what lets a nearly full disk make progress.
+
+## What it writes
+
+`cargo bench -p embank-shard --bench extents` counts the bytes that go to extents for each update of a row of 64 floats. The log takes another
+276 with the `f32` wire, and 86 with `int8`. Both shares are of the rows' size.
+
+| Log between flushes | Garbage | Peak of extents | Zipf, `f32` | Zipf, `int8` | Even, `f32` | Even, `int8` |
+|--:|--:|--:|--:|--:|--:|--:|
+| 0.2 | 0.2 | 1.21 | 344 | 184 | 610 | 347 |
+| **0.2** | **0.4** | **1.41** | **242** | **139** | **441** | **281** |
+| 0.2 | 0.6 | 1.61 | 206 | 130 | 371 | 263 |
+| 0.1 | 0.4 | 1.41 | 296 | 194 | 504 | 385 |
+| 0.4 | 0.4 | 1.41 | 173 | 101 | 357 | 189 |
+
+The log peaks at one and a half times its interval, so the last line and the third would reach or pass twice the rows. We took the
+line that writes least of those with slack.
+
+**We expected extents to write less than segments, and they write more.** A segment cost about 0.8 bytes for each byte of log: 220 and 70 in
+this table's terms, whatever the ids. Under Zipf ids that is a tie with `f32`. With `int8` the disk takes 225 bytes an update where it took 156, and
+with even ids 367. A short log and a small disk are bought with writes. Only a table most of which is idle writes less than before.
+
+## The flush that fell behind
+
+At first a replica saved one block in each of its turns. On a machine with three runnable threads for each core, turns were few and each logged
+megabytes, so the log of a 590 MB shard reached 600 MB and the disk 2.6 times the rows. A flush that is behind now does work in proportion to what was
+logged since its last turn. Under the same load the log stayed under 310 MB, and the disk at 1.98.
+
+Nothing slows writers down for a flush. Extents and the log share one thread, so a slow disk delays both, but at most one extent goes with
+each sync of the log. A load that logs more than about 5 MB a sync for long would still lengthen the log.
+
+## How we know that it is safe
+
+- `crates/store/tests/recovery.rs` flips every bit of every file, cuts each at every offset, and makes 9,000 power cuts, now with extents
+  that are kept, replaced and abandoned.
+- `crates/shard/tests/shard/extents.rs` makes 9,000 more while rows change, are removed and come back and tables are dropped. Each restart must
+  give the same bits, and the run goes on from the restarted shard.
+- They passed at once, so we broke the code in twelve ways, such as leaving out each sync. Ten were caught. One was harmless: a removed row's window
+  lapses by itself. One showed that no test removed a row under a checkpoint, and now one does. Two more bugs stay planted.
+- The fuzzer found that an extent with another format number stopped the server. Under a manifest of our own format it is damage, and now counts as that.
+
+## Not done
+
+- Rebuilds and checkpoints still scan memory. They use the same blocks, and a new copy is written straight into extents, but nothing sends the files.
+  A delta for serving could be the extents of some flushes, but compaction deletes those, and tombstones are kept only for restarts.
+- Nothing issues `LogEntry::Remove` yet, so the cluster's simulator never removes a row. A row that comes back starts at version 0, an incremental
+  checkpoint does not name removed rows, and a table's memory is reused but not given back. Expiry has to settle these.
+- A cold extent is never read between restarts, so it could rot unnoticed on both servers. Segments were rewritten all the time. A slow scrub is wanted.
