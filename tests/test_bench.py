@@ -121,6 +121,11 @@ def test_the_check_catches_a_shard_that_drops_updates():
     assert "the version check failed" in result.stderr
 
 
+def test_the_torch_rpc_peer_gets_the_same_batches():
+    flags = "--workload standin --servers 2 --workers 2 --batch 64 --dim 8 --steps 20 --heldout 1k"
+    assert report(f"{flags} --peer torch-rpc")["distinct_rows"] == report(flags)["distinct_rows"]
+
+
 def test_the_torch_rpc_peer_takes_the_same_step_as_the_synchronous_reference():
     flags = "--workload shop --workers 1 --batch 4096 --dim 8 --steps 1 --lr 0.1 --heldout 10k"
     peer, reference = report(f"{flags} --peer torch-rpc"), report(f"{flags} --peer synchronous")

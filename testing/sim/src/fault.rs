@@ -84,6 +84,6 @@ pub enum DiskFault {
     RollBack,
     /// One bit flips in each shard's folder.
     Corrupt,
-    /// The last bit flips in each extent, which is found out only while it loads.
+    /// The last bit flips in each shard's newest extent, which is found out only once other rows have loaded.
     CorruptRows,
 }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use embank_placement::Member;
-use embank_store::Fs;
+use embank_store::{Disk, Fs};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::coordinator;
 use crate::env::{Event, Message};
 use crate::fault::{DiskFault, Fault, Host, Stop};
-use crate::server::ID_STRIDE;
+use crate::server::{DISK, ID_STRIDE};
 use crate::world::World;
 
 impl World {
@@ -110,7 +110,10 @@ impl World {
             }
             DiskFault::CorruptRows => {
                 for fs in server.folders.values_mut() {
-                    for name in fs.list().into_iter().flatten().filter(|name| name.starts_with("extent")) {
+                    // Opening a copy of the disk drops the extents that its manifest does not name.
+                    let in_use = Disk::open(fs.clone(), DISK).and_then(|(disk, _)| disk.into_fs().list());
+                    let extents = in_use.into_iter().flatten().filter(|name| name.starts_with("extent"));
+                    if let Some(name) = extents.max() {
                         let bits = fs.size(&name).map_or(0, |bytes| bytes as usize * 8);
                         fs.flip_bit(&name, bits.saturating_sub(1)).expect("the file was just listed");
                     }

@@ -8,7 +8,7 @@ use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, Repli
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
-use embank_wire::{LogIndex, Refusal, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, ReplyBody, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
@@ -18,7 +18,7 @@ use crate::fault::{Host, Stop};
 pub(crate) const ID_STRIDE: u32 = 100;
 /// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
-const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
+pub(crate) const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
 /// Saving a map takes up to this long, which is often longer than the logs take to sync.
 const MAP_SAVE_MS: u64 = 40;
 /// How long a server that is asked to stop waits for its shards to be taken.
@@ -380,6 +380,10 @@ impl Hosted {
             match output {
                 Output::Reply(ConnectionId(worker), reply) => {
                     env.oracle.reply(env.now, &reply);
+                    // A primary without its lease answers reads too, once its backup has confirmed it.
+                    if let (ReplyBody::Rows(_), Some(state)) = (&reply.body, self.replica.shard()) {
+                        env.oracle.note_budgets(env.now, shard, env.plan.settings.shards, state);
+                    }
                     env.send(host, Host::Worker(worker as usize), Message::Reply(reply));
                 }
                 Output::Peer(to, message) => {
