@@ -106,7 +106,7 @@ impl ShardTable {
         let done = self.already_applied(at, &probe, push.rows.ids());
         let mut scratch = vec![0.0; self.spec.row_floats()];
         let mut marked = Vec::new();
-        let writer_hash = mix(push.writer.0) as u8;
+        let writer = mix(push.writer.0);
 
         for (i, (pushed, update_at)) in push.rows.iter(&self.spec).enumerate() {
             self.push_stats.rows_pushed += 1;
@@ -128,7 +128,9 @@ impl ShardTable {
             }
             let update = push.rows.decode(update_at, self.spec.dim, &mut scratch);
             planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
-            self.step(slot, pushed, update);
+            // It differs by row, so that two writers are never taken for one on all the rows of a shard.
+            let writer_hash = mix(writer ^ pushed.id.0) as u8;
+            self.step(slot, pushed, update, writer_hash);
 
             let header = self.rows.row_mut(slot).header;
             let (from, to) =
@@ -224,11 +226,15 @@ impl ShardTable {
 
     /// Changes a row's floats by one update, alone or in a window.
     #[inline]
-    fn step(&mut self, slot: Slot, pushed: PushedRow, update: RowUpdate<'_>) {
+    fn step(&mut self, slot: Slot, pushed: PushedRow, update: RowUpdate<'_>, writer_hash: u8) {
         let Self { spec, windows, staleness, push_stats: PushStats { training, rows_pushed }, .. } = self;
         let row = self.rows.row_mut(slot);
         let from = row.header.version;
         let open = windows.get(row.header.window, slot, *rows_pushed);
+        // A cache's steps follow each other, however much its copy lacks. Among many caches the hash
+        // would be wrong too often, and some fresh copy soon ends the window anyway.
+        let follows_own_push = training.caches <= staleness.tuning.few_caches
+            && row.header.usage.was_last_pushed_by(writer_hash);
         // Adam's local steps are a finished move, which cannot be redone on a larger sum.
         let can_merge = staleness.window_rows > 0
             && !spec.optimizer.is_linear()
@@ -243,7 +249,7 @@ impl ShardTable {
             () => Overlap::of(&staleness.tuning, pushed.read_at, update.lr, from, open.map(Into::into)),
         };
         match (overlap, open) {
-            (Overlap::Joins, Some(open)) => {
+            (Overlap::Joins, Some(open)) if !follows_own_push => {
                 join_window(
                     &spec.optimizer,
                     row.floats,
@@ -252,7 +258,7 @@ impl ShardTable {
                     open.lr,
                 );
             }
-            (Overlap::Opens, _) => {
+            (Overlap::Opens | Overlap::Joins, _) => {
                 let lapses_at = *rows_pushed + u64::from(staleness.window_rows);
                 let header = WindowHeader { opened: from, lapses_at, lr: update.lr };
                 row.header.window = windows.open(row.header.window, slot, header, *rows_pushed);

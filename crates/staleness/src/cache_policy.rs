@@ -153,7 +153,10 @@ impl CachePolicy {
     pub fn should_push(&self, terms: CopyTerms, steps: u16, updates: u32, draw: u64) -> bool {
         let share = 0.5 + (mix(draw) >> 40) as f32 / (1 << 25) as f32;
         let is_private = self.staleness.adaptive && self.is_alone();
-        f32::from(steps) >= self.max_held_steps * share
+        // Only its pushes show a new cache to the others, and tell it whether it is alone.
+        let is_new = self.staleness.adaptive && self.steps < self.staleness.tuning.alone_after_steps;
+        is_new
+            || f32::from(steps) >= self.max_held_steps * share
             || (!is_private && updates as f32 >= f32::from(terms.hold) * share)
     }
 

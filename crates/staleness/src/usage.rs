@@ -44,6 +44,12 @@ impl RowUsage {
         self.last_writer = writer_hash;
     }
 
+    /// Whether the last push came from this writer, or from the one in 256 others that has the same hash.
+    #[inline]
+    pub fn was_last_pushed_by(self, writer_hash: u8) -> bool {
+        self.last_writer == writer_hash
+    }
+
     /// The usage of a row that is loaded from elsewhere. No copy of it exists, and its writers are unknown.
     #[must_use]
     pub fn restored(self) -> Self {

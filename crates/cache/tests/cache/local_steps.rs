@@ -272,3 +272,33 @@ fn without_the_loss_nothing_is_measured_and_the_budgets_stay_at_their_start() {
     let first_scale = Tuning::default().constant_lr_scale.into();
     assert_eq!((stats.probes, stats.staleness_cost, stats.staleness_scale), (0, None, Some(first_scale)));
 }
+
+#[test]
+fn the_steps_of_a_cache_whose_copy_lacks_anothers_updates_are_not_merged_with_each_other() {
+    let config = CacheConfig { flush_interval: Duration::ZERO, ..CacheConfig::default() };
+    let mut rig = Rig::new(ROWWISE, fixed(1000, 64), &[config; 2]);
+    let (mut plain, row) = (Plain(ROWWISE, BTreeMap::new()), batch([1]));
+    rig.lookup(0, &row);
+    for (worker, steps) in [(1, 10), (0, 100)] {
+        for _ in 0..steps {
+            rig.lookup(worker, &row);
+            update(&mut rig, worker, &row, &[1.0; DIM], 0.05);
+            plain.step(&row, &[1.0; DIM], 0.05);
+        }
+    }
+    let (found, wanted) = (rig.truth(RowId(1)).0[0], plain.row(RowId(1))[0]);
+    assert!((found / wanted - 1.0).abs() < 0.1, "the row moved to {found}, not {wanted}");
+}
+
+#[test]
+fn caches_that_join_a_table_which_one_has_trained_alone_do_not_each_take_it_for_their_own() {
+    let mut rig = Rig::new(ROWWISE, Staleness::default(), &[CacheConfig::default(); 8]);
+    let rows = batch(0..20);
+    (0..5000).for_each(|_| drop(rig.step(0, &rows)));
+    for round in 0..60 {
+        (0..8).for_each(|worker| drop(rig.step(worker, &rows)));
+        let held = rig.workers[1..].iter().map(|cache| cache.stats().updates_pending()).sum::<u64>() / 20;
+        let (_, budget) = rig.budget_of(RowId(1));
+        assert!(held <= 3 * u64::from(budget), "round {round}: {held} updates a row, against {budget}");
+    }
+}

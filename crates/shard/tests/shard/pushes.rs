@@ -71,9 +71,9 @@ fn no_retry_crosses_into_a_new_history() {
 fn overlapping_pushes_make_one_step_until_their_window_lapses() {
     let after = |window_rows, pushes: &[(u64, u64, f32)]| {
         let mut logged = Logged::new(config(), ADAGRAD, Staleness { window_rows, ..Staleness::default() });
-        let writer = logged.open(TABLE);
-        for (sequence, &pushed) in (1..).zip(pushes) {
-            logged.apply(push(TABLE, writer, sequence, &[pushed]));
+        for &pushed in pushes {
+            let writer = logged.open(TABLE);
+            logged.apply(push(TABLE, writer, 1, &[pushed]));
         }
         row(&logged, 7)
     };
