@@ -87,3 +87,20 @@ hits that send nothing sent 360 ids in 1,000 uses. Such a copy is now replaced.
 - **The warm-up** is applied by the cache, and only when asked for. The shard's automatic one scaled the user's rate in silence, and a cache could not have known it in its first step.
 - **SGD's own rule for budgets,** by the hottest row, depended on a figure that replicas did not share. Stored marks need every input to be replicated, so it is gone. SGD and Adam now use Adagrad's rule, with a cap on a row's age.
 - **One limit for all tables** is divided a few times a second, by weighted max-min fairness. Shares that only grow would have been simpler, but a table that is opened late would then get nothing. So a cache can shrink, by moving its rows into its lowest slots.
+
+## What a review found afterwards
+
+Someone who had not written the cache read it, looking for a wrong answer, and found four. Each has a test in `crates/cache/tests`.
+
+| What went wrong | Why the tests missed it | The cure |
+|---|---|---|
+| A late read counts the cache's updates in flight as applied. If their writer has expired, the shard answers without them, takes another cache's update for ours, and renews a copy beyond the read bound | It needs a lost push, an expiry and a late read together. The simulator hit it once in 6,000 seeds | The cache drops a copy whose claim the answer does not bear out |
+| The request that closes an idle writer was sent once. If it was lost, the shard counted a lone cache as two, and Adagrad and Adam were no longer exact | The test of exactness reset connections, but lost no message | The request is repeated until it is answered |
+| A copy that lacks another cache's updates made each push look early enough to join the window of the push before. A row moved 0.48 in place of 0.98 | Exactness was tested only with one cache | With up to `few_caches`, a push that follows its own writer's opens a new window |
+| Caches that joined a table which one had trained alone each took it for their own. Each held back 28 steps or more, against a budget of 17 for all together | Every test started its caches together | A new cache pushes its first steps at once |
+
+The last two changed no loss that we could measure. With 8 workers on MovieLens, three seeds gave 0.5396, 0.5391 and 0.5395 before, and 0.5394, 0.5390
+and 0.5396 after. On Frappe and `shop`, repeats of one seed differed by as much as the two builds did, on a busy machine.
+
+The third cure is partial. A row remembers only its last writer, so a push can still join a window that holds an earlier push of its own cache, if another
+cache's came in between.
