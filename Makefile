@@ -141,8 +141,15 @@ fuzz-%: .tools/bin/cargo-fuzz
 .tools/bin/cargo-fuzz:
 	cargo install --quiet --locked --root .tools cargo-fuzz
 
-bench: setup ## Compare speed with PyTorch RPC and with no cache (32 cores, 120 GB, 20 minutes)
-	$(PY) benchmarks/one_machine.py
+.PHONY: bench bench-labels bench-uncapped bench-scale
+bench: setup ## Measure, print and draw the scoreboard: speed beside loss (32 cores, 80 GB, 30 minutes)
+	$(PY) benchmarks/scoreboard.py run $(ARGS)
+
+bench-labels: setup ## See that each workload's loss exposes an unbounded cache and dropped updates
+	$(PY) benchmarks/labels.py $(ARGS)
+
+bench-uncapped: setup ## Compare speed with PyTorch RPC and with no cache, where the network is no limit
+	$(PY) benchmarks/uncapped.py $(ARGS)
 
 # The benchmark's workers need the deliberate bugs too.
 .PHONY: planted-bench

@@ -1,37 +1,12 @@
-"""Draws the plots of docs/performance.md from the files in results/."""
+"""Draws the plot of many machines in docs/performance.md from the files in results/."""
 
-from statistics import mean, median
+from statistics import mean
 
 import matplotlib.pyplot as plt
 from runner import ROOT, load
 
-COLOURS = {"peer": "#999999", "no-cache": "#e69f00", "cache": "#0072b2"}
-NAMES = {"peer": "PyTorch RPC", "no-cache": "embank, no cache", "cache": "embank"}
-
-
-def one_machine():
-    rows = load("one_machine")
-    panels = {
-        "clicks": "clicks, capped, int8",
-        "standin": "standin, capped, int8",
-        "longtail": "longtail, capped, int8",
-        "uncapped": "standin, 10 cores, f32",
-    }
-    figure, axes = plt.subplots(1, len(panels), figsize=(10, 2.4), sharey=True, layout="constrained")
-    for axis, (comparison, title) in zip(axes, panels.items(), strict=True):
-        for arm, colour in COLOURS.items():
-            speeds = [
-                float(row["k_samples_per_s"])
-                for row in rows
-                if (row["comparison"], row["arm"]) == (comparison, arm)
-            ]
-            middle = median(speeds)
-            bar = axis.barh(
-                NAMES[arm], middle, color=colour, xerr=[[middle - min(speeds)], [max(speeds) - middle]]
-            )
-            axis.bar_label(bar, fmt="%.3g", padding=3)
-        axis.set(title=title, xlabel="thousand samples/s", xmargin=0.25)
-    return figure
+COLOURS = {"no-cache": "#e69f00", "cache": "#0072b2"}
+NAMES = {"no-cache": "embank, no cache", "cache": "embank"}
 
 
 def many_machines():
@@ -70,5 +45,4 @@ def many_machines():
 
 if __name__ == "__main__":
     plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "font.size": 9})
-    for plot in (many_machines, one_machine):
-        plot().savefig(ROOT / f"docs/plots/{plot.__name__.replace('_', '-')}.png", dpi=130)
+    many_machines().savefig(ROOT / "docs/plots/many-machines.png", dpi=130)

@@ -58,10 +58,17 @@ def save(name, row, *, show=True):
         print(*row.values(), sep=",", flush=True)
 
 
+def replace(name, rows):
+    """Makes results/NAME.csv hold only these rows."""
+    (RESULTS / f"{name}.csv").unlink(missing_ok=True)
+    for row in rows:
+        save(name, row, show=False)
+
+
 def load(name):
-    """The rows of results/NAME.csv."""
-    with (RESULTS / f"{name}.csv").open() as file:
-        return list(csv.DictReader(file))
+    """The rows of results/NAME.csv, if there is such a file."""
+    path = RESULTS / f"{name}.csv"
+    return list(csv.DictReader(path.read_text().splitlines())) if path.exists() else []
 
 
 def spread(values):

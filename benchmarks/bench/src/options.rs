@@ -260,8 +260,9 @@ pub(crate) struct CacheArgs {
     /// How rows and gradients are sent: f32, int8 or compact, or f16 for the PyTorch RPC peer
     #[arg(long, value_name = "FORMAT", default_value_t = Wire::Embank(CacheConfig::default().wire))]
     pub wire: Wire,
-    /// How many batches ahead to fetch
-    #[arg(long, value_name = "N", default_value_t = 1)]
+    /// How many batches ahead to fetch [default: 1; for the PyTorch RPC peer 4, which fills its links]
+    #[arg(long, value_name = "N", default_value_t = 1, hide_default_value = true)]
+    #[arg(default_value_if("peer", "torch-rpc", "4"))]
     pub prefetch: usize,
     /// D: how old a worker's news of a shard may be [default: the client's]
     #[arg(long, value_name = "SECONDS", value_parser = embank_cli::seconds)]

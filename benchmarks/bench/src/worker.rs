@@ -142,6 +142,10 @@ impl<'a> Worker<'a> {
 
             let is_warm = self.schedule.is_warm(done, share_done);
             if is_warm && !is_measured {
+                // Without a cache this changes nothing, except that the warm-up's queue is not measured.
+                if self.job.caches() == 0 {
+                    store.flush()?;
+                }
                 at_warmup = Some(self.counters(store)?);
             }
             let fault_now = is_due && share_done >= self.job.faults.faults_at;

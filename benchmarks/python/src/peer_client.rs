@@ -15,7 +15,7 @@ use pyo3::prelude::*;
 use crate::to_python;
 
 /// A worker waits only once this many steps' pushes are unanswered, which keeps the links full.
-const STEPS_OF_PUSHES_IN_FLIGHT: usize = 2;
+const STEPS_OF_PUSHES_IN_FLIGHT: usize = 8;
 
 /// Joins a benchmark run as a worker, over the transport that `connect(address, index, spec_json)` returns.
 #[pyfunction]

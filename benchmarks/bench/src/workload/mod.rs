@@ -169,13 +169,16 @@ impl Workload {
     /// The rate at which synchronous training ends with the least held-out loss, under row-wise Adagrad
     /// on rows of `dim` floats. `journal/scoreboard.md` has the runs. A trace's best rate is unknown.
     pub(crate) fn best_rate(&self, dim: usize) -> Option<f32> {
-        let at_64_floats = match self.kind? {
-            Kind::Clicks | Kind::Criteo | Kind::Visits => 0.02,
-            Kind::Shop => 0.025,
-            Kind::Standin | Kind::Storm => 0.02,
-            Kind::Longtail => 0.003,
+        let (at_16_floats, at_64_floats): (f32, f32) = match self.kind? {
+            Kind::Clicks | Kind::Visits => (0.05, 0.02),
+            Kind::Criteo => (0.035, 0.02),
+            Kind::Shop => (0.04, 0.025),
+            Kind::Standin | Kind::Storm => (0.05, 0.025),
+            Kind::Longtail => (0.01, 0.0014),
         };
-        Some(at_64_floats * (64.0 / dim.max(16) as f32).sqrt())
+        // Other widths lie on the power law through those two.
+        let rate = at_16_floats * (at_64_floats / at_16_floats).powf((dim.max(16) as f32 / 16.0).log(4.0));
+        Some((rate * 1e5).round() / 1e5)
     }
 
     /// The samples in which every id gives way to a new one, and in which the true weights turn.

@@ -1,0 +1,217 @@
+"""The scoreboard: samples a second on a limited network, each beside the loss of the same run.
+
+    python benchmarks/scoreboard.py run [--workloads NAME...] [--lines NAME...] [--seeds N...]
+    python benchmarks/scoreboard.py report
+
+`run` measures and then reports. One seed takes about half an hour, and needs 32 cores and 80 GB. The
+figures are kept in results/scoreboard.csv, and drawn in docs/plots/scoreboard.png. Those of version 0.1
+are never replaced, so that its lines stay on the board.
+"""
+
+import argparse
+import statistics
+from collections import defaultdict
+from typing import NamedTuple
+
+from runner import ROOT, bench, load, replace, save
+
+VERSION, OLD_VERSION = "0.2", "0.1"
+GATE_PERCENT = 0.1
+
+# The logs are on a RAM disk, because four servers on one machine would otherwise share a single disk.
+JOB = "--workers 64 --hosts 8 --servers 4 --link-mbit 500 --data /dev/shm --warmup 50%"
+# As many as fit in memory and in a few minutes. Speed is measured over the second half.
+STEPS = {"clicks": 400, "shop": 300, "standin": 120, "longtail": 16}
+QUICK_WORKLOADS = ("clicks", "shop")
+
+
+class Line(NamedTuple):
+    """One contender, or one variant of embank."""
+
+    title: str
+    flags: str
+    colour: str = "#56b4e9"
+    workloads: tuple[str, ...] = tuple(STEPS)
+
+
+LINES = {
+    "synchronous": Line("Synchronous, in one process", "--peer synchronous"),
+    "peer": Line("PyTorch RPC, int8", "--barrier --wire int8 --peer torch-rpc", "#999999"),
+    "peer-shallow": Line(
+        "PyTorch RPC, int8, one batch ahead",
+        "--barrier --wire int8 --peer torch-rpc --prefetch 1",
+        "#bbbbbb",
+        QUICK_WORKLOADS,
+    ),
+    "no-cache": Line("embank, int8, no cache", "--barrier --wire int8 --no-cache", "#e69f00"),
+    "embank": Line("embank, int8", "--barrier --wire int8", "#0072b2"),
+    "defaults": Line("embank, f32 (all defaults)", "--barrier", workloads=QUICK_WORKLOADS),
+    "free": Line("embank, int8, no barrier", "--wire int8", workloads=QUICK_WORKLOADS),
+    # A lone server keeps one copy. It gets the shards and the links of all four.
+    "one-copy": Line(
+        "embank, int8, one copy",
+        "--barrier --wire int8 --servers 1 --shards 16 --link-mbit 2000 --host-link-mbit 500",
+        workloads=QUICK_WORKLOADS,
+    ),
+}
+OLD_LINES = ("embank", "defaults")
+# What each part gains or costs: the speed of one line over that of another.
+FACTORS = {
+    "the cache": ("embank", "no-cache"),
+    "int8 over f32": ("embank", "defaults"),
+    "the second copy": ("embank", "one-copy"),
+    "the barrier": ("embank", "free"),
+}
+
+
+def measure(workload, line, seed):
+    """Does one run, and returns its row of results/scoreboard.csv."""
+    flags = f"--workload {workload} --steps {STEPS[workload]} --seed {seed} {JOB} {LINES[line].flags}"
+    report = bench(flags)
+    inward_bytes, link_use = (
+        (report[name] or {"inward": 0})["inward"] for name in ("server_bytes_per_sample", "server_link_use")
+    )
+    return {
+        "version": VERSION,
+        "workload": workload,
+        "line": line,
+        "seed": seed,
+        "caches": report["setting"]["caches"],
+        "k_samples_per_s": round(report["samples_per_s"] / 1e3, 1),
+        # JSON has no number for the loss of a run that diverged.
+        "log_loss": round(report["heldout_log_loss"] or float("inf"), 6),
+        "pulled": round(report["rows_pulled"] / report["lookups"], 3),
+        "pushed": round(report["rows_pushed"] / report["lookups"], 3),
+        "bytes": round(report["bytes_per_sample"] or 0),
+        "inward_bytes": round(inward_bytes),
+        "link_use": round(link_use, 2),
+        "wait_p99_ms": round(report["wait_ms"]["p99"]),
+    }
+
+
+class Board:
+    """The runs of one workload. Runs are compared only with those of the same version and seed."""
+
+    def __init__(self, workload, rows):
+        self.workload = workload
+        self._runs = defaultdict(dict)
+        for row in rows:
+            if row["workload"] == workload:
+                self._runs[row["version"], row["line"]][row["seed"]] = row
+        self.version = max((version for version, _ in self._runs), default=VERSION)
+
+    def entries(self):
+        """The version, the name and the title of each line that has been run."""
+        old = [(OLD_VERSION, line) for line in OLD_LINES if self.version != OLD_VERSION]
+        for version, line in [*((self.version, line) for line in LINES if line != "synchronous"), *old]:
+            if self._runs[version, line]:
+                yield version, line, LINES[line].title.replace("embank", f"embank {version}")
+
+    def values(self, version, line, column):
+        """One figure for each seed."""
+        return [float(row[column]) for row in self._runs[version, line].values()]
+
+    def ratios(self, version, line, other, column="k_samples_per_s"):
+        """A figure over that of another line, for each seed that both have."""
+        ours, theirs = self._runs[version, line], self._runs[version, other]
+        return [float(ours[seed][column]) / float(theirs[seed][column]) for seed in ours if seed in theirs]
+
+    def rises(self, version, line):
+        """How far the held-out log loss lies above that of synchronous training, in percent."""
+        return [100 * (ratio - 1) for ratio in self.ratios(version, line, "synchronous", "log_loss")]
+
+
+def text(values, style):
+    """The median, with the range if the seeds differ."""
+    if not values:
+        return ""
+    middle, low, high = (style.format(it) for it in (statistics.median(values), min(values), max(values)))
+    return middle if low == high else f"{middle} ({low} to {high})"
+
+
+def print_table(board):
+    steps = STEPS[board.workload]
+    reference = text(board.values(board.version, "synchronous", "log_loss"), "{:.4f}")
+    print(f"\n**`{board.workload}`**, speed over steps {steps // 2} to {steps}.", end=" ")
+    print(f"Synchronous log loss: {reference}.\n")
+    print("| | Runs | Caches | Thousand samples/s | Over the peer | Log loss over synchronous |", end="")
+    print(" Bytes a sample | Links used |\n|---|--:|--:|--:|--:|--:|--:|--:|")
+    for version, line, title in board.entries():
+        speeds = board.values(version, line, "k_samples_per_s")
+        cells = [
+            title,
+            str(len(speeds)),
+            text(board.values(version, line, "caches"), "{:.0f}"),
+            text(speeds, "{:.1f}"),
+            text(board.ratios(version, line, "peer"), "{:.2f}"),
+            text(board.rises(version, line), "{:+.2f}%"),
+            f"{statistics.median(board.values(version, line, 'bytes')):,.0f}",
+            f"{statistics.median(board.values(version, line, 'link_use')):.0%}",
+        ]
+        print("|", " | ".join(cells), "|")
+    factors = {name: text(board.ratios(board.version, *pair), "{:.2f}") for name, pair in FACTORS.items()}
+    print("\nSpeed is multiplied by:", "; ".join(f"{name}, {it}" for name, it in factors.items() if it) + ".")
+    if inward := text(board.ratios(board.version, "embank", "one-copy", "inward_bytes"), "{:.2f}"):
+        print(f"The second copy multiplies the bytes that flow into the servers by {inward}.")
+
+
+def draw(boards):
+    import matplotlib.pyplot as plt
+
+    plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "font.size": 9})
+    counts = [len(list(board.entries())) for board in boards]
+    figure, axes = plt.subplots(
+        len(boards),
+        figsize=(8, 0.22 * sum(counts) + 0.7 * len(boards) + 0.4),
+        height_ratios=counts,
+        squeeze=False,
+        layout="constrained",
+    )
+    for (axis,), board in zip(axes, boards, strict=True):
+        for version, line, title in board.entries():
+            speed = statistics.median(board.values(version, line, "k_samples_per_s"))
+            rise = statistics.median(board.rises(version, line) or [float("nan")])
+            bar = axis.barh(title, speed, color=LINES[line].colour)
+            colour = "black" if rise < GATE_PERCENT else "#c0392b"
+            axis.bar_label(bar, [f"{speed:.3g}, loss {rise:+.2f}%"], padding=3, color=colour)
+        axis.set_title(board.workload, loc="left", fontweight="bold")
+        axis.margins(x=0.35)
+        axis.invert_yaxis()
+    figure.supxlabel(f"Thousand samples/s. Red: log loss {GATE_PERCENT}% or more above synchronous", size=9)
+    figure.savefig(ROOT / "docs/plots/scoreboard.png", dpi=130)
+
+
+def run(workloads, lines, seeds):
+    """Seeds are the outer loop, so that the lines alternate."""
+    chosen = [
+        (workload, line) for workload in workloads for line in lines if workload in LINES[line].workloads
+    ]
+    rows = load("scoreboard")
+    replace(
+        "scoreboard",
+        [it for it in rows if it["version"] != VERSION or (it["workload"], it["line"]) not in chosen],
+    )
+    for seed in seeds:
+        for workload, line in chosen:
+            save("scoreboard", measure(workload, line, seed))
+
+
+def report():
+    boards = [Board(workload, load("scoreboard")) for workload in STEPS]
+    boards = [board for board in boards if any(board.entries())]
+    print(f"\nEvery run: embank bench {JOB}")
+    for board in boards:
+        print_table(board)
+    draw(boards)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("action", choices=["run", "report"])
+    parser.add_argument("--workloads", nargs="+", choices=STEPS, default=list(STEPS))
+    parser.add_argument("--lines", nargs="+", choices=LINES, default=list(LINES))
+    parser.add_argument("--seeds", nargs="+", type=int, default=[0])
+    arguments = parser.parse_args()
+    if arguments.action == "run":
+        run(arguments.workloads, arguments.lines, arguments.seeds)
+    report()
