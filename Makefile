@@ -142,7 +142,7 @@ fuzz-%: .tools/bin/cargo-fuzz
 	cargo install --quiet --locked --root .tools cargo-fuzz
 
 .PHONY: bench bench-labels bench-uncapped bench-scale
-bench: setup ## Measure, print and draw the scoreboard: speed beside loss (32 cores, 80 GB, 30 minutes)
+bench: setup ## Measure, print and draw the scoreboard: speed beside loss (32 cores, 80 GB, an hour)
 	$(PY) benchmarks/scoreboard.py run $(ARGS)
 
 bench-labels: setup ## See that each workload's loss exposes an unbounded cache and dropped updates

@@ -3,8 +3,8 @@
     python benchmarks/scoreboard.py run [--workloads NAME...] [--lines NAME...] [--seeds N...]
     python benchmarks/scoreboard.py report
 
-`run` measures and then reports. One seed takes about half an hour, and needs 32 cores and 80 GB. The
-figures are kept in results/scoreboard.csv, and drawn in docs/plots/scoreboard.png. Those of version 0.1
+`run` measures and then reports. One seed takes about an hour, on 32 cores and 80 GB that do nothing else.
+The figures are kept in results/scoreboard.csv, and drawn in docs/plots/scoreboard.png. Those of version 0.1
 are never replaced, so that its lines stay on the board.
 """
 
@@ -17,6 +17,10 @@ from runner import ROOT, bench, load, replace, save
 
 VERSION, OLD_VERSION = "0.2", "0.1"
 GATE_PERCENT = 0.1
+# What four links of 500 Mbit/s carry, less the headers that the interface does not count.
+LINK_BYTES_PER_S = 4 * 500e6 / 8 * 0.95
+# A run that used less of its links than this was held up by something else as well.
+FULL_LINKS = 0.85
 
 # The logs are on a RAM disk, because four servers on one machine would otherwise share a single disk.
 JOB = "--workers 64 --hosts 8 --servers 4 --link-mbit 500 --data /dev/shm --warmup 50%"
@@ -45,6 +49,10 @@ LINES = {
     ),
     "no-cache": Line("embank, int8, no cache", "--barrier --wire int8 --no-cache", "#e69f00"),
     "embank": Line("embank, int8", "--barrier --wire int8", "#0072b2"),
+    "compact": Line("embank, compact", "--barrier --wire compact", "#0072b2"),
+    "separate": Line(
+        "embank, int8, separate caches", "--barrier --wire int8 --separate-caches", workloads=QUICK_WORKLOADS
+    ),
     "defaults": Line("embank, f32 (all defaults)", "--barrier", workloads=QUICK_WORKLOADS),
     "free": Line("embank, int8, no barrier", "--wire int8", workloads=QUICK_WORKLOADS),
     # A lone server keeps one copy. It gets the shards and the links of all four.
@@ -58,6 +66,8 @@ OLD_LINES = ("embank", "defaults")
 # What each part gains or costs: the speed of one line over that of another.
 FACTORS = {
     "the cache": ("embank", "no-cache"),
+    "sharing it": ("embank", "separate"),
+    "compact over int8": ("compact", "embank"),
     "int8 over f32": ("embank", "defaults"),
     "the second copy": ("embank", "one-copy"),
     "the barrier": ("embank", "free"),
@@ -116,6 +126,14 @@ class Board:
         ours, theirs = self._runs[version, line], self._runs[version, other]
         return [float(ours[seed][column]) / float(theirs[seed][column]) for seed in ours if seed in theirs]
 
+    def ceilings(self, version, line):
+        """The thousands of samples a second at which the links into the servers would be full."""
+        return [LINK_BYTES_PER_S / size / 1e3 for size in self.values(version, line, "inward_bytes")]
+
+    def is_peer_fair(self, version):
+        """A lead over a peer that did not fill its links says more about the machine than about embank."""
+        return statistics.median(self.values(version, "peer", "link_use") or [0]) >= FULL_LINKS
+
     def rises(self, version, line):
         """How far the held-out log loss lies above that of synchronous training, in percent."""
         return [100 * (ratio - 1) for ratio in self.ratios(version, line, "synchronous", "log_loss")]
@@ -135,7 +153,7 @@ def print_table(board):
     print(f"\n**`{board.workload}`**, speed over steps {steps // 2} to {steps}.", end=" ")
     print(f"Synchronous log loss: {reference}.\n")
     print("| | Runs | Caches | Thousand samples/s | Over the peer | Log loss over synchronous |", end="")
-    print(" Bytes a sample | Links used |\n|---|--:|--:|--:|--:|--:|--:|--:|")
+    print(" Bytes a sample | Links used | Thousand samples/s if they were full |\n|---|" + "--:|" * 8)
     for version, line, title in board.entries():
         speeds = board.values(version, line, "k_samples_per_s")
         cells = [
@@ -143,14 +161,18 @@ def print_table(board):
             str(len(speeds)),
             text(board.values(version, line, "caches"), "{:.0f}"),
             text(speeds, "{:.1f}"),
-            text(board.ratios(version, line, "peer"), "{:.2f}"),
+            text(board.ratios(version, line, "peer"), "{:.2f}") if board.is_peer_fair(version) else "",
             text(board.rises(version, line), "{:+.2f}%"),
             f"{statistics.median(board.values(version, line, 'bytes')):,.0f}",
             f"{statistics.median(board.values(version, line, 'link_use')):.0%}",
+            f"{statistics.median(board.ceilings(version, line)):.0f}",
         ]
         print("|", " | ".join(cells), "|")
     factors = {name: text(board.ratios(board.version, *pair), "{:.2f}") for name, pair in FACTORS.items()}
-    print("\nSpeed is multiplied by:", "; ".join(f"{name}, {it}" for name, it in factors.items() if it) + ".")
+    if known := [f"{name}, {factor}" for name, factor in factors.items() if factor]:
+        print(f"\nSpeed is multiplied by: {'; '.join(known)}.")
+    if not board.is_peer_fair(board.version):
+        print("No run of the peer filled its links, so no lead over it is given.")
     if inward := text(board.ratios(board.version, "embank", "one-copy", "inward_bytes"), "{:.2f}"):
         print(f"The second copy multiplies the bytes that flow into the servers by {inward}.")
 
@@ -170,14 +192,20 @@ def draw(boards):
     for (axis,), board in zip(axes, boards, strict=True):
         for version, line, title in board.entries():
             speed = statistics.median(board.values(version, line, "k_samples_per_s"))
-            rise = statistics.median(board.rises(version, line) or [float("nan")])
-            bar = axis.barh(title, speed, color=LINES[line].colour)
+            rises = board.rises(version, line)
+            rise = statistics.median(rises or [0])
+            ceiling = max(speed, statistics.median(board.ceilings(version, line)))
+            bar = axis.barh(title, ceiling, fill=False, edgecolor="#cccccc")
+            axis.barh(title, speed, color=LINES[line].colour)
             colour = "black" if rise < GATE_PERCENT else "#c0392b"
-            axis.bar_label(bar, [f"{speed:.3g}, loss {rise:+.2f}%"], padding=3, color=colour)
+            axis.bar_label(
+                bar, [f"{speed:.3g}" + (f", loss {rise:+.2f}%" if rises else "")], padding=3, color=colour
+            )
         axis.set_title(board.workload, loc="left", fontweight="bold")
         axis.margins(x=0.35)
         axis.invert_yaxis()
-    figure.supxlabel(f"Thousand samples/s. Red: log loss {GATE_PERCENT}% or more above synchronous", size=9)
+    key = f"Outline: if the links were full. Red: log loss {GATE_PERCENT}% or more above synchronous."
+    figure.supxlabel(f"Thousand samples/s. {key}", size=9)
     figure.savefig(ROOT / "docs/plots/scoreboard.png", dpi=130)
 
 

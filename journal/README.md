@@ -41,6 +41,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 **The evidence**
 
 - [benchmark](benchmark.md): how to count, and what fooled us.
+- [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
 - [baseline](baseline.md): the first whole run, which later speed is held against.
 - [scale](scale.md): a thousand processes, and why frames bind rather than rows.
 - [audit](audit.md): refuting the promises from outside, and what that found.

@@ -2,12 +2,13 @@
 
 The main job first ran whole at **`ac215cc`**: `make demo` trained a click model from PyTorch on a replicated
 cluster, and `embank bench` ran all its workloads. Nothing had been profiled. Later speed is measured against that
-commit, with these two commands, which work there too if you write `criteo`, its name then, for `clicks`:
+commit, with these two commands, which are given here with today's names. There, write `criteo` for `clicks`, and
+leave out `--no-labels` and `--lr`, which were then the defaults:
 
     embank bench --workload clicks --servers 4 --workers 16 --link-mbit 500 --wire int8 \
-        --steps 1000 --warmup 50% --heldout 1k --data /dev/shm
+        --steps 1000 --warmup 50% --heldout 1k --lr 0.05 --data /dev/shm
     taskset -c 0-9 embank bench --workload standin --servers 2 --workers 4 \
-        --steps 2000 --warmup 50% --data /dev/shm
+        --steps 2000 --warmup 50% --no-labels --lr 0.05 --data /dev/shm
 
 The first is the number that matters, samples a second on a limited network. The second is bound by CPU. Three
 runs of each, on a 32-core AMD EPYC virtual machine that ran nothing else, with a new table:

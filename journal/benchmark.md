@@ -39,6 +39,8 @@ first. So the collector holds each slow worker, between its lookup and its updat
 
 ## The peer
 
+This was version 0.1's peer. [The scoreboard's entry](scoreboard.md) describes today's.
+
 The PyTorch RPC peer's workers run the same native loop as embank's, with only the store swapped. It gets our
 deduplication, where a real one would pay for `torch.unique`; the gradients are lent to it without a copy; it has no
 replica, log or index; and it runs SGD while embank runs row-wise Adagrad. With row-wise Adagrad it did 99 thousand

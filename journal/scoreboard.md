@@ -1,0 +1,90 @@
+# The scoreboard
+
+The number that matters is samples a second on a limited network, at unchanged model quality. Version 0.1 never
+measured it. Its speed came from workers with no barrier, against a peer that sent 32-bit floats, and its quality
+figure came from other runs at another learning rate. Three of its workloads had no labels at all.
+
+`make bench` now takes speed and loss from the same runs. [Performance](../docs/performance.md#the-scoreboard) has the
+table. This entry tells how it was made fair, and where it is not yet.
+
+## Labels that can catch a cheat
+
+A loss means something only if cheating shows in it. We try two cheats: a cache with no bound, and a worker that drops
+its first update of every row, which would save most of the pushes on flat traffic.
+
+We expected the labels of `criteo` to catch both. They did not: **dropping those updates made the loss better**, by
+0.27% (8 workers, 16 floats, 4 M samples, one seed). It took dropping each worker's first 16 updates of a row to raise it
+by 0.15%. The same hidden model on `standin` and `longtail` gave +0.06% and -0.05%. When every row matters alike, the
+hot rows set the best learning rate, and at that rate a rare row's first steps add as much noise as signal.
+
+So the hidden models now give larger true weights to the rows that are rare but still learnable (ranks from 100, or 1,000,
+to a million). The ids of `clicks` are those of `criteo`, and `--workload criteo` still gives the old labels.
+`make bench-labels` gave these rises in held-out log loss over synchronous training, as the median and range of three
+seeds, with 8 workers, 16 floats and version 0.1's staleness rules:
+
+| Rise, % | No cheat, no cache | An unbounded cache | Cold rows' updates dropped |
+|---|--:|--:|--:|
+| `clicks` | 0.12 (0.08 to 0.18) | 164 | 0.66 (0.55 to 1.05) |
+| `visits` | -0.02 (-0.08 to 0.02) | 180 | 0.39 (0.15 to 0.45) |
+| `shop` | 0.00 (0.00 to 0.01) | 22 | 0.34 (0.34 to 0.37) |
+| `standin` | -0.01 (-0.03 to 0.15) | 84 | 1.17 (1.16 to 1.27) |
+| `storm` | 0.23 (0.19 to 0.31) | 208 | 0.97 (0.93 to 1.10) |
+| `longtail` | 0.02 (0.01 to 0.32) | 360 | **0.07** (0.03 to 0.27) |
+
+**`longtail` misses,** and the command fails there. With 200 ids in a sample, the model is close to oscillating at its best
+rate, and that noise hides the mildest cheat. Dropping each worker's first four updates of a row does show: +1.0% to +1.2%.
+The first column is a warning too. Version 0.1's windows alone, with no cache, cost more than 0.1% on `clicks` and `storm`.
+
+## The default rates
+
+Each is the best of a sweep with `--peer synchronous --lr X`, on seed 0. The cells are rates and their held-out log loss.
+
+| | The scoreboard's job: 64 workers, 64 floats | 8 workers, 16 floats |
+|---|---|---|
+| `clicks` | 0.014: 0.4916, **0.02: 0.4886**, 0.03: 0.4930 | 0.04: 0.4986, **0.05: 0.4971**, 0.06: 0.4977 (4 M samples) |
+| `shop` | 0.02: 0.5102, **0.025: 0.5098**, 0.03: 0.5100 | 0.03: 0.5175, **0.04: 0.5167**, 0.06: 0.5181 (4 M) |
+| `standin` | 0.02: 0.5020, **0.025: 0.5019**, 0.03: 0.5022 | 0.04: 0.5116, **0.05: 0.5110**, 0.06: 0.5110, 0.08: 0.5137 (2 M) |
+| `longtail` | 0.001: 0.6447, **0.0014: 0.6415**, 0.002: 0.6441 | 0.008: 0.5957, 0.011: 0.5947, 0.016: 0.6026; we took **0.01** (400,000) |
+
+`visits` takes the rates of `clicks`, and `storm` those of `standin`. Other widths are interpolated. The best rate also
+depends on the length of the run, most of all for `longtail`, whose scoreboard run has only 16 steps. For another job, sweep again.
+
+## The peer
+
+The old peer folded ids into a dense tensor, so it had no model worth scoring. Its table is now the synchronous reference's,
+and it sends rows with embank's own 8-bit code; PyTorch RPC carries them. A test holds one step of it equal to the reference.
+
+With one batch of prefetch it used half of its links: a request for rows queues behind the last push, so the two directions
+took turns. With 16 workers on 100 Mbit/s links, on a busy machine:
+
+| Batches ahead | 1 | 2 | 3 | 5 |
+|---|--:|--:|--:|--:|
+| Inward links used, with 2 steps of pushes in flight | 50% | 68% | | |
+| With 8 steps in flight | 72% | 82% | 82% | 89% |
+
+We first blamed TCP, but another congestion control and a ten times longer queue changed little. The default is now 4 batches
+ahead and 8 steps in flight. **That peer does not train at the synchronous rate.** It takes an optimizer step for every
+push, on rows that are several steps old, and with 64 workers its loss is 49% too high or more. One batch ahead it is 7% to 11%
+too high. So the peer stands for the speed of an uncached server with one copy, and for nothing about quality.
+
+Where the network is no limit, the new peer is the weaker opponent: its servers took 39 CPU-us for a sample of `standin`, against 16 to 19 for
+the old one under SGD (a busy machine, two runs each). For comparisons that are bound by CPU, run the peer of `7b446d1` as well.
+
+## The first measurement, and what spoiled it
+
+To fit three seeds into the time that we had on a quiet machine, we ran three jobs side by side, expecting each to be bound by
+its links and to need six cores. The load average reached 70 on 32 cores, no contender filled its links, and several runs
+did not finish. Loss, rows and bytes hardly depend on that. The speeds do, so the scoreboard now prints how full the links were and
+the speed that full links would allow, and it **refuses to print a lead over a peer that did not fill them**.
+
+What stands, for version 0.1's rules:
+
+- **By bytes into the servers, which are the limit, the lead over an 8-bit peer is 1.13 on `clicks`, 0.73 on `shop` and 0.61 on
+  `standin`.** The README had claimed 4.2 and 2.5, with 16 workers, longer runs and a peer that sent `f32`.
+- **The second copy multiplies those bytes by 1.9.** One server with the links of four ran 1.45 to 1.55 times as fast.
+- The default cache cost 0.34% of log loss on `shop` and 0.37% on `standin`, over three times the gate.
+- On `clicks`, embank ended 0.7% to 1.2% *below* the reference, with a cache or without. Version 0.1 warms up the learning rate for more
+  than 16 workers and the reference does not, which is the likely cause. So that line does not show that the cache is free.
+- Without the barrier, the same jobs ran 1.4 to 1.5 times as fast.
+- On `longtail`, 87 to 111 kB flowed into the servers for each sample, where its rows account for about 22, and steps stalled
+  for 30 s. **We have not found why.** Pushes or shards that are sent again over congested links are the suspects.
