@@ -80,6 +80,14 @@ count since the mark, a hash of the last writer, and how often that has changed.
 We first let a copy that was older than the row's last mark, but within its budget, live on as unwatched. It drifts out of step with the marks and is then checked at about half of its uses: a test of
 hits that send nothing sent 360 ids in 1,000 uses. Such a copy is now replaced.
 
+## What a second reader found
+
+Both were in the first version of all this, and both need a writer to end at a bad moment.
+
+- A late read waits for the cache's own pushes, so it counted them as applied. If their writer had expired, the shard answered without them and took another cache's
+  update for ours. That renewed a stale copy, and broke the read bound in the simulator's seed 4359. The 200 seeds of `make test` had passed.
+- The request that closes an idle writer was sent only once. If it was lost, the shard counted a lone cache as two, which was then no longer exact.
+
 ## Other choices
 
 - **The version that a lookup reports** stays the one that was read. Counting the cache's own acknowledged updates in it would have saved a byte in each conditional read, but a version

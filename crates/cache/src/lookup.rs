@@ -40,15 +40,6 @@ impl Cache {
         self.check_readable()?;
         self.tick(now);
         let is_too_early = self.core.policy.is_too_early_to_prefetch();
-        // Between an update and the next lookup, that lookup usually follows at once. Its late read
-        // can then share a frame with the pushes and this prefetch, and need not queue behind them.
-        if self.steps.had_late_rows
-            && self.steps.served.is_empty()
-            && let Some(next) =
-                self.steps.prefetched.front_mut().filter(|next| next.is_requested && !is_too_early)
-        {
-            self.reads.request_late(&mut self.core, next);
-        }
         let mut step = self.begin_step(batch);
         if !(is_too_early && self.core.policy.caches() > 1) {
             self.reads.request_stale(&mut self.core, &mut step, false);

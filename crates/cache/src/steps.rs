@@ -38,8 +38,6 @@ pub(crate) struct Step {
     pub slots: Vec<Slot>,
     /// The reads that have to be answered before its rows are worth looking at.
     pub awaited: Vec<(ShardId, Ticket)>,
-    /// Those of them that were late reads.
-    pub late_reads: Vec<(ShardId, Ticket)>,
     /// How many rows needed no read.
     pub hits: usize,
     /// Whether its rows have been asked for.
@@ -48,7 +46,7 @@ pub(crate) struct Step {
 
 impl Step {
     pub fn new(id: CallId, batch: Arc<Batch>, slots: Vec<Slot>) -> Self {
-        Self { id, batch, slots, awaited: Vec::new(), late_reads: Vec::new(), hits: 0, is_requested: false }
+        Self { id, batch, slots, awaited: Vec::new(), hits: 0, is_requested: false }
     }
 }
 

@@ -135,16 +135,8 @@ impl ReadPath {
         if !is_needed {
             return;
         }
-        // A late read that is still on its way is as good as a new one.
-        for &(shard, ticket) in &step.late_reads {
-            if !self.stream(shard).is_done_with(ticket) {
-                wants.shards[shard.0 as usize].slots.clear();
-            }
-        }
         core.stats.misses_late += wants.shards.iter().map(|want| want.slots.len() as u64).sum::<u64>();
-        let earlier = step.awaited.len();
         self.request(core, step, wants);
-        step.late_reads.extend_from_slice(&step.awaited[earlier..]);
     }
 
     /// Whether the step of a lookup that `began` then may be served. If not, all that it lacks is on its way.

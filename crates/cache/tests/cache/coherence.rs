@@ -124,26 +124,6 @@ fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
 }
 
 #[test]
-fn a_late_read_goes_with_the_next_prefetch_and_is_repeated_only_if_answered_before_the_lookup() {
-    for (is_lookup_delayed, late_reads) in [(false, 1), (true, 2)] {
-        let mut rig = Rig::new(ADAGRAD, reading_late(), &[CacheConfig::default(); 2]);
-        let rows = batch([1; 8]);
-        (0..6).for_each(|step| drop(rig.step(step % 2, &rows)));
-        rig.workers[0].prefetch(rig.now, &rows).unwrap();
-        rig.settle();
-        rig.step(1, &rows);
-        rig.workers[0].prefetch(rig.now, &batch([2])).unwrap();
-        assert_eq!(rig.workers[0].stats().misses_late, 1);
-        if is_lookup_delayed {
-            rig.settle();
-            rig.step(1, &rows);
-        }
-        assert_eq!(rig.lookup(0, &rows).versions, [rig.truth(RowId(1)).1]);
-        assert_eq!(rig.workers[0].stats().misses_late, late_reads);
-    }
-}
-
-#[test]
 fn a_new_row_that_merely_occurs_twice_costs_no_round_trip() {
     let mut rig = Rig::new(ADAGRAD, Staleness::default(), &[CacheConfig::default()]);
     let rows = batch([1, 1, 2]);
