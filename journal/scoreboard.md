@@ -63,7 +63,10 @@ took turns. With 16 workers on 100 Mbit/s links, on a busy machine:
 | With 8 steps in flight | 72% | 82% | 82% | 89% |
 
 We first blamed TCP, but another congestion control and a ten times longer queue changed little. The default is now 4 batches
-ahead and 8 steps in flight. **That peer does not train at the synchronous rate.** It takes an optimizer step for every
+ahead and 8 steps in flight. With 64 workers that reached 69%, on a machine that was badly overloaded, so it is not yet shown
+that it fills the links of the scoreboard's job.
+
+**That peer does not train at the synchronous rate.** It takes an optimizer step for every
 push, on rows that are several steps old, and with 64 workers its loss is 49% too high or more. One batch ahead it is 7% to 11%
 too high. So the peer stands for the speed of an uncached server with one copy, and for nothing about quality.
 
