@@ -44,5 +44,39 @@ gradients, but sending them at 8 bits changed nothing. Pulling at 8 bits gave **
 ## Copies must follow the shard
 
 A lone cache never reads a row again. If its copy took the exact steps and the shard the rounded ones, the two would drift apart, and
-training would never see the error. Under Adam they were 15% apart after 400 steps. Carrying the error over to the next push would need
+training would never see the error. They were 3% to 11% apart after 400 steps, in six of eight settings. Carrying the error over to the next push would need
 a buffer for every row. Instead the cache decodes its own push and amends its copy, so that the next gradient corrects the error.
+
+## Bytes and loss, from the same runs
+
+Four workers with a barrier and their own caches, two servers, 64 floats, a new table, and bytes counted at the servers' interfaces.
+Two paired seeds. For example:
+
+    embank bench --workload shop --workers 4 --barrier --steps 500 --link-mbit 20000 --wire compact --json
+
+| Bytes a sample, `int8` and `compact` | Steps | Into the servers | Cut | Out of them | Rise in log loss (standard error) |
+|---|--:|--:|--:|--:|--:|
+| `shop` | 500 | 954, 518 | 1.84 | 665, 424 | +0.008% (0.027) |
+| `shop`, 3% clicks | 500 | 956, 368 | 2.60 | 667, 321 | +0.009% (0.002) |
+| `standin` | 300 | 2,617, 1,336 | 1.96 | 1,783, 1,047 | +0.03% (0.10) |
+| `longtail` | 60 | 22,402, 11,960 | 1.87 | 13,415, 7,567 | +0.18% (0.18), over six pairs |
+
+**The aim of 2 times is missed at ordinary click rates.** A pushed row still has 11 or more bytes of id and counts beside about 25 of floats.
+Naming it by its place in the pull would remove most of those, and is not built.
+
+The last two rises are too noisy to decide anything. With one worker and no cache a run repeats exactly, and every row is coarse. There `standin`
+rose 0.018% (0.000) against `f32`, and `longtail` 0.037% (0.006), half of it from the 4-bit pulls. So wide samples cost more, and `longtail` with
+many workers needs a longer trial.
+
+On MovieLens-1M with 8 workers and 8 paired seeds, `compact` was 0.057% (0.006) above synchronous training and `f32` 0.063% (0.005), for 783
+bytes a sample against 4,209. With one uncached worker, 16 floats cost 0.010% and 8 floats 0.004%. A lone cache lost nothing, and saved
+only a tenth of `int8`'s bytes, since it pushes large sums. No run had a deep model, or more than 8 workers.
+
+## CPU
+
+`cargo bench -p embank-rows`, at 64 floats with AVX2, on a machine whose other cores were all busy: `int8` encodes a row in 53 ns and decodes it in 9,
+and `compact` takes 135 and 77. Widths other than 16, 32, 64 and 128 cost up to twice as much for each float. The codec first took 231 and 137,
+because the macro that selects wide vectors called large blocks through a function that was compiled without them.
+
+Whole runs on uncapped links have not been timed on a quiet machine, nor has the fall in disk writes been measured. A minute of fuzzing
+(`make fuzz-compact`, 2.4 M inputs) found nothing.
