@@ -41,7 +41,7 @@ impl Cache {
         self.tick(now);
         let is_too_early = self.core.policy.is_too_early_to_prefetch();
         let mut step = self.begin_step(batch);
-        if !(is_too_early && self.core.policy.caches() > 1) {
+        if !is_too_early {
             self.reads.request_stale(&mut self.core, &mut step, false);
         }
         self.steps.prefetched.push_back(step);
@@ -61,8 +61,7 @@ impl Cache {
         if step.is_requested && !is_too_early {
             self.reads.request_late(&mut self.core, &mut step);
         } else {
-            let after_own_pushes =
-                self.steps.had_late_rows || (is_too_early && self.core.policy.caches() > 1);
+            let after_own_pushes = self.steps.had_late_rows || is_too_early;
             self.reads.request_stale(&mut self.core, &mut step, after_own_pushes);
         }
         let lookup = Lookup { step: step.id, began, awaited: None };
