@@ -72,7 +72,7 @@ def time_steps(options: argparse.Namespace, embedding: nn.Module, batches: Itera
                 if device.type == "cuda":
                     torch.cuda.synchronize()  # step() is about to, and this time is the model's.
                 watch.lap("model")
-                sparse.step()
+                sparse.step(loss=loss)
             watch.lap("push")
             watch.end_step()
     return watch

@@ -83,7 +83,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
 
         state = {"model": model, "dense": dense, "sparse": sparse}
         step = resume(options, state)
-        progress = Progress(options, step, device)
+        progress = Progress(options, step, device, table)
         loader = training_data(options, dist.get_rank(), dist.get_world_size(), first_step=step)
         inputs = {embedding: lambda batch: batch.ids}
         for batch in embank.torch.prefetch(loader, inputs, depth=options.prefetch):
@@ -93,7 +93,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
             dense.zero_grad()
             loss.backward()
             dense.step()
-            sparse.step()
+            sparse.step(loss=loss)
 
             step += 1
             if step % options.save_every == 0:
@@ -167,8 +167,10 @@ class Progress:
 
     REPORT_EVERY = 16
 
-    def __init__(self, options: argparse.Namespace, step: int, device: torch.device) -> None:
-        self.limit, self.device = options.seconds, device
+    def __init__(
+        self, options: argparse.Namespace, step: int, device: torch.device, table: embank.Table
+    ) -> None:
+        self.limit, self.device, self.table = options.seconds, device, table
         self.steps = self.samples = 0
         self.longest_step = 0.0
         self.began = self.last = time.monotonic()
@@ -192,7 +194,9 @@ class Progress:
         dist.all_reduce(totals)
         mean_loss, seconds = (totals / dist.get_world_size()).tolist()
         speed = self.samples * dist.get_world_size() / seconds
-        self.bar.set_postfix_str(f"loss {mean_loss:.4f}, {speed:,.0f} samples/s", refresh=False)
+        cost = self.table.stats().staleness_cost or 0
+        figures = f"loss {mean_loss:.4f} ({cost:+.3%} from staleness), {speed:,.0f} samples/s"
+        self.bar.set_postfix_str(figures, refresh=False)
         self.bar.update(min(seconds, self.limit) - self.bar.n if self.limit else self.REPORT_EVERY)
         return self.limit is None or bool(seconds < self.limit)
 

@@ -98,8 +98,8 @@ groups:
           runbook: docs/runbook.md#a-trainer-got-an-error
 
       - alert: EmbankStalenessHurts
-        expr: sum(increase(embank_worker_oscillating_steps_total[15m])) > 0
+        expr: sum(increase(embank_worker_costly_steps_total[15m]) + increase(embank_worker_oscillating_steps_total[15m])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "The hottest rows keep overshooting, which hurts the model."
+          summary: "Stale rows are hurting the model: they cost far more than max_cost, or the hottest ones keep overshooting."
           runbook: docs/tuning.md#when-embank-warns

@@ -59,6 +59,8 @@ class Counters:
     It is missing unless the loss is passed with the updates. Budgets then stay at their tight start."""
     staleness_scale: float | None
     """The factor by which the rows' staleness budgets are scaled now, once a shard has said."""
+    costly_steps: int
+    """Steps in which that cost had been far above `max_cost` for long enough to hurt the model."""
     oscillation_steps: int
     """Steps after which the oscillation of the hottest rows was measured."""
     oscillation_hundredths: int

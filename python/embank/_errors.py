@@ -155,6 +155,6 @@ class UpdatesLost(Error):
 
 
 class StalenessWarning(RuntimeWarning):
-    """The hottest rows are swinging because workers act on stale values, which hurts the model."""
+    """Stale rows are hurting the model: they cost far more than `max_cost`, or the hottest ones overshoot."""
 
     __module__ = "embank"

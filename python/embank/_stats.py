@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate
 from typing import Any
 
+from embank._config import Staleness
 from embank._counters import Counters
 
 
@@ -93,9 +94,19 @@ class Stats(Counters):
             f"wait     mean {wait.mean / 1e3:.2f} ms, p99 at most {wait.quantile(0.99) / 1e3:.2f} ms, "
             f"longest {wait.max / 1e3:.2f} ms\n"
             f"stale    mean {self.staleness.mean:.1f} updates, most {self.staleness.max:,}; "
-            f"oscillation {self.oscillation:.1f}, harmful in {self.oscillating_steps:,} steps\n"
+            f"oscillation {self.oscillation:.1f}\n"
+            f"cost     {self._describe_cost()}\n"
             f"cache    {self.cached_rows:,} rows, {self.dirty_rows:,} dirty, {self.bytes / 2**20:,.1f} MiB"
         ) + (f", shared by {self.host.trainers} workers" if self.host else "")
+
+    def _describe_cost(self) -> str:
+        if self.staleness_cost is None:
+            cost = "unknown, so budgets stay tight: pass loss= with each step"
+        else:
+            cost = f"{self.staleness_cost:.3%} of the loss"
+        scale = "" if self.staleness_scale is None else f"; scale {self.staleness_scale:.2f}"
+        harmed = max(self.costly_steps, self.oscillating_steps)
+        return cost + scale + (f"; staleness hurt {harmed:,} steps" if harmed else "")
 
 
 @dataclass(frozen=True)
@@ -112,6 +123,26 @@ class HostStats(Stats):
     pid: int
     trainers: int
     overdue_steps: int
+
+
+def describe_harm(stats: Stats, staleness: Staleness) -> str | None:
+    """Say how staleness has hurt training and which setting to change, or return `None` if it has not."""
+    if stats.costly_steps:
+        cost = stats.staleness_cost or 0
+        harm = f"stale rows add {cost:.2%} to the loss, where `max_cost` is {staleness.max_cost:.2%}"
+    elif stats.oscillating_steps:
+        harm = "its hottest rows keep overshooting"
+    else:
+        return None
+    if not staleness.adaptive:
+        return f"{harm}. Set `adaptive=True`."
+    if staleness.window_rows == 0:
+        return f"{harm}. Leave `window_rows` at its default."
+    if staleness.staleness_scale is not None:
+        return f"{harm}. Leave `staleness_scale` unset, so that it is steered, or lower it."
+    if staleness.max_cost > Staleness.max_cost and not stats.costly_steps:
+        return f"{harm}. Lower `max_cost`."
+    return f"{harm}. Lower `lr`, set `warmup_rounds`, or prefetch fewer batches."
 
 
 def parse_stats(text: str) -> Stats:

@@ -11,7 +11,7 @@ from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
 from embank._errors import StalenessWarning, TableDropped
-from embank._stats import Stats, parse_stats
+from embank._stats import Stats, describe_harm, parse_stats
 
 if TYPE_CHECKING:
     from embank._client import Client
@@ -161,19 +161,13 @@ class Table:
         flat = as_gradients(gradients, (*_shape(ids, batch), self.dim))
         self._updates += 1
         if self._updates % _UPDATES_BETWEEN_CHECKS == 0:
-            self._warn_of_oscillation()  # First, because a filter may turn the warning into an error.
+            self._warn_of_harm()  # First, because a filter may turn the warning into an error.
         return self._open(), batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
 
-    def _warn_of_oscillation(self) -> None:
-        if not self._has_warned and self.stats().oscillating_steps:
+    def _warn_of_harm(self) -> None:
+        if not self._has_warned and (harm := describe_harm(self.stats(), self._info.staleness)):
             self._has_warned = True
-            warnings.warn(
-                f"staleness is hurting table {self.name!r}: its hottest rows keep overshooting. Leave "
-                "`adaptive` and `window_rows` at their defaults; "
-                "if they are, halve `staleness_scale` or else `lr`.",
-                StalenessWarning,
-                stacklevel=5,
-            )
+            warnings.warn(f"staleness is hurting table {self.name!r}: {harm}", StalenessWarning, stacklevel=5)
 
     def _open(self) -> _native.Table:
         if self._opened is None:

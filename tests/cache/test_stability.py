@@ -87,7 +87,25 @@ def test_stale_rows_that_swing_bring_a_warning_and_calm_ones_none(workers, adapt
     distance = np.abs(tables[0].read(batch)[0] - 1).mean()
     warned = [it for it in caught if it.category is embank.StalenessWarning]
     assert (distance < 0.3, len(warned)) == ((True, 0) if adaptive else (False, 8))
-    assert all("staleness_scale" in str(it.message) for it in warned)
+    assert all("Set `adaptive=True`" in str(it.message) for it in warned)
+
+
+@pytest.mark.parametrize("staleness_scale", [None, 5.0])
+def test_a_cost_far_above_what_is_allowed_brings_a_warning_that_names_the_setting(workers, staleness_scale):
+    tables = workers(2, optimizer=embank.Sgd(lr=0.01), max_cost=0.02, staleness_scale=staleness_scale)
+    assert "pass loss=" in str(tables[0].stats())
+    batch = embank.Batch(np.arange(64))
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        for step in range(640):
+            for table in tables:
+                error = table.lookup(batch) - (1 + step / 50)
+                table.update(batch, error, loss=np.square(error).sum() / 2)
+    warned = [str(it.message) for it in caught if it.category is embank.StalenessWarning]
+    assert len(warned) == (2 if staleness_scale else 0)
+    assert all("`max_cost` is 2.00%" in it and "`staleness_scale`" in it for it in warned)
+    stats = tables[0].stats()
+    assert stats.staleness_cost > 0 and f"{stats.staleness_cost:.3%} of the loss" in str(stats)
 
 
 def test_hot_rows_that_are_never_read_again_bring_a_warning(workers):

@@ -32,7 +32,7 @@ pub mod workload;
 
 pub use job::Job;
 pub use local_table::LocalTable;
-pub use protocol::{Counters, RowsMoved};
+pub use protocol::{Counters, RowsMoved, StalenessGauges};
 pub use run::run;
 pub use wire::Wire;
 pub use worker::{Store, work};

@@ -129,4 +129,14 @@ pub(crate) struct Outcome {
     pub flushed: bool,
     pub update_counts: UpdateCounts,
     pub peak_memory_bytes: u64,
+    pub staleness: StalenessGauges,
+}
+
+/// What a cache said of staleness at the end of a run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StalenessGauges {
+    /// The share by which stale copies had lately raised the loss.
+    pub cost: Option<f64>,
+    /// The scale of the budgets.
+    pub scale: Option<f64>,
 }

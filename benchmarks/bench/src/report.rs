@@ -46,8 +46,10 @@ pub(crate) struct Report {
     pub score: Option<Score>,
     /// The mean loss of the measured steps, on the rows as each worker was served them.
     pub training_log_loss: Option<f64>,
-    /// The share of the loss that the caches put down to staleness. They do not measure it yet.
+    /// The share by which the caches' meter says that stale copies raised the loss, towards the end of the run.
     pub staleness_cost: Option<f64>,
+    /// The scale of the staleness budgets at the end.
+    pub staleness_scale: Option<f64>,
     pub server_killed_at_s: Option<f64>,
     /// Every counter of the workers' clients, summed.
     pub counters: Counters,
@@ -146,6 +148,8 @@ impl Report {
             verified: check.passed(),
             check,
             training_log_loss: (record.loss.1 > 0).then(|| record.loss.0 / record.loss.1 as f64),
+            staleness_cost: record.staleness.cost,
+            staleness_scale: record.staleness.scale,
             server_killed_at_s: record.server_killed_at_s,
             timeline: record.timeline.iter().map(second).collect(),
             rows_by_step: record.rows_by_step,
@@ -208,6 +212,10 @@ impl fmt::Display for Report {
                 "held out",
                 format_args!("log loss {log_loss:.5}, AUC {auc:.5}, calibration {calibration:.4}"),
             )?;
+        }
+        if let (Some(cost), Some(scale)) = (self.staleness_cost, self.staleness_scale) {
+            let percent = 100.0 * cost;
+            line("staleness", format_args!("costs {percent:.3}% of the loss, at a scale of {scale:.2}"))?;
         }
         line(if self.verified { "verified" } else { "WRONG" }, format_args!("{}", self.check))
     }

@@ -11,7 +11,7 @@ use embank_rows::{Batch, Version};
 use serde_json::Value;
 
 use crate::job::Job;
-use crate::protocol::{Counters, RowsMoved};
+use crate::protocol::{Counters, RowsMoved, StalenessGauges};
 use crate::worker::Store;
 
 /// The client's figures that are not counts of events, and so cannot be subtracted or added up.
@@ -126,6 +126,11 @@ impl Store for EmbankStore {
     fn moved(&self) -> RowsMoved {
         let stats = self.table.stats();
         RowsMoved { pulled: stats.rows_pulled, by_shard: stats.rows_moved }
+    }
+
+    fn staleness(&self) -> StalenessGauges {
+        let stats = self.table.stats();
+        StalenessGauges { cost: stats.staleness_cost, scale: stats.staleness_scale }
     }
 }
 

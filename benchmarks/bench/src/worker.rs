@@ -15,7 +15,9 @@ use rustix::process::{Signal, getpid, kill_process};
 use crate::collector_link::CollectorLink;
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
-use crate::protocol::{Counters, Cpu, Examination, FromWorker, Outcome, Progress, RowsMoved, Step, ToWorker};
+use crate::protocol::{
+    Counters, Cpu, Examination, FromWorker, Outcome, Progress, RowsMoved, StalenessGauges, Step, ToWorker,
+};
 use crate::update_counts::UpdateCounter;
 use crate::workload::{Reader, Samples, Stream};
 use crate::{processes, usage, verify};
@@ -46,6 +48,10 @@ pub trait Store {
     /// The rows moved so far.
     fn moved(&self) -> RowsMoved {
         RowsMoved::default()
+    }
+    /// What staleness costs now, if the store measures that.
+    fn staleness(&self) -> StalenessGauges {
+        StalenessGauges::default()
     }
 }
 
@@ -290,6 +296,7 @@ impl<'a> Worker<'a> {
             flushed,
             update_counts,
             peak_memory_bytes,
+            staleness: store.staleness(),
         }))
     }
 }

@@ -199,22 +199,27 @@ impl Cache {
     pub fn stats(&self) -> Stats {
         let Core { directory, values, stats, .. } = &self.core;
         let in_flight: usize = self.writes.streams().map(|stream| stream.bytes()).sum();
-        let mean = |figure: fn(ShardReport) -> Option<f32>| {
-            let figures = self.shards.iter().filter_map(|shard| figure(shard.report?));
-            let (sum, count) =
-                figures.fold((0.0, 0.0), |(sum, count), it| (sum + f64::from(it), count + 1.0));
-            (count > 0.0).then(|| sum / count)
-        };
-        // A lone cache is exact, and one that keeps nothing has no stale copies.
-        let measured = if self.meter.is_on(&self.core) { mean(|report| report.cost) } else { None };
         Stats {
             cached_rows: self.eviction.cached_rows() as u64,
             dirty_rows: directory.dirty_rows() as u64,
             bytes: (directory.bytes() + values.bytes() + self.eviction.bytes() + in_flight) as u64,
-            staleness_cost: self.meter.has_loss().then(|| measured.unwrap_or(0.0)),
-            staleness_scale: mean(|report| Some(report.scale)),
+            staleness_cost: self.staleness_cost(),
+            staleness_scale: self.mean_of_shards(|report| Some(report.scale)),
             ..stats.clone()
         }
+    }
+
+    /// The share of the loss that all the job's stale copies have lately cost, if the trainer passes its loss.
+    pub(crate) fn staleness_cost(&self) -> Option<f64> {
+        // A lone cache is exact, and one that keeps nothing has no stale copies.
+        let measured = self.mean_of_shards(|report| report.cost).filter(|_| self.meter.is_on(&self.core));
+        self.meter.has_loss().then(|| measured.unwrap_or(0.0))
+    }
+
+    fn mean_of_shards(&self, figure: fn(ShardReport) -> Option<f32>) -> Option<f64> {
+        let figures = self.shards.iter().filter_map(|shard| figure(shard.report?));
+        let (sum, count) = figures.fold((0.0, 0.0), |(sum, count), it| (sum + f64::from(it), count + 1.0));
+        (count > 0.0).then(|| sum / count)
     }
 
     /// A clock that never gives the same reading twice, so that times also say what happened first.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{HeldSteps, RowId, ShardId, mix};
-use embank_staleness::CostReading;
+use embank_staleness::{Alarm, CostReading};
 use embank_wire::{Found, WantedRows, WantedRowsBuilder};
 
 use crate::core::Core;
@@ -30,6 +30,7 @@ pub(crate) struct Meter {
     cost: f64,
     job_cost: f64,
     total: Readings,
+    alarm: Alarm,
 }
 
 /// A sum of readings, each the share of one step's loss.
@@ -40,7 +41,7 @@ pub(crate) struct Readings {
 }
 
 struct Probe {
-    /// How many rows it stands for.
+    /// How many rows it stands for, times the optimizer's cost factor.
     weight: f32,
     /// The values that were served; and once the shard has answered, less the fresh ones.
     difference: Vec<f32>,
@@ -106,7 +107,7 @@ impl Meter {
                 buffer: if entry.buffered > 0 { core.values.buffer(slot).to_vec() } else { Vec::new() },
             };
             let difference = core.values.copy(slot)[..core.spec.dim].to_vec();
-            let weight = plan.period as f32 / chance;
+            let weight = core.policy.cost_factor(&core.spec.optimizer) * plan.period as f32 / chance;
             self.probes
                 .insert((self.steps, id), Probe { weight, difference, own: Some(own), gradient: None });
             wanted.entry(shard).or_default().add_id(id);
@@ -173,6 +174,13 @@ impl Meter {
             }
         }
         self.has_loss = loss.is_some();
+    }
+
+    /// Counts the step as costly if the `cost` that all the caches have measured has long been too high.
+    pub fn judge_step(&mut self, core: &mut Core, cost: Option<f64>) {
+        let staleness = core.policy.staleness();
+        let is_harmful = cost.is_some_and(|cost| staleness.is_harmful(cost));
+        core.stats.costly_steps += u64::from(self.alarm.observe(&staleness.tuning, is_harmful));
     }
 
     /// Whether there is anything to measure, and a loss to measure it against.

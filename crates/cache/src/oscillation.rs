@@ -7,7 +7,7 @@
 //! unit, and depends neither on the optimizer nor on the scale of the loss.
 
 use embank_rows::{Format, RowId, Version, largest_magnitude, mean_square, mix};
-use embank_staleness::Tuning;
+use embank_staleness::{Alarm, Tuning};
 
 use crate::entry::CacheEntry;
 use crate::stats::Stats;
@@ -25,8 +25,7 @@ pub(crate) struct Oscillation {
     floor: u32,
     /// The sum of the ratios found in this step, and their number.
     found: (f32, u32),
-    /// Rises with each step of alarming oscillation, and falls with each of calm.
-    alarm: u32,
+    alarm: Alarm,
 }
 
 /// One watched row, as it was last served.
@@ -43,7 +42,15 @@ struct WatchedRow {
 
 impl Oscillation {
     pub fn new(is_linear: bool, wire: Format, tuning: Tuning) -> Self {
-        Self { watched: Default::default(), is_linear, wire, tuning, floor: 2, found: (0.0, 0), alarm: 0 }
+        Self {
+            watched: Default::default(),
+            is_linear,
+            wire,
+            tuning,
+            floor: 2,
+            found: (0.0, 0),
+            alarm: Alarm::default(),
+        }
     }
 
     /// Whether to show a row that occurs `count` times in its batch to the next two methods.
@@ -110,14 +117,10 @@ impl Oscillation {
         self.watched.iter_mut().for_each(|row| row.occurrences -= row.occurrences.div_ceil(16));
         let (sum, count @ 1..) = std::mem::take(&mut self.found) else { return };
         let oscillation = (sum / count as f32).min(1e6);
-        self.alarm = if oscillation > self.tuning.oscillation_limit {
-            (self.alarm + 1).min(2 * self.tuning.oscillation_steps)
-        } else {
-            self.alarm.saturating_sub(1)
-        };
+        let is_harmed = self.alarm.observe(&self.tuning, oscillation > self.tuning.oscillation_limit);
         stats.oscillation_steps += 1;
         stats.oscillation_hundredths += (100.0 * oscillation) as u64;
-        stats.oscillating_steps += u64::from(self.alarm >= self.tuning.oscillation_steps);
+        stats.oscillating_steps += u64::from(is_harmed);
     }
 }
 

@@ -161,6 +161,8 @@ counters! {
         staleness_cost: Option<f64>,
         /// The factor by which the rows' staleness budgets are scaled now, once a shard has said.
         staleness_scale: Option<f64>,
+        /// Steps in which that cost had been far above `max_cost` for long enough to hurt the model.
+        costly_steps: u64 => costly_steps,
 
         /// Steps after which the oscillation of the hottest rows was measured.
         oscillation_steps: u64,

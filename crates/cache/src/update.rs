@@ -89,6 +89,8 @@ impl Cache {
             self.measure(&step, batch, gradients, lr);
         }
         self.meter.end_step(&self.core, loss.map(|it| (it.loss, it.job_cost)));
+        let cost = self.staleness_cost();
+        self.meter.judge_step(&mut self.core, cost);
         self.writes.accept(&mut self.core, now, &step.slots, batch, gradients, lr);
     }
 

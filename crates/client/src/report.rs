@@ -30,6 +30,7 @@ impl Reporter {
         for stats in host.totals() {
             held.unacknowledged += stats.updates_pending();
             held.cache_bytes += stats.bytes;
+            held.add_staleness_cost(stats.staleness_cost);
             total = stats.add_to(total);
         }
         let done = total.since(&self.reported);

@@ -49,7 +49,8 @@ pub struct Budgets {
     is_adaptive: bool,
     scale: f32,
     late_read_scale: f32,
-    rare_row_share: f32,
+    /// More caches bear larger budgets, since one round of their updates is a larger number.
+    crowd_factor: f32,
     /// The version at which a budget stops growing.
     max_age: f32,
     caches: u32,
@@ -70,7 +71,10 @@ impl Budgets {
             }
             Optimizer::Adam { .. } | Optimizer::Sgd { .. } => {
                 let max_age = tuning.constant_lr_max_rounds as f32 * round.next_power_of_two() as f32;
-                (tuning.constant_lr_scale, tuning.constant_lr_late_read_scale, max_age)
+                // SGD's best rate leaves a hot row no margin for any delay, and that does not change with age.
+                let late_read_scale =
+                    if spec.optimizer.is_linear() { 0.0 } else { tuning.adam_late_read_scale };
+                (tuning.constant_lr_scale, late_read_scale, max_age)
             }
         };
         Self {
@@ -80,7 +84,7 @@ impl Budgets {
             scale: staleness.staleness_scale.unwrap_or(first_scale * training.steering.gain()),
             late_read_scale,
             // In powers of two, so that a worker which comes and goes does not change every budget.
-            rare_row_share: libm::powf(caches.next_power_of_two() as f32, tuning.rare_row_exponent),
+            crowd_factor: libm::powf(caches.next_power_of_two() as f32, tuning.crowd_exponent),
             max_age,
             caches,
             round,
@@ -96,7 +100,7 @@ impl Budgets {
     pub fn are_tighter_than(&self, before: &Self) -> bool {
         self.is_adaptive
             && (self.scale < before.scale
-                || self.rare_row_share < before.rare_row_share
+                || self.crowd_factor < before.crowd_factor
                 || self.max_age < before.max_age)
     }
 
@@ -166,12 +170,10 @@ impl Budgets {
 
     /// Training is stable while rate x curvature x delay stays small. Adagrad's rate falls with the root of a
     /// row's age, and a row's curvature in each update grows with how often it occurs in a batch. Hot rows
-    /// also share their samples and so their errors, which add up: they get a smaller share.
+    /// also share their samples and so their errors, which add up: that makes a second root of the occurrences.
     #[inline]
     fn earned(&self, version: Version, usage: RowUsage) -> f32 {
-        let root_rarity = usage.occurrences().recip().sqrt();
-        let share = (self.rare_row_share * root_rarity).max(self.tuning.hot_row_share);
-        self.scale * (version.0 as f32).min(self.max_age).sqrt() * root_rarity * share
+        self.scale * self.crowd_factor * (version.0 as f32).min(self.max_age).sqrt() / usage.occurrences()
     }
 
     #[inline]
@@ -288,6 +290,15 @@ mod tests {
             budgets(&TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..ADAGRAD }, Staleness::default(), 8);
         let budget = |version| budgets.of_row(RowId(1), Version(version), used(1, 9));
         assert!(budget(100) < budget(1 << 20) && budget(1 << 20) == budget(1 << 30));
+    }
+
+    #[test]
+    fn under_sgd_a_hot_row_is_read_late_however_old_it_is() {
+        let is_late = |spec, occurrences| {
+            budgets(&spec, Staleness::default(), 8).terms(Version(1 << 30), used(occurrences, 9)).late
+        };
+        let sgd = TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..ADAGRAD };
+        assert!(is_late(sgd, 8) && !is_late(sgd, 1) && !is_late(ADAGRAD, 8));
     }
 
     #[test]

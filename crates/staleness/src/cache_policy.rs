@@ -160,6 +160,11 @@ impl CachePolicy {
             || (!is_private && updates as f32 >= f32::from(terms.hold) * share)
     }
 
+    /// What the meter's readings are multiplied by. Under Adam they fall short of the harm to the final model.
+    pub fn cost_factor(&self, optimizer: &Optimizer) -> f32 {
+        if matches!(optimizer, Optimizer::Adam { .. }) { self.staleness.tuning.adam_cost_factor } else { 1.0 }
+    }
+
     /// How the meter samples a step with so many `ids`, if the random `draw` picks that step at all.
     pub fn probe_plan(&self, ids: u64, draw: u64) -> Option<ProbePlan> {
         let tuning = &self.staleness.tuning;

@@ -34,7 +34,7 @@ impl Default for Staleness {
             read_bound: 32_000,
             write_bound: 64,
             adaptive: true,
-            max_cost: 0.0003,
+            max_cost: 0.0005,
             warmup_rounds: 0,
             staleness_scale: None,
             window_rows: 1 << 20,
@@ -44,6 +44,11 @@ impl Default for Staleness {
 }
 
 impl Staleness {
+    /// Whether the meter's reading is so far above `max_cost` that neither its noise nor its bias explains it.
+    pub fn is_harmful(&self, cost: f64) -> bool {
+        cost > f64::from(self.tuning.harmful_cost.max(self.tuning.harmful_cost_factor * self.max_cost))
+    }
+
     /// Refuses bounds that no worker could keep.
     pub fn check(&self) -> Result<(), Invalid> {
         require!(self.write_bound >= 1, "write_bound must be at least 1, since an update in flight counts");

@@ -6,6 +6,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod alarm;
 mod budget;
 mod cache_policy;
 mod config;
@@ -16,6 +17,7 @@ mod tuning;
 mod usage;
 mod window;
 
+pub use alarm::Alarm;
 pub use budget::{Budgets, CopyTerms, HeldCopy};
 pub use cache_policy::{CachePolicy, Merge, ProbePlan};
 pub use config::Staleness;

@@ -1,8 +1,9 @@
 //! The constants of the staleness rules, each with the evidence for its value.
 //!
 //! They are part of a table's settings, so that both replicas and every cache agree on them, and so that
-//! an experiment needs no rebuild: `embank bench --tune hot_row_share=0.25`. None of them can break a
-//! promise. A *round* is one push from each worker. `journal/quality.md` has the runs that are quoted.
+//! an experiment needs no rebuild: `embank bench --tune crowd_exponent=0.25`. None of them can break a
+//! promise. A *round* is one push from each worker. `journal/steering.md` and `journal/quality.md` have the
+//! runs that are quoted. A cost is a rise in held-out log loss, with 8 caches unless said.
 
 use embank_rows::{Invalid, require};
 use serde::{Deserialize, Serialize};
@@ -46,21 +47,18 @@ macro_rules! tuning {
 }
 
 tuning! {
-    /// Under Adagrad the first scale is this over `lr x sqrt(dim)`, the length of a first step. Twenty times
-    /// this cost 0.03% of log loss on `clicks`, but 0.7% on MovieLens and over 8% on Frappe.
-    adagrad_scale: f32 = 0.055,
-    /// The most that Adagrad's first scale can be. On MovieLens 0.35 cost 0.04%, and 0.7 cost 0.11%.
-    adagrad_max_scale: f32 = 0.35,
-    /// The first scale under Adam and SGD. On MovieLens 0.2 cost them at most 0.05%, and 0.35 up to 0.15%.
-    constant_lr_scale: f32 = 0.2,
+    /// Under Adagrad the first scale is this over `lr x sqrt(dim)`, the length of a first step. On MovieLens it
+    /// adds under 0.01% to the cost of having no cache. Twenty times this costs 0.9%.
+    adagrad_scale: f32 = 0.036,
+    /// The most that Adagrad's first scale can be. On MovieLens 0.26 added 0.03%, and 0.53 added 0.09%.
+    adagrad_max_scale: f32 = 0.23,
+    /// The first scale under Adam and SGD. On MovieLens the steering took SGD to 0.1, and Adam to 0.2.
+    constant_lr_scale: f32 = 0.13,
     /// Their steps do not shrink, so their budgets stop growing after this many rounds. Not fitted.
     constant_lr_max_rounds: u32 = 1000,
-    /// The least share of the scale that a row gets, however hot. Giving hot rows the whole scale cost
-    /// 0.16% in place of 0.04%, and saved 3% more rows.
-    hot_row_share: f32 = 0.5,
-    /// The budgets of rare rows grow as the number of workers to this power. One budget for all cost
-    /// 0.10% with 8 workers, and nothing with 500.
-    rare_row_exponent: f32 = 0.15,
+    /// Budgets grow as the number of caches to this power, so that the steering starts near its goal. The
+    /// budgets at which it settled grew with the power 0.33 on `shop`, and 0.36 on `clicks`.
+    crowd_exponent: f32 = 0.35,
     /// A row's marks are announced only if they are this many rounds apart. Reasoned, not fitted: an
     /// announcement goes to every worker, and below this it costs more than asking at each use.
     announce_rounds: u32 = 2,
@@ -74,13 +72,16 @@ tuning! {
     alone_after_steps: u32 = 4,
 
     /// The share of a cached row's occurrences that the meter measures. Each probe costs as much as a miss.
-    probe_share: f32 = 0.02,
+    /// At 0.02 the noise of a million samples' readings was as large as `max_cost`, and no fewer rows moved.
+    probe_share: f32 = 0.05,
     /// After n times this many rounds it measures only one step in n, since the steering's memory has grown.
     probe_rounds: u32 = 1000,
     /// It always measures at least one step in this many.
     max_probe_period: u32 = 10,
     /// About the most probes in one step.
     max_probes: u32 = 1024,
+    /// Under Adam the readings are multiplied by this. DeepFM on MovieLens lost 0.10% where they said 0.04%.
+    adam_cost_factor: f32 = 2.5,
     /// The steering remembers the readings of this many rounds...
     steering_min_memory: u32 = 100,
     /// ...and of this share of the table's age. A fast loop did worse than a fixed scale.
@@ -89,30 +90,31 @@ tuning! {
     steering_max_age: u32 = 100_000,
     /// The first scale counts as right with the weight of this many rounds of readings.
     steering_prior_rounds: u32 = 30,
-    /// The scale rises by at most this share in a round.
+    /// The scale rises by at most this share in a round. Three times this saved nothing on MovieLens or `shop`.
     steering_rise: f32 = 0.01,
     /// The scale falls by at most this share in a round.
     steering_fall: f32 = 0.05,
     /// The scale changes only by more than this share, since each fall makes every cache check its copies.
     gain_step: f32 = 0.1,
-    /// The scale stays below so many times the first one. Twice that cost up to 0.05% more on `clicks`.
+    /// The scale stays below so many times the first one, which is about the fixed scale of version 0.1.
     max_gain: f32 = 20.0,
     /// The scale stays above this share of the first one, where the meter still has hits to measure.
     min_gain: f32 = 0.1,
 
-    /// A shared table is not prefetched in this many first rounds. That took the cost of prefetching from
-    /// 0.10% to 0.03% on MovieLens, and from over 2% to 0.1% on Frappe.
+    /// A shared table is not prefetched in this many first rounds. With no cache, MovieLens cost 0.095% at 0,
+    /// 0.039% at 8 and 0.030% at 30.
     rounds_without_prefetch: u32 = 30,
-    /// Under Adagrad, late reads are judged at so many times the first scale. Tightening them with the
-    /// budgets bought nothing on real data, and made a round trip in every step last far longer.
-    adagrad_late_read_factor: f32 = 20.0,
-    /// The scale at which late reads are judged under Adam and SGD. Fitted for Adam on `clicks`.
-    constant_lr_late_read_scale: f32 = 1.5,
-    /// A young row is read late if it occurs this often in the batches that have it. From a simulation of
-    /// 500 workers, in which late reads took the cost of a prefetch from 1.2% to nothing.
+    /// Under Adagrad, late reads are judged at so many times the first scale. Half of it makes them last four
+    /// times as long. At 30 they ended too soon for a factorisation machine on Frappe, which then lost 11%.
+    adagrad_late_read_factor: f32 = 15.0,
+    /// The scale at which late reads are judged under Adam. Fitted on `clicks`; never ending them gained nothing
+    /// on MovieLens. Under SGD they never end, because DeepFM then diverged at its best rate.
+    adam_late_read_scale: f32 = 1.5,
+    /// A young row is read late if it occurs this often in the batches that have it. With no late reads,
+    /// `shop` with 64 caches cost 0.12% in place of 0.04%.
     late_read_occurrences: f32 = 1.5,
     /// With more than `few_caches`, a row is read late until it bears a delay of this many rounds. With 1, the
-    /// hottest rows of 500 workers began to oscillate.
+    /// hottest rows of 500 workers began to oscillate, and `shop` with 64 cost 0.01% to 0.02% more.
     late_read_rounds: u32 = 2,
     /// Up to this many caches correct an overshoot soon enough. Chosen, not fitted.
     few_caches: u32 = 16,
@@ -122,9 +124,9 @@ tuning! {
     idle_rounds: u32 = 16,
 
     /// Below this version a row's steps are large, so a push that missed nothing still opens a window.
-    /// That took 8 ranks under DDP from a cost of 0.2% to 0.4% down to 0.008%.
+    /// Without that, MovieLens cost 0.105% in place of 0.067%, and Frappe 3.5% in place of nothing.
     young_row_versions: u32 = 16,
-    /// In a table's first rounds that holds even for a row that occurred once. Not fitted.
+    /// In a table's first rounds that holds even for a row that occurred once. That gains 0.007% on MovieLens.
     first_rounds: u32 = 8,
     /// A push joins a window whose learning rate differs from its own by at most this share. Schedulers
     /// change the rate a little in every step, and free-running workers are never at the same step.
@@ -140,8 +142,14 @@ tuning! {
     /// The oscillation above which a step counts as harmful. Healthy runs stay near 1 or 2, and reach 5
     /// under SGD.
     oscillation_limit: f32 = 8.0,
-    /// How many such steps it takes to warn. Healthy runs of 500 workers have 30 to 60 at their start.
-    oscillation_steps: u32 = 96,
+    /// How many more harmful steps than harmless ones it takes to warn. Healthy runs of 500 workers oscillate
+    /// for 30 to 60 steps at their start.
+    alarm_steps: u32 = 96,
+    /// The meter's reading above which a step counts as harmful. MovieLens reads 1% under version 0.1's budgets.
+    /// Frappe reads up to 0.4% for its first hundred rounds, and ends no worse for it.
+    harmful_cost: f32 = 0.006,
+    /// The reading must also be so many times `max_cost`, around which the steering wanders.
+    harmful_cost_factor: f32 = 3.0,
 
     /// The compact wire measures a gradient in units of this share of a typical one-sample gradient, and gives it
     /// a bit more for each doubling. `journal/compact-wire.md` has the runs behind this and the next two.
@@ -171,9 +179,9 @@ mod tests {
     #[test]
     fn a_constant_is_changed_by_its_name_and_a_wrong_one_changes_nothing() {
         let mut tuning = Tuning::default();
-        tuning.set("hot_row_share", 0.25).unwrap();
-        assert!(tuning.set("hot_share", 1.0).unwrap_err().0.contains("hot_row_share"));
+        tuning.set("crowd_exponent", 0.25).unwrap();
+        assert!(tuning.set("crowd_power", 1.0).unwrap_err().0.contains("crowd_exponent"));
         assert!(tuning.set("idle_rounds", f64::NAN).is_err());
-        assert_eq!(tuning, Tuning { hot_row_share: 0.25, ..Tuning::default() });
+        assert_eq!(tuning, Tuning { crowd_exponent: 0.25, ..Tuning::default() });
     }
 }

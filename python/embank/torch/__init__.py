@@ -8,8 +8,9 @@ them on the model's device; ``backward`` leaves their gradients with the module;
     optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
     for ids, labels in embank.torch.prefetch(loader, model):
         optimizer.zero_grad()
-        loss(model(ids), labels).backward()
-        optimizer.step()
+        loss = loss_function(model(ids), labels)
+        loss.backward()
+        optimizer.step(loss=loss)
 """
 
 from embank.torch._checkpoint import resume, save

@@ -220,6 +220,17 @@ fn a_shared_table_is_not_prefetched_in_its_first_rounds() {
 }
 
 #[test]
+fn a_second_step_reads_after_the_first_steps_push_though_no_other_cache_has_shown_itself() {
+    let mut rig = Rig::new(ROWWISE, Staleness::default(), &[CacheConfig::default(); 2]);
+    let rows = batch([1]);
+    rig.holds_pushes = true;
+    (0..2).for_each(|worker| drop(rig.step(worker, &rows)));
+    assert!(rig.try_lookup(0, &rows).is_none(), "it would train on a row with only its own step in it");
+    rig.holds_pushes = false;
+    assert_eq!(rig.lookup(0, &rows).versions, [Version(2)]);
+}
+
+#[test]
 fn a_step_of_several_trainers_counts_an_update_for_each_and_is_held_to_the_write_bound_once() {
     let mut rig = Rig::new(ROWWISE, fixed(1000, 5), &[CacheConfig::default()]);
     let joint = Arc::new(Batch::join(&[&batch([1, 2]), &batch([1]), &batch([1, 1])]));
@@ -264,6 +275,15 @@ fn the_meter_reads_what_staleness_costs_and_the_budgets_are_steered_to_what_is_a
         stats
     });
     assert!(loose.rows_pulled < tight.rows_pulled / 2);
+}
+
+#[test]
+fn steps_count_as_costly_only_if_the_meter_stays_far_above_what_is_allowed() {
+    let costly_steps = |max_cost, staleness_scale| {
+        chase(Staleness { max_cost, staleness_scale, ..Staleness::default() }, true).1.costly_steps
+    };
+    assert!(costly_steps(0.01, Some(2.0)) > 2000);
+    assert_eq!([costly_steps(0.01, None), costly_steps(0.5, Some(2.0))], [0, 0]);
 }
 
 #[test]
