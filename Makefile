@@ -161,8 +161,8 @@ bench-scale: setup planted-bench ## Provoke hot-row storms, waves of flushes and
 	$(PY) benchmarks/scale_failures.py
 
 .PHONY: quality
-quality: setup .venv/test.installed ## Hold the cache's model quality against no cache, and plot the knobs
-	$(PY) benchmarks/quality.py run $(ARGS)
+quality: setup .venv/test.installed ## Hold model quality against synchronous training; DATA=DIR adds real data
+	$(PY) benchmarks/quality.py run $(if $(DATA),--data $(DATA)) $(ARGS)
 
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so benchmarks/python/embank_bench/_native*.so

@@ -1,0 +1,189 @@
+"""Trains DeepFM in PyTorch on a trace, under DDP through real servers or in one process with no embank.
+
+It takes the flags of `embank bench` that matter for model quality, and prints the same figures as JSON.
+"""
+
+import argparse
+import dataclasses
+import json
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import nn
+
+import embank
+import embank.torch
+
+OPTIMIZERS = {
+    "sgd": embank.Sgd,
+    "adagrad": embank.Adagrad,
+    "rowwise-adagrad": embank.RowwiseAdagrad,
+    "adam": embank.Adam,
+}
+
+
+class DeepFM(nn.Module):
+    """A factorisation machine and a tower over the same rows. A row's first float is its linear weight."""
+
+    def __init__(self, embedding, fields, dim):
+        super().__init__()
+        self.embedding = embedding
+        layers = nn.Linear(fields * (dim - 1), 64), nn.ReLU(), nn.Linear(64, 32), nn.ReLU(), nn.Linear(32, 1)
+        self.tower = nn.Sequential(*layers)
+
+    def forward(self, ids, labels):
+        rows = self.embedding(ids)
+        linear, vectors = rows[..., 0], rows[..., 1:].contiguous()
+        pairs = vectors.sum(1).square().sum(1) - vectors.square().sum((1, 2))
+        logits = linear.sum(1) + pairs / 2 + self.tower(vectors.flatten(1)).squeeze(1)
+        return nn.functional.binary_cross_entropy_with_logits(logits, labels)
+
+
+class PlainTable(nn.Module):
+    """The reference's rows and their optimizer. PyTorch has neither row-wise Adagrad nor Adam by row."""
+
+    def __init__(self, values, optimizer):
+        super().__init__()
+        self.values, self.optimizer = values, optimizer
+        self.means, self.squares = torch.zeros_like(values), torch.zeros_like(values)
+        self.steps = torch.zeros(len(values), 1)
+
+    def forward(self, ids):
+        self.used, inverse = ids.unique(return_inverse=True)
+        self.rows = self.values[self.used].requires_grad_()
+        return nn.functional.embedding(inverse, self.rows)
+
+    def step(self, lr):
+        used, move, rule = self.used, self.rows.grad, self.optimizer
+        if isinstance(rule, embank.Adam):
+            self.steps[used] += 1
+            self.means[used] = self.means[used].lerp(move, 1 - rule.betas[0])
+            self.squares[used] = self.squares[used].lerp(move.square(), 1 - rule.betas[1])
+            first, second = (1 - beta ** self.steps[used] for beta in rule.betas)
+            move = second.sqrt() / first * self.means[used] / (self.squares[used].sqrt() + rule.eps)
+        elif not isinstance(rule, embank.Sgd):
+            is_rowwise = isinstance(rule, embank.RowwiseAdagrad)
+            self.squares[used] += move.square().mean(1, keepdim=True) if is_rowwise else move.square()
+            move = move / (self.squares[used].sqrt() + rule.eps)
+        self.values[used] -= lr * move
+
+
+def load(options, name):
+    ids, labels = (np.load(options.trace / f"{name}.{part}.npy") for part in ("ids", "labels"))
+    return torch.from_numpy(ids.view(np.int64)), torch.from_numpy(labels)
+
+
+def batches(options, rank):
+    ids, labels = load(options, f"worker-{rank:05}")
+    whole = len(labels) // options.batch * options.batch
+    return list(zip(ids[:whole].split(options.batch), labels[:whole].split(options.batch), strict=True))
+
+
+def open_table(client, options):
+    staleness = embank.Staleness(
+        max_cost=options.max_cost,
+        warmup_rounds=options.warmup_rounds,
+        staleness_scale=options.staleness_scale,
+        tuning={name: float(value) for name, value in (it.split("=") for it in options.tune)},
+    )
+    optimizer, init = OPTIMIZERS[options.optimizer](lr=options.lr), embank.Normal(0, 0.01, options.seed)
+    return client.table("rows", dim=options.dim, optimizer=optimizer, init=init, staleness=staleness)
+
+
+def new_model(embedding, options):
+    torch.manual_seed(options.seed)
+    model = DeepFM(embedding, load(options, "heldout")[0].shape[1], options.dim)
+    return model, torch.optim.Adam(model.tower.parameters(), lr=1e-3, fused=True)
+
+
+def train_synchronously(options):
+    ranks = [batches(options, rank) for rank in range(options.workers)]
+    joint = [[torch.cat(part) for part in zip(*step, strict=True)] for step in zip(*ranks, strict=True)]
+    ids, labels = zip(*joint, load(options, "heldout"), strict=True)
+    vocabulary, indices = torch.cat(ids).unique(return_inverse=True)
+    *steps, heldout = zip(indices.split([len(it) for it in ids]), labels, strict=True)
+    with embank.local() as client:  # A table that nobody has trained has the first values.
+        table = open_table(client, options)
+        rows = PlainTable(torch.from_numpy(table.read(vocabulary.numpy())[0]), table.optimizer)
+    model, dense = new_model(rows, options)
+    for step, batch in enumerate(steps, start=1):
+        dense.zero_grad()
+        model(*batch).backward()
+        dense.step()
+        rows.step(options.lr * min(1, step / max(options.warmup_rounds, 1)))
+    return {"heldout_log_loss": model(*heldout).item()}
+
+
+def train_rank(options, rank, meeting_place, report):
+    dist.init_process_group("gloo", f"file://{meeting_place}", rank=rank, world_size=options.workers)
+    cache_bytes = 0 if options.no_cache else embank.CacheConfig.bytes
+    cache = embank.CacheConfig(cache_bytes, shared=options.share_cache and "deepfm")
+    cluster = embank.local(cache=cache) if rank == 0 else None
+    address = [cluster and cluster.address]
+    dist.broadcast_object_list(address)
+    with cluster or embank.connect(address[0], cache=cache) as client:
+        table = open_table(client, options)
+        model, dense = new_model(embank.torch.Embedding(table), options)
+        parallel, sparse = nn.parallel.DistributedDataParallel(model), embank.torch.Optimizer(model)
+        inputs = {model.embedding: lambda batch: batch[0]}
+        for batch in embank.torch.prefetch(batches(options, rank), inputs, depth=options.prefetch):
+            loss = parallel(*batch)
+            dense.zero_grad()
+            loss.backward()
+            dense.step()
+            sparse.step(loss=loss.item())
+        sparse.flush()
+        ranks = [None] * options.workers
+        dist.all_gather_object(ranks, dataclasses.asdict(table.stats()))
+        if rank == 0:
+            counters = Counter()
+            for stats in ranks:
+                counters.update({name: count for name, count in stats.items() if isinstance(count, int)})
+            gauges = {name: ranks[0][name] for name in ("staleness_cost", "staleness_scale")}
+            with torch.no_grad():
+                loss = model.eval()(*load(options, "heldout")).item()
+            report.put({"heldout_log_loss": loss, "counters": counters, **gauges})
+    dist.destroy_process_group()
+
+
+def train_under_ddp(options):
+
+    report = torch.multiprocessing.get_context("fork").SimpleQueue()
+    with tempfile.TemporaryDirectory() as folder:
+        torch.multiprocessing.start_processes(
+            lambda rank: train_rank(options, rank, f"{folder}/ranks", report),
+            nprocs=options.workers,
+            start_method="fork",
+        )
+    return report.get()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("--trace", type=Path, required=True)
+    add("--workers", type=int, default=8)
+    add("--batch", type=int, default=128)
+    add("--dim", type=int, default=16)
+    add("--seed", type=int, default=0)
+    add("--optimizer", choices=OPTIMIZERS, default="rowwise-adagrad")
+    add("--lr", type=float, default=0.05, help="on a loss that is the mean over all workers' samples")
+    add("--peer", choices=["synchronous"])
+    add("--no-cache", action="store_true")
+    add("--share-cache", action="store_true", help="one cache for all ranks, in place of one each")
+    add("--prefetch", type=int, default=1)
+    add("--max-cost", type=float, default=embank.Staleness.max_cost)
+    add("--warmup-rounds", type=int, default=embank.Staleness.warmup_rounds)
+    add("--staleness-scale", type=float)
+    add("--tune", action="append", default=[], metavar="NAME=VALUE")
+    options = parser.parse_args()
+    torch.set_num_threads(1)
+    print(json.dumps(train_synchronously(options) if options.peer else train_under_ddp(options)))
+
+
+if __name__ == "__main__":
+    main()
