@@ -34,7 +34,7 @@ impl Default for Staleness {
             read_bound: 32_000,
             write_bound: 64,
             adaptive: true,
-            max_cost: 0.0005,
+            max_cost: 0.0006,
             warmup_rounds: 0,
             staleness_scale: None,
             window_rows: 1 << 20,

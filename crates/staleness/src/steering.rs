@@ -28,6 +28,8 @@ pub struct Steering {
     smooth_gain: f64,
     rounds: f64,
     cost_sum: f64,
+    /// The variance that noise gives `cost_sum`.
+    cost_variance: f64,
     gain_sum: f64,
     /// What is left of the belief that the first scale is the right one.
     prior: f64,
@@ -35,7 +37,15 @@ pub struct Steering {
 
 impl Default for Steering {
     fn default() -> Self {
-        Self { gain: 1.0, smooth_gain: 1.0, rounds: 0.0, cost_sum: 0.0, gain_sum: 0.0, prior: 1.0 }
+        Self {
+            gain: 1.0,
+            smooth_gain: 1.0,
+            rounds: 0.0,
+            cost_sum: 0.0,
+            cost_variance: 0.0,
+            gain_sum: 0.0,
+            prior: 1.0,
+        }
     }
 }
 
@@ -61,7 +71,9 @@ impl Steering {
             + f64::from(age.min(tuning.steering_max_age)) * f64::from(tuning.steering_memory_share);
         let kept = memory / (memory + rounds);
         self.rounds = kept * self.rounds + rounds;
-        self.cost_sum = kept * self.cost_sum + rounds * f64::from(reading.cost.clamp(-1.0, 1.0));
+        let cost = rounds * f64::from(reading.cost.clamp(-1.0, 1.0));
+        self.cost_sum = kept * self.cost_sum + cost;
+        self.cost_variance = kept * kept * self.cost_variance + cost * cost;
         self.gain_sum = kept * self.gain_sum + rounds * f64::from(self.gain);
         self.prior *= kept;
         if staleness.staleness_scale.is_some() {
@@ -70,7 +82,9 @@ impl Steering {
 
         let (allowed, prior) =
             (f64::from(staleness.max_cost), self.prior * f64::from(tuning.steering_prior_rounds));
-        let wanted = allowed * (self.gain_sum + prior) / (self.cost_sum + prior * allowed).max(1e-30);
+        // Dividing by a sum that noise has taken near zero would send the scale far too high.
+        let cost_sum = self.cost_sum.max(f64::from(tuning.steering_noise_floor) * self.cost_variance.sqrt());
+        let wanted = allowed * (self.gain_sum + prior) / (cost_sum + prior * allowed).max(1e-30);
         let lowest = self.smooth_gain / (1.0 + rounds * f64::from(tuning.steering_fall));
         let highest = self.smooth_gain * (1.0 + rounds * f64::from(tuning.steering_rise));
         self.smooth_gain =
@@ -113,6 +127,16 @@ mod tests {
             assert!((0.7..1.4).contains(&(steering.gain() * times)), "{steering:?}");
             assert!((0.7..1.4).contains(&(steering.cost().unwrap() / allowed)), "{steering:?}");
             assert!(falls < 30, "{falls}");
+        }
+    }
+
+    #[test]
+    fn readings_that_are_all_noise_do_not_raise_the_scale() {
+        let (staleness, mut steering) = (Staleness::default(), Steering::default());
+        for push in 0..8000 {
+            let cost = staleness.max_cost * steering.gain() * if push % 2 == 0 { 100.0 } else { -100.0 };
+            steering.add(&staleness, CostReading { cost, steps: 1 }, 8, push / 8);
+            assert!(steering.gain() <= 1.0, "{steering:?}");
         }
     }
 

@@ -81,7 +81,7 @@ tuning! {
     /// About the most probes in one step.
     max_probes: u32 = 1024,
     /// Under Adam the readings are multiplied by this. DeepFM on MovieLens lost 0.10% where they said 0.04%.
-    adam_cost_factor: f32 = 2.5,
+    adam_cost_factor: f32 = 3.0,
     /// The steering remembers the readings of this many rounds...
     steering_min_memory: u32 = 100,
     /// ...and of this share of the table's age. A fast loop did worse than a fixed scale.
@@ -90,6 +90,9 @@ tuning! {
     steering_max_age: u32 = 100_000,
     /// The first scale counts as right with the weight of this many rounds of readings.
     steering_prior_rounds: u32 = 30,
+    /// The cost counts as at least this many standard errors of the readings. With 0, MovieLens's last scale
+    /// ranged from 0.2 to 0.6 between seeds, and with 2 from 0.2 to 0.34. With 3 it never rose.
+    steering_noise_floor: f32 = 2.25,
     /// The scale rises by at most this share in a round. Three times this saved nothing on MovieLens or `shop`.
     steering_rise: f32 = 0.01,
     /// The scale falls by at most this share in a round.

@@ -92,6 +92,7 @@ impl World {
                 steering_memory_share: 0.0,
                 steering_fall: 9.0,
                 steering_rise: 9.0,
+                steering_noise_floor: 0.0,
                 ..Tuning::default()
             },
             ..Staleness::default()
