@@ -139,7 +139,7 @@ impl Plan {
         let (scale, tuning) = (pick(rng, &[0.2, 4.0, 4.0]), &mut plan.staleness.tuning);
         (tuning.constant_lr_scale, tuning.adagrad_scale, tuning.adagrad_max_scale) = (scale, scale, scale);
         (tuning.steering_min_memory, tuning.steering_memory_share) = (4, 0.0);
-        (tuning.steering_rise, tuning.steering_fall) = (9.0, 9.0);
+        (tuning.steering_rise, tuning.steering_fall, tuning.steering_noise_floor) = (9.0, 9.0, 0.0);
         tuning.rounds_without_prefetch = pick(rng, &[0, 30]);
         plan
     }
