@@ -56,6 +56,10 @@ def generated(name, workload, workers, lr, more="--barrier", *, samples="4M", di
     return Job(f"{name}, {workers} caches", f"{flags} --cache-bytes {cache_mib}MiB {more}", seeds)
 
 
+def with_warmup(job):
+    return Job(f"{job.name}, warm-up", f"{job.flags} --warmup-rounds 60", job.seeds)
+
+
 def deepfm(name, optimizer, lr, *, workers=8):
     flags = f"--workers {workers} --batch {1024 // workers} --optimizer {optimizer} --lr {lr}"
     return Job(f"MovieLens, DeepFM, {name}", f"--deepfm --data movielens-plain {flags}", seeds=8)
@@ -107,6 +111,7 @@ def other_jobs():
     yield Trial(SHOP[64], "shared as 8 caches", "--hosts 8")
     visits = generated("visits, no barrier", "visits", 64, 0.048, "", samples="16M", seeds=3)
     yield Trial(visits, "with a barrier after all", "--barrier")
+    yield Trial(with_warmup(visits))
     faults = "--slow-workers 0.2 --servers 3 --kill-server --kill-workers 0.1"
     for variant, flags in {"default": "", "slow workers and kills": faults}.items():
         yield Trial(visits, variant, flags)
@@ -122,7 +127,8 @@ def controls():
     yield Trial(MOVIELENS, "version 0.1's budgets", "--staleness-scale 3.6", must_warn=True)
     crowd = generated("clicks, 24M, no barrier", "clicks", 500, 0.048, "", samples="24M", seeds=3)
     yield from [Trial(crowd), Trial(crowd, "no cache", "--no-cache")]
-    yield Trial(Job(f"{crowd.name}, warm-up", f"{crowd.flags} --warmup-rounds 24", seeds=3))
+    yield Trial(crowd, "with a barrier after all", "--barrier", must_warn=False)
+    yield Trial(with_warmup(crowd), must_warn=False)
     for variant, flags in {
         "no bound": "--no-adaptive --read-bound 1000000000 --write-bound 60000",
         "one bound": "--no-adaptive --read-bound 4000 --write-bound 8",

@@ -168,7 +168,7 @@ impl Cache {
             let (entry, count) = (&mut core.directory[slot], step.batch.counts()[i]);
             entry.mark_served();
             had_late_rows |= is_shared && core.policy.needs_late_read(entry.terms(), entry.version, count);
-            if is_shared && self.oscillation.wants(count) {
+            if self.oscillation.wants(count) && core.policy.checks_oscillation() {
                 self.oscillation.served(entry, count, row, core.policy.caches());
             }
             if let Some(versions) = &mut versions {

@@ -90,6 +90,13 @@ impl CachePolicy {
         self.staleness.adaptive && is_young && self.steps > 0 && !self.is_alone()
     }
 
+    /// Whether oscillation would be a sign of harm now. While the learning rate still rises, the hot rows of
+    /// a large job swing in runs that end as well as synchronous training does.
+    #[inline]
+    pub fn checks_oscillation(&self) -> bool {
+        self.caches > 1 && self.rounds >= self.staleness.warmup_rounds
+    }
+
     /// The terms of a row that was never written, for which a shard sends none.
     pub fn unwritten_terms(&self) -> CopyTerms {
         let Staleness { read_bound, adaptive, tuning, .. } = &self.staleness;
@@ -184,9 +191,9 @@ mod tests {
         let mut policy = CachePolicy::new(Staleness { warmup_rounds: 4, ..Staleness::default() });
         assert_eq!([(); 2].map(|()| policy.begin_step(1)), [0.25, 0.5]);
         policy.hear(2, 3);
-        assert_eq!(policy.begin_step(1), 0.75);
+        assert_eq!((policy.begin_step(1), policy.checks_oscillation()), (0.75, false));
         policy.hear(2, 900);
-        assert_eq!(policy.begin_step(1), 1.0);
+        assert_eq!((policy.begin_step(1), policy.checks_oscillation()), (1.0, true));
         assert_eq!(CachePolicy::new(Staleness::default()).begin_step(1), 1.0);
     }
 }
