@@ -16,6 +16,8 @@ mod pages;
 mod slab;
 mod windows;
 
+use std::mem::offset_of;
+
 use embank_rows::{RowId, Version, mix, prefetch};
 use embank_staleness::RowUsage;
 use embank_wire::LogIndex;
@@ -162,7 +164,7 @@ impl RowStore {
         while selected.peek().is_some() {
             burst.clear();
             burst.extend(selected.by_ref().take(BURST));
-            self.rows.prefetch_pages(burst.iter().map(|slot| slot.0));
+            self.rows.prefetch_pages(burst.iter().map(|slot| slot.0), 0);
             for (i, &slot) in burst.iter().enumerate() {
                 burst.get(i + ROWS_AHEAD).inspect(|&&ahead| self.prefetch_row(ahead));
                 if !visit(slot, self.row(slot)) {
@@ -280,7 +282,8 @@ impl RowStore {
 
     #[inline(never)]
     fn prefetch_pages(&self, burst: &[Option<Slot>]) {
-        self.rows.prefetch_pages(burst.iter().flatten().map(|slot| slot.0));
+        // A push reads the windows of a whole burst before it comes to the rows.
+        self.rows.prefetch_pages(burst.iter().flatten().map(|slot| slot.0), offset_of!(RowHeader, window));
     }
 
     #[inline(always)]

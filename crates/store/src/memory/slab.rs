@@ -48,13 +48,14 @@ impl Slab {
         &mut self.chunks[chunk][offset..offset + self.slot_bytes]
     }
 
-    /// Prefetches both ends of up to a [`BURST`] of slots, since a slot may lie on two pages.
+    /// Prefetches two bytes of up to a [`BURST`] of slots: the one at `offset`, and the last, which may be on another page.
     ///
     /// The addresses are found first. The fewer instructions lie between two prefetches, the more of them overlap.
     #[inline(always)]
-    pub fn prefetch_pages(&self, slots: impl Iterator<Item = u32>) {
+    pub fn prefetch_pages(&self, slots: impl Iterator<Item = u32>, offset: usize) {
         let mut burst = [&[][..]; BURST];
-        let count = burst.iter_mut().zip(slots).map(|(bytes, slot)| *bytes = self.get(slot)).count();
+        let count =
+            burst.iter_mut().zip(slots).map(|(bytes, slot)| *bytes = &self.get(slot)[offset..]).count();
         for bytes in &burst[..count] {
             prefetch(&bytes[..1]);
             prefetch(&bytes[bytes.len() - 1..]);

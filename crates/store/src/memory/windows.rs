@@ -108,8 +108,8 @@ impl Windows {
     #[inline(never)]
     pub fn prefetch_pages(&self, windows: impl Iterator<Item = WindowSlot>) {
         let slots = windows.filter_map(WindowSlot::slot);
-        self.floats
-            .prefetch_pages(slots.inspect(|&slot| prefetch(&self.headers[slot as usize].1.as_bytes()[..1])));
+        let slots = slots.inspect(|&slot| prefetch(&self.headers[slot as usize].1.as_bytes()[..1]));
+        self.floats.prefetch_pages(slots, 0);
     }
 
     /// Starts loading a window that is about to be used.
