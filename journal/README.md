@@ -27,6 +27,8 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
 - [no-room](no-room.md): copies that fit on no server, how many shards to have, and forgetting a machine.
 - [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
+- [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
+- [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
 
 **Using it and running it**
 
