@@ -190,6 +190,16 @@ impl Pair {
         }))
     }
 
+    /// Pushes until the backup, whose arithmetic is wrong meanwhile, notices and throws its rows away.
+    fn make_backup_drift(&mut self) {
+        let (writer, mut sequences) = (self.open(), 1..1000);
+        self.backup_bug = Some(Bug::HalfAppliedPush);
+        while self.replicas[1].0.stats().digests_mismatched == 0 {
+            self.push(writer, sequences.next().expect("it noticed"), 1.0);
+        }
+        self.backup_bug = None;
+    }
+
     fn updates(&self) -> u64 {
         self.replicas[0].0.shard().unwrap().table_stats(TABLE).unwrap().versions
     }
@@ -249,13 +259,7 @@ fn without_its_backup_a_primary_commits_nothing_and_reads_only_on_its_lease() {
 #[test]
 fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
     let mut pair = Pair::new();
-    let writer = pair.open();
-    pair.backup_bug = Some(Bug::HalfAppliedPush);
-    let mut sequences = 1..1000;
-    while pair.replicas[1].0.stats().digests_mismatched == 0 {
-        pair.push(writer, sequences.next().expect("it noticed"), 1.0);
-    }
-    pair.backup_bug = None;
+    pair.make_backup_drift();
     pair.wait(Duration::from_secs(3));
     let [(primary, _), (backup, _)] = &pair.replicas;
     assert_eq!(backup.report().rows, RowsHeld::Ready);
@@ -266,13 +270,8 @@ fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
 fn a_copy_that_gets_nowhere_is_tried_less_and_less_often() {
     for is_cut in [true, false] {
         let mut pair = Pair::new();
-        let writer = pair.open();
-        pair.backup_bug = Some(Bug::HalfAppliedPush);
-        let mut sequences = 1..1000;
-        while pair.replicas[1].0.stats().digests_mismatched == 0 {
-            pair.push(writer, sequences.next().expect("it noticed"), 1.0);
-        }
-        // The backup has thrown its rows away. Either the new ones do not arrive, or it has no room for them.
+        pair.make_backup_drift();
+        // Either the new rows do not arrive, or the backup has no room for them.
         pair.is_cut = is_cut;
         pair.replicas[1].0.set_headroom(Headroom { memory: is_cut, disk: true });
         pair.sendings.clear();
