@@ -62,7 +62,11 @@ impl Process {
             (Input::Message(from, Message::Ping(member)), Some(core)) => {
                 core.handle_ping(now, member, !env.cuts.contains(&(host, from)));
             }
-            (Input::Message(_, Message::Refused(member)), Some(core)) => core.handle_refused(now, member),
+            (Input::Message(_, Message::Refused(member)), Some(core)) => {
+                core.handle_refused(now, member);
+                // A real coordinator decides every 10 ms.
+                env.wake(host, Duration::from_millis(10));
+            }
             (Input::Message(Host::Server(_), Message::Map(map)), Some(core)) => {
                 let is_news = core.handle_offered(now, map);
                 if is_news {
