@@ -79,6 +79,8 @@ serves on while its backup replays, and `embank status` shows the phase, the sha
 
 A new backup takes the log at once, but its rows wait for half the time that the copy will take, and 10 s at most. A holder
 that was only paused is back by then, and no row is copied. A copy that fails or is not acknowledged backs off.
+One simulated seed in 5,000 also found an older way to be stuck: if a copy's first chunk was lost and the follower's log then
+started further on, the same useless copy was offered for ever. It now starts anew.
 
 A server that *crashed* is another matter. The copy used to wait for it for as long as it took, on the theory that its own disk
 is the quicker source. It is not. `benchmarks/rebuild.py`, with 4 million rows of 64 floats under load:

@@ -69,6 +69,8 @@ impl Copier {
     /// The follower may start its log anew, further on.
     pub fn restart(&mut self) {
         self.earliest = None;
+        // It would never take up a copy that began before its log does. One that it had taken up, it reports lost.
+        self.attempt.take_if(|attempt| attempt.written == 0);
     }
 
     /// How many rows are still to be sent, if a copy is under way.

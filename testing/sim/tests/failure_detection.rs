@@ -2,6 +2,7 @@
 
 mod staging;
 
+use embank_placement::Change;
 use embank_sim::Host::{Coordinator, Server, Worker};
 use embank_sim::{DiskFault, Fault, Plan, Stop, World};
 
@@ -164,4 +165,23 @@ fn a_holder_that_returns_but_catches_up_slowly_does_not_keep_the_shard_short_of_
         wait(world, |world| world.holders(0).len() == 3);
         assert!(world.run_until(seconds(8.0), |world| world.map().is_redundant()));
     });
+}
+
+#[test]
+fn a_copy_that_was_lost_from_its_first_chunk_starts_again_where_the_followers_log_now_does() {
+    stage(
+        3,
+        |plan| plan.replica.min_log_bytes = 1024,
+        |world, primary, backup| {
+            let spare = 3 - primary - backup;
+            world.inject(Fault::Change(Change::Drain { server: world.id(backup), drained: true }));
+            wait(world, |world| world.replica(spare, 0).is_some_and(|it| it.report().base.index.0 > 0));
+            // Meanwhile the primary trims the log that it has sent.
+            let links = vec![(Server(primary), Server(spare))];
+            world.inject(Fault::Cut(links.clone()));
+            world.run_for(seconds(4.0));
+            world.inject(Fault::Mend(links));
+            wait(world, |world| world.holders(0) == [primary, spare]);
+        },
+    );
 }
