@@ -8,8 +8,8 @@ use embank_link::{Link, Security};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec, Version};
 use embank_wire::control::{Answer, Call};
 use embank_wire::{
-    Push, PushedRow, PushedRowsBuilder, Read, Reply, ReplyBody, Request, RequestBody, RequestId, Role,
-    Routes, Sequence, Staleness, TableInfo, Target, WantedRowsBuilder, WriterId,
+    Push, PushedRow, PushedRowsBuilder, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
+    Role, Routes, Sequence, Staleness, TableInfo, Target, WantedRowsBuilder, WriterId,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -122,9 +122,15 @@ impl Table {
     }
 
     pub async fn open_writer(&self, link: &mut Link) -> WriterId {
+        self.try_open_writer(link).await.expect("the server is not full")
+    }
+
+    /// `None` if the server is full.
+    pub async fn try_open_writer(&self, link: &mut Link) -> Option<WriterId> {
         loop {
             match exchange(link, &[self.request(RequestBody::Open(RequestId(0)))]).await[0] {
-                ReplyBody::Opened { writer, .. } => return writer,
+                ReplyBody::Opened { writer, .. } => return Some(writer),
+                ReplyBody::Refused { refusal: Refusal::Full(_), .. } => return None,
                 _ => sleep(Duration::from_millis(20)).await,
             }
         }

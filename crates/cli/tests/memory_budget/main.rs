@@ -163,10 +163,14 @@ async fn many_small_tables_are_counted_at_the_memory_that_they_take() {
         // A little over one chunk of 4 MiB, after which more chunks used to be made ready, uncounted.
         let table = cluster.table(&format!("table-{number}"), MAX_DIM, SGD).await;
         let mut link = connect(table.primary()).await;
-        let writer = table.open_writer(&mut link).await;
-        if let ReplyBody::Refused { .. } =
-            exchange(&mut link, &[table.push(writer, 1, Format::Int8, 0..17)]).await[0]
-        {
+        let is_full = match table.try_open_writer(&mut link).await {
+            Some(writer) => {
+                let replies = exchange(&mut link, &[table.push(writer, 1, Format::Int8, 0..17)]).await;
+                matches!(replies[0], ReplyBody::Refused { .. })
+            }
+            None => true,
+        };
+        if is_full {
             let peak = cluster.peak_mib().1;
             println!("a server's peak: {peak} MiB");
             return assert!(number > 40 && peak < BUDGET_MIB + 64);
