@@ -91,3 +91,18 @@ What stands, for version 0.1's rules:
 - Without the barrier, the same jobs ran 1.4 to 1.5 times as fast.
 - On `longtail`, 87 to 111 kB flowed into the servers for each sample, where its rows account for about 22, and steps stalled
   for 30 s. **We have not found why.** Pushes or shards that are sent again over congested links are the suspects.
+
+## The storm of retries on `longtail`
+
+The extra bytes were the cache's own retries. It sent everything again after two seconds without an answer, and a step of `longtail`
+on a full link takes longer than that. The timeout now also allows for the unanswered bytes at 25 kB/s, up to 30 s more. On a busy machine:
+
+| | Samples/s | Bytes a sample | Requests that were retries |
+|---|--:|--:|--:|
+| Before (two runs) | 292, 298 | 48,600, 49,800 | 59%, 60% |
+| After (one run) | 518 | 28,200 | 22% |
+
+    embank bench --workload longtail --workers 8 --servers 2 --link-mbit 60 --wire int8 --barrier --steps 6 --heldout 1k
+
+We did not find out which requests are still repeated; small ones that queue behind the rows are the likely ones. The price is that a large request which a live server really
+drops is repeated later than before. A broken connection or a failover still repeats everything at once.

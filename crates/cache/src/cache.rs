@@ -81,10 +81,11 @@ impl Cache {
             ready_shards: BTreeSet::new(),
             stats: Stats { rows_moved: vec![0; shards as usize], ..Stats::default() },
         };
+        let row_bytes = spec.dim * size_of::<f32>();
         let (follows_feed, confirms) = (config.feed && capacity > 0, config.max_read_delay.is_zero());
         Ok(Self {
             steps: Steps::default(),
-            reads: ReadPath::new(shards, ReadOptions { revision, follows_feed, confirms }),
+            reads: ReadPath::new(shards, ReadOptions { revision, follows_feed, confirms, row_bytes }),
             exact_reads: ExactReads::default(),
             writes: WritePath::new(&core),
             eviction: Eviction::new(capacity, seed),

@@ -37,6 +37,8 @@ pub(crate) struct ReadOptions {
     pub revision: u64,
     pub follows_feed: bool,
     pub confirms: bool,
+    /// About the most that a row takes in an answer.
+    pub row_bytes: usize,
 }
 
 #[derive(Default)]
@@ -148,7 +150,7 @@ impl ReadStream {
         let (id, heard) = (self.last_request, self.heard);
         pending.attempt = Some(Attempt { id, sent_at: now, heard, writer: writer.incarnation() });
         stats.retries += u64::from(std::mem::replace(&mut pending.was_sent, true));
-        self.backoff.sent(now);
+        self.backoff.sent(now, pending.read.rows.ids().len() * self.options.row_bytes);
         Some(Read {
             id,
             revision: self.options.revision,
@@ -172,7 +174,9 @@ impl ReadStream {
     ) -> Option<(PendingRead, Time)> {
         let i = self.position_of(rows.id)?;
         let attempt = self.pending[i].attempt.take()?;
-        self.backoff.answered(now, self.pending.iter().any(|pending| pending.attempt.is_some()));
+        let awaited = self.pending.iter().filter(|pending| pending.attempt.is_some());
+        let ids = awaited.map(|pending| pending.read.rows.ids().len()).reduce(|a, b| a + b);
+        self.backoff.answered(now, ids.map(|ids| ids * self.options.row_bytes));
         if Some(rows.position) < self.cursor || !writer.can_replay_on(attempt.writer, rows.applied) {
             return None;
         }

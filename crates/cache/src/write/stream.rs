@@ -230,7 +230,7 @@ impl PushStream {
             }
             _ => return None,
         };
-        self.backoff.sent(now);
+        self.backoff.sent(now, if let RequestBody::Push(push) = &ask { push.rows.bytes() } else { 0 });
         Some(ask)
     }
 
@@ -331,7 +331,9 @@ impl PushStream {
 
     fn made_progress(&mut self, now: Time) {
         self.last_answer = now;
-        self.backoff.answered(now, self.sent > 0 || matches!(self.state, WriterState::Closing { .. }));
+        let is_awaiting = self.sent > 0 || matches!(self.state, WriterState::Closing { .. });
+        let bytes = self.pushes.iter().take(self.sent).map(|push| push.rows.bytes()).sum();
+        self.backoff.answered(now, is_awaiting.then_some(bytes));
     }
 
     /// Takes everything unanswered for lost.

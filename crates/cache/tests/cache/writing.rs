@@ -122,6 +122,19 @@ fn a_busy_shard_is_sent_one_push_at_a_time() {
 }
 
 #[test]
+fn large_requests_on_a_slow_link_are_not_sent_again_while_small_ones_that_were_lost_soon_are() {
+    for (rows, is_repeated) in [(20, true), (40_000, false)] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+        rig.update(0, &batch(0..20));
+        rig.stalled.extend((0..SHARDS).map(ShardId));
+        rig.update(0, &batch(0..rows));
+        rig.workers[0].prefetch(rig.now, &batch(rows..2 * rows)).unwrap();
+        rig.wait(Duration::from_secs(10));
+        assert_eq!(rig.workers[0].stats().retries > 0, is_repeated);
+    }
+}
+
+#[test]
 fn closing_sends_everything_and_frees_the_writers() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     (0..50).for_each(|step| drop(rig.step(0, &batch(step * 1000..(step + 1) * 1000))));
