@@ -33,6 +33,7 @@ test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
+	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --shared-caches)
 
 # For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=off TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
 SEEDS ?= 0-999

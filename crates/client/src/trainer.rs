@@ -40,6 +40,14 @@ impl Trainer {
         result
     }
 
+    /// Gives back what a call holds, which other calls may be waiting for.
+    fn end(&self, cancel: impl FnOnce(&mut Host)) {
+        let _ = self.call(|host, _| {
+            cancel(host);
+            Ok(())
+        });
+    }
+
     fn wait<T>(
         &self,
         timeout: Duration,
@@ -52,7 +60,7 @@ impl Trainer {
     fn look_up(&self, wanted: Vec<(Handle, Arc<Batch>)>) -> Result<Vec<ServedRows>> {
         let mut lookup = Lookup::new(self.host.shared.now(), self.id, wanted);
         self.wait(self.timeout, |host, now| host.poll_lookup(now, &mut lookup)).inspect_err(|_| {
-            self.host.shared.state.lock().host.cancel_lookup(lookup);
+            self.end(|host| host.cancel_lookup(lookup));
         })
     }
 
@@ -65,7 +73,7 @@ impl Trainer {
                 host.poll_read(read.insert(begun))
             }
         });
-        read.into_iter().for_each(|read| self.host.shared.state.lock().host.cancel_read(read));
+        read.into_iter().for_each(|read| self.end(|host| host.cancel_read(read)));
         rows
     }
 

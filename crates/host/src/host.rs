@@ -221,8 +221,10 @@ impl Host {
     }
 
     /// Hands `send` all that is to be sent now. Requests for one shard must be sent in that order.
+    /// There may be news afterwards.
     pub fn poll_requests(&mut self, now: Time, send: impl FnMut(Target, History, RequestBody)) {
         if std::mem::take(&mut self.is_urgent) || self.held_until.is_none() {
+            self.has_news |= self.tables.advance_touched(now);
             self.tables.poll_requests(now, send);
         }
     }

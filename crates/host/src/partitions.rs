@@ -9,7 +9,7 @@ use embank_wire::{ReplyBody, RequestBody, TableInfo, Time};
 
 use crate::TrainerId;
 use crate::joint::JointBatch;
-use crate::threads::{ROWS_WORTH_A_THREAD, Spread};
+use crate::threads::{Spread, Threads};
 
 const MAX_PARTITIONS: usize = 16;
 /// How many numbers a table sets aside to tell its caches' replies apart: its first cache's, and its successors'.
@@ -64,8 +64,12 @@ impl Partitions {
     }
 
     /// Replaces a cache that holds nothing with as many as suit steps of so many `rows`.
-    pub fn divide(&mut self, rows: usize, threads: usize, connected: &[bool]) {
-        let most = (rows / ROWS_WORTH_A_THREAD).min(threads).min(MAX_PARTITIONS).min(connected.len()).max(1);
+    pub fn divide(&mut self, rows: usize, threads: &Threads, connected: &[bool]) {
+        let most = (rows / threads.rows_a_partition)
+            .min(threads.count())
+            .min(MAX_PARTITIONS)
+            .min(connected.len())
+            .max(1);
         // The busiest partition sets the pace, so more of them help only if it then has fewer shards.
         let count = connected.len().div_ceil(connected.len().div_ceil(most));
         let made = (1..=count as u32).map(|number| self.recipe.make(number, connected));

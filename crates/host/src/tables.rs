@@ -90,7 +90,7 @@ impl Tables {
     pub fn begin_use(&mut self, handle: Handle, rows: usize) {
         let table = &mut self.all[handle.0 as usize];
         if !std::mem::replace(&mut table.is_in_use, true) && table.reads == 0 {
-            table.partitions.divide(rows * table.accounts.trainers(), self.threads.count(), &self.connected);
+            table.partitions.divide(rows * table.accounts.trainers(), &self.threads, &self.connected);
             if table.partitions.all.len() > 1 {
                 self.share_at = Time(0);
             }
@@ -149,6 +149,14 @@ impl Tables {
             table.advance(now, spread)
         });
         (!ended.is_empty(), ended.contains(&true))
+    }
+
+    /// Moves on the lookups of the tables that calls have changed, and says whether any has ended. One that
+    /// relied on the reads of a call that was cancelled would otherwise wait for a reply that never comes.
+    pub fn advance_touched(&mut self, now: Time) -> bool {
+        let serving = self.touched.iter().filter(|&&it| self[it].lookups.rows_being_served() > 0);
+        let serving = Vec::from_iter(serving.map(|&handle| (handle, ())));
+        self.each(serving, 0, |table, (), spread| table.advance(now, spread)).contains(&true)
     }
 
     /// Runs the timers that are due, and hands every request to `send`.

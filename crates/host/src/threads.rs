@@ -11,6 +11,8 @@ pub(crate) const ROWS_WORTH_A_THREAD: usize = 8192;
 /// A pool of threads, which starts when a call is first large enough to need it.
 pub struct Threads {
     count: usize,
+    /// The fewest rows of a step for which a table gets another partition.
+    pub rows_a_partition: usize,
     pool: OnceLock<Option<ThreadPool>>,
 }
 
@@ -21,7 +23,7 @@ pub(crate) struct Spread(bool);
 impl Threads {
     /// With a `count` of 1, all work is done on the calling thread.
     pub fn new(count: usize) -> Self {
-        Self { count: count.max(1), pool: OnceLock::new() }
+        Self { count: count.max(1), rows_a_partition: ROWS_WORTH_A_THREAD, pool: OnceLock::new() }
     }
 
     pub(crate) fn count(&self) -> usize {

@@ -11,12 +11,14 @@ mod coordinator;
 mod env;
 mod fault;
 mod inject;
+mod lone_trainer;
 mod nemesis;
 mod old_map;
 mod oracle;
 mod plan;
 mod promises;
 mod server;
+mod shared_cache;
 mod verdict;
 mod worker;
 mod world;
@@ -43,9 +45,18 @@ pub fn run_with_little_memory(seed: u64, trace: bool) -> Result<Counters, String
     run_attack(seed, trace, nemesis::attack_with_little_memory)
 }
 
+/// The same as [`run`], but each worker is a host on which several trainers share one cache.
+pub fn run_with_shared_caches(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_plan(Plan { trace, shares_caches: true, ..Plan::draw(seed) }, nemesis::attack)
+}
+
 fn run_attack(seed: u64, trace: bool, attack: fn(&mut World)) -> Result<Counters, String> {
+    run_plan(Plan { trace, ..Plan::draw(seed) }, attack)
+}
+
+fn run_plan(plan: Plan, attack: fn(&mut World)) -> Result<Counters, String> {
     let attempt = || {
-        let mut world = World::new(Plan { trace, ..Plan::draw(seed) });
+        let mut world = World::new(plan);
         attack(&mut world);
         world.finish()
     };

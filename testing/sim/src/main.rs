@@ -28,6 +28,9 @@ struct Args {
     /// Give the servers too little memory for most copies.
     #[arg(long, conflicts_with = "old_map")]
     little_memory: bool,
+    /// Make each worker a host on which several trainers share one cache.
+    #[arg(long, conflicts_with_all = ["old_map", "little_memory"])]
+    shared_caches: bool,
 }
 
 fn main() -> ExitCode {
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
     let run = match (args.old_map, args.little_memory) {
         (true, _) => embank_sim::run_with_old_map,
         (_, true) => embank_sim::run_with_little_memory,
+        _ if args.shared_caches => embank_sim::run_with_shared_caches,
         _ => embank_sim::run,
     };
     let next = AtomicU64::new(seeds.start);

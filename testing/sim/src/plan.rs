@@ -28,6 +28,8 @@ pub struct Plan {
     pub coordinators: usize,
     /// Every third trains a table with Adagrad and windows; the others count with SGD.
     pub workers: usize,
+    /// Whether each worker is a host on which several trainers share one cache.
+    pub shares_caches: bool,
     /// How many rows each table has.
     pub rows: u64,
     /// The mean time that a worker spends between steps.
@@ -61,6 +63,7 @@ impl Plan {
             servers_per_machine: 1,
             coordinators: 1,
             workers: 3,
+            shares_caches: false,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
             staleness: Staleness {

@@ -1,6 +1,6 @@
 //! The read bound, the rows' budgets, the write bound and rising versions, checked at every call of one cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use embank_rows::{RowId, ShardId, Version};
 use embank_wire::{Push, Sequence, TableInfo, Time, WriterId};
@@ -10,10 +10,10 @@ use crate::env::Env;
 pub(crate) struct Promises {
     worker: usize,
     table: TableInfo,
-    /// The version of each row that a lookup or a read last showed.
-    shown: BTreeMap<RowId, Version>,
-    /// Each row's updates that were accepted, less those that the worker has heard are applied.
-    unacknowledged: BTreeMap<RowId, u64>,
+    /// The version of each row that a lookup or a read last showed each trainer.
+    shown: BTreeMap<(usize, RowId), Version>,
+    /// For each row, the trainer of each update that was accepted, less those that the worker has heard are applied.
+    unacknowledged: BTreeMap<RowId, VecDeque<usize>>,
     sent: BTreeMap<(ShardId, WriterId), WriterPushes>,
 }
 
@@ -53,24 +53,32 @@ impl Promises {
         for (id, updates) in
             std::mem::replace(&mut writer_pushes.unacknowledged, later).into_values().flatten()
         {
-            self.unacknowledged.entry(id).and_modify(|count| *count = count.saturating_sub(updates));
+            self.unacknowledged
+                .entry(id)
+                .and_modify(|pending| drop(pending.drain(..pending.len().min(updates as usize))));
         }
     }
 
     /// Checks an update that was accepted. The cache has so far written off `lost` updates of any rows.
-    pub fn check_update(&mut self, ids: &[RowId], lost: u64) {
+    pub fn check_update(&mut self, trainer: usize, ids: &[RowId], lost: u64) {
         for &id in ids {
-            let count = self.unacknowledged.entry(id).or_default();
-            *count += 1;
-            let is_within = *count <= u64::from(self.table.staleness.write_bound) + lost;
+            let pending = self.unacknowledged.entry(id).or_default();
+            pending.push_back(trainer);
+            let count = pending.iter().filter(|&&it| it == trainer).count() as u64;
+            let is_within = count <= u64::from(self.table.staleness.write_bound) + lost;
             assert!(is_within, "write bound: worker {} has {count} updates of row {id} pending", self.worker);
         }
     }
 
+    /// How many of a trainer's updates the worker has not heard are applied.
+    pub fn pending(&self, trainer: usize) -> u64 {
+        self.unacknowledged.values().flatten().filter(|&&it| it == trainer).count() as u64
+    }
+
     /// Checks a lookup that began at the true time `began`. The worker has `lost` so many updates in all.
-    pub fn check_lookup(&mut self, served: &Served, began: Time, lost: u64, env: &mut Env) {
+    pub fn check_lookup(&mut self, trainer: usize, served: &Served, began: Time, lost: u64, env: &mut Env) {
         env.count("lookups checked", 1);
-        self.check_rising(served.ids, served.versions, env);
+        self.check_rising(trainer, served.ids, served.versions, env);
         if env.oracle.expects_loss {
             return;
         }
@@ -99,9 +107,9 @@ impl Promises {
     }
 
     /// Checks the versions that a lookup or an exact read showed.
-    pub fn check_rising(&mut self, ids: &[RowId], versions: &[Version], env: &Env) {
+    pub fn check_rising(&mut self, trainer: usize, ids: &[RowId], versions: &[Version], env: &Env) {
         for (&id, &version) in ids.iter().zip(versions) {
-            let before = self.shown.insert(id, version).unwrap_or_default();
+            let before = self.shown.insert((trainer, id), version).unwrap_or_default();
             let rises = version >= before || env.oracle.expects_loss;
             assert!(rises, "version fell: worker {} got row {id} at {version} after {before}", self.worker);
         }

@@ -25,9 +25,9 @@ impl World {
     /// Then flushes the workers, and checks every row of every copy.
     pub fn finish(mut self) -> Counters {
         let is_idle = self.env.chance(0.3);
-        self.workers.iter_mut().for_each(|worker| worker.is_finishing |= is_idle);
+        self.workers.iter_mut().for_each(|worker| worker.record.is_finishing |= is_idle);
         self.recover();
-        self.workers.iter_mut().for_each(|worker| worker.is_finishing = true);
+        self.workers.iter_mut().for_each(|worker| worker.record.is_finishing = true);
         let has_flushed =
             self.run_until(RECOVERY_TIMEOUT, |world| world.workers.iter().all(|worker| worker.is_done()));
         assert!(has_flushed, "stuck: a worker cannot flush to a healthy cluster");
@@ -40,7 +40,7 @@ impl World {
         for process in self.servers.iter().flat_map(|server| &server.process) {
             process.replicas.values().for_each(|hosted| hosted.add_counters(&mut self.env));
         }
-        self.env.count("steps", self.workers.iter().map(|worker| worker.steps).sum());
+        self.env.count("steps", self.workers.iter().map(|worker| worker.record.steps).sum());
         self.env.counters
     }
 
@@ -58,7 +58,7 @@ impl World {
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
             replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }
-        self.workers.iter_mut().for_each(|worker| worker.reconnect(|_, _| true));
+        self.workers.iter_mut().for_each(|worker| worker.reconnect(&self.env, |_, _| true));
 
         let deadline = self.now() + RECOVERY_TIMEOUT;
         let (mut revision, mut changed) = (0, self.now());
@@ -171,8 +171,11 @@ impl World {
                 }
                 missing += oracle.accepted(table.id, id, None) - version.0;
             }
-            let losses =
-                self.workers.iter().filter(|worker| worker.table.id == table.id).map(|worker| &worker.lost);
+            let losses = self
+                .workers
+                .iter()
+                .filter(|worker| worker.record.table.id == table.id)
+                .map(|worker| &worker.record.lost);
             let (refused, unknown) =
                 losses.fold((0, 0), |sum, lost| (sum.0 + lost.refused, sum.1 + lost.unknown));
             assert!(

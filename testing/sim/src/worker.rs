@@ -1,36 +1,41 @@
-//! A worker: the real cache, and a training loop of prefetches, lookups, updates, flushes and reads.
+//! A worker's machine: its connections, and the checks on what crosses them. It runs one trainer or several.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Cache, Error, ExactRead, Flush, Lookup, Lost, StepLoss};
+use embank_cache::{CacheConfig, Lost};
 use embank_placement::ClusterMap;
-use embank_rows::{Batch, Format, RowId, ShardId, Version, mix};
-use embank_wire::{
-    Found, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, TableInfo, Target, Time,
-};
+use embank_rows::{Batch, Format, RowId, ShardId, mix};
+use embank_wire::{Found, Read, Reply, ReplyBody, Request, RequestBody, RequestId, TableInfo, Target, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Input, Message};
 use crate::fault::Host;
-use crate::promises::{Promises, Served};
+use crate::lone_trainer::LoneTrainer;
+use crate::promises::Promises;
 use crate::server::host_of;
+use crate::shared_cache::SharedCache;
+
+/// More than a cache's own requests are told apart by. The rest of a handle counts the worker's restarts.
+const HANDLES: u32 = 64;
 
 pub(crate) struct Worker {
-    number: usize,
     clock: Clock,
     map: Arc<ClusterMap>,
+    training: Box<dyn Training>,
+    pub record: WorkerRecord,
+}
+
+/// What is known of a worker, whichever way it trains.
+pub(crate) struct WorkerRecord {
+    pub number: usize,
     pub table: TableInfo,
-    cache: Cache,
-    promises: Promises,
+    pub promises: Promises,
     /// Counts the caches that it has had, so that answers to an earlier one are dropped.
-    handle: u32,
-    step: Step,
-    prefetched: Option<Arc<Batch>>,
+    pub restarts: u32,
     /// Each read that was sent, with the true time when it first was.
-    reads: BTreeMap<(ShardId, RequestId), (Time, Read)>,
+    reads: BTreeMap<(Target, RequestId), (Time, Read)>,
     /// Updates that were reported lost, or that died with an earlier cache.
     pub lost: LostUpdates,
     /// It takes no more steps, and flushes.
@@ -38,21 +43,28 @@ pub(crate) struct Worker {
     /// The longest that a call has waited.
     pub longest_wait: Duration,
     pub steps: u64,
-    /// The true time at which the current call began.
-    began: Time,
 }
 
-enum Step {
-    /// Until this true time.
-    Thinking(Time),
-    Lookup(Arc<Batch>, Lookup),
-    Update(Arc<Batch>, Vec<f32>),
-    Flush {
-        flush: Flush,
-        is_last: bool,
-    },
-    Read(Arc<Batch>, ExactRead),
-    Done,
+/// A cache and the trainers that use it. Times are on the worker's clock, unless they are said to be true.
+pub(crate) trait Training {
+    /// Drops the cache with all that it holds, and starts a new one.
+    fn restart(&mut self, worker: &mut WorkerRecord, env: &mut Env);
+    fn end_history(&mut self, now: Time);
+    /// Treats the connection to a shard as broken and made anew.
+    fn reconnect(&mut self, now: Time, shard: ShardId);
+    fn handle_reply(&mut self, now: Time, reply: Reply);
+    fn handle_timer(&mut self, now: Time);
+    /// Lets the trainers get as far as they can. Returns the requests to send, each with its handle.
+    fn train(
+        &mut self,
+        now: Time,
+        worker: &mut WorkerRecord,
+        env: &mut Env,
+    ) -> Vec<(ShardId, u32, RequestBody)>;
+    fn next_timer(&self) -> Option<Time>;
+    /// The true time at which a trainer next goes on by itself.
+    fn thinks_until(&self) -> Option<Time>;
+    fn is_done(&self) -> bool;
 }
 
 pub(crate) fn row(number: u64) -> RowId {
@@ -63,95 +75,94 @@ impl Worker {
     pub fn start(number: usize, map: Arc<ClusterMap>, env: &mut Env) -> Self {
         let table = map.catalog.tables[usize::from(number % 3 == 2)].clone();
         env.wake(Host::Worker(number), Duration::ZERO);
-        Self {
+        let record = WorkerRecord {
             number,
-            clock: Clock::new(env),
-            map,
-            cache: new_cache(&table, env),
             promises: Promises::new(number, &table),
             table,
-            handle: 0,
-            step: Step::Thinking(env.now),
-            prefetched: None,
+            restarts: 0,
             reads: BTreeMap::new(),
             lost: LostUpdates::default(),
             is_finishing: false,
             longest_wait: Duration::ZERO,
             steps: 0,
-            began: env.now,
-        }
+        };
+        let clock = Clock::new(env);
+        let training: Box<dyn Training> = match env.plan.shares_caches {
+            true => Box::new(SharedCache::new(&record, env)),
+            false => Box::new(LoneTrainer::new(&record, env)),
+        };
+        Self { clock, map, training, record }
     }
 
     pub fn is_done(&self) -> bool {
-        matches!(self.step, Step::Done)
+        self.training.is_done()
     }
 
     /// Drops the cache with all that it holds, and starts a new one.
     pub fn restart(&mut self, env: &mut Env) {
-        if let Err(lost) = self.cache.abandon() {
-            self.note(&lost, env);
-        }
-        self.cache = new_cache(&self.table, env);
-        self.promises = Promises::new(self.number, &self.table);
-        self.handle += 1;
-        (self.step, self.prefetched) = (Step::Thinking(env.now), None);
-        self.reads.clear();
-        env.wake(Host::Worker(self.number), Duration::ZERO);
+        self.training.restart(&mut self.record, env);
     }
 
     pub fn handle(&mut self, input: Input, env: &mut Env) {
         let now = self.clock.read(env);
         match input {
-            Input::Message(_, Message::Reply(reply)) if reply.target.handle == self.handle => {
+            Input::Message(_, Message::Reply(mut reply))
+                if reply.target.handle / HANDLES == self.record.restarts =>
+            {
                 self.check_reply(&reply, env);
-                self.cache.handle_reply(now, reply.target.shard, reply.body);
+                reply.target.handle %= HANDLES;
+                self.training.handle_reply(now, reply);
             }
             Input::Message(_, Message::Map(map))
                 if map.cluster == self.map.cluster && map.revision > self.map.revision =>
             {
                 let old = std::mem::replace(&mut self.map, map);
                 if old.catalog.history != self.map.catalog.history {
-                    self.cache.fail(Refusal::HistoryChanged);
+                    self.training.end_history(now);
                     self.restart(env);
                 }
-                self.reconnect(|map, shard| map.primary(shard) != old.primary(shard));
+                self.reconnect(env, |map, shard| map.primary(shard) != old.primary(shard));
             }
             Input::Disconnected(server) => {
-                self.reconnect(|map, shard| map.primary(shard).map(host_of) == Some(Host::Server(server)));
+                self.reconnect(env, |map, shard| {
+                    map.primary(shard).map(host_of) == Some(Host::Server(server))
+                });
             }
-            Input::Wake => self.cache.handle_timer(now),
+            Input::Wake => self.training.handle_timer(now),
             _ => return,
         }
-        while self.take_step(now, env) {}
-        self.send(now, env);
-        self.cache.check_invariants();
-        let host = Host::Worker(self.number);
-        if let Some(timer) = self.cache.next_timer() {
+        let requests = self.training.train(now, &mut self.record, env);
+        self.send(requests, env);
+        let host = Host::Worker(self.record.number);
+        if let Some(timer) = self.training.next_timer() {
             env.wake(host, self.clock.until(timer, env));
         }
-        if let Step::Thinking(until) = self.step {
+        if let Some(until) = self.training.thinks_until() {
             env.wake(host, until - env.now);
         }
     }
 
     /// Treats the connections to some shards as broken and made anew.
-    pub fn reconnect(&mut self, is_broken: impl Fn(&ClusterMap, ShardId) -> bool) {
+    pub fn reconnect(&mut self, env: &Env, is_broken: impl Fn(&ClusterMap, ShardId) -> bool) {
         for (shard, _) in self.map.placements().filter(|(shard, _)| is_broken(&self.map, *shard)) {
-            self.cache.handle_reset(shard);
-            self.cache.handle_connected(shard);
+            self.training.reconnect(self.clock.read(env), shard);
         }
     }
 
-    fn send(&mut self, now: Time, env: &mut Env) {
-        while let Some((shard, ask)) = self.cache.poll_request(now) {
-            let target = Target { shard, table: self.table.id, handle: self.handle };
+    fn send(&mut self, requests: Vec<(ShardId, u32, RequestBody)>, env: &mut Env) {
+        for (shard, handle, ask) in requests {
+            let target = Target {
+                shard,
+                table: self.record.table.id,
+                handle: self.record.restarts * HANDLES + handle,
+            };
             match &ask {
                 RequestBody::Push(push) => {
-                    env.oracle.send(self.number, target, push, &self.table.spec);
-                    self.promises.note_push(shard, push);
+                    env.oracle.send(self.record.number, target, push, &self.record.table.spec);
+                    self.record.promises.note_push(shard, push);
                 }
                 RequestBody::Read(read) => {
-                    self.reads.entry((shard, read.id)).or_insert((env.now, read.clone()));
+                    self.record.reads.entry((target, read.id)).or_insert((env.now, read.clone()));
                 }
                 RequestBody::Open(_) | RequestBody::Close(_) => {}
             }
@@ -162,7 +173,7 @@ impl Worker {
                     history: self.map.catalog.history,
                     body: ask,
                 };
-                env.send(Host::Worker(self.number), host_of(primary), Message::Request(request));
+                env.send(Host::Worker(self.record.number), host_of(primary), Message::Request(request));
             }
         }
     }
@@ -172,20 +183,20 @@ impl Worker {
         if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
             reply.body
         {
-            self.promises.note_applied(reply.target.shard, writer, applied);
+            self.record.promises.note_applied(reply.target.shard, writer, applied);
         }
         let ReplyBody::Rows(rows) = &reply.body else { return };
-        let Some((asked, read)) = self.reads.remove(&(reply.target.shard, rows.id)) else { return };
+        let Some((asked, read)) = self.record.reads.remove(&(reply.target, rows.id)) else { return };
         if let Some(writer) = read.writer {
-            self.promises.note_applied(reply.target.shard, writer, rows.applied);
+            self.record.promises.note_applied(reply.target.shard, writer, rows.applied);
         }
-        let (table, dim) = (self.table.id, self.table.spec.dim);
+        let (table, dim) = (self.record.table.id, self.record.table.spec.dim);
         env.count("reads checked", 1);
-        for (id, found) in read.rows.ids().zip(rows.rows.iter(read.rows.format(), &self.table.spec)) {
+        for (id, found) in read.rows.ids().zip(rows.rows.iter(read.rows.format(), &self.record.table.spec)) {
             let version = found.version();
             env.oracle.check_count(table, id, None, version.0, asked);
             if let Found::Row { values: line, .. } = found
-                && self.counts()
+                && self.record.counts()
             {
                 let mut cells = vec![0.0; dim];
                 Format::F32.decode(line, 0, &mut cells);
@@ -193,91 +204,15 @@ impl Worker {
             }
         }
     }
+}
 
+impl WorkerRecord {
     /// Whether its table is the counting one.
     pub fn counts(&self) -> bool {
         self.table.spec.optimizer.is_linear()
     }
 
-    /// Returns whether the worker got on, and might get further.
-    fn take_step(&mut self, now: Time, env: &mut Env) -> bool {
-        let dim = self.table.spec.dim;
-        let outputs = |batch: &Batch| {
-            (vec![0.0; batch.distinct().len() * dim], vec![Version(0); batch.distinct().len()])
-        };
-        let polled = match &mut self.step {
-            Step::Done => return false,
-            Step::Thinking(until) if env.now < *until => return false,
-            Step::Thinking(_) => {
-                self.began = env.now;
-                self.step = self.begin_call(now, env);
-                return true;
-            }
-            Step::Lookup(batch, lookup) => {
-                let (mut values, mut versions) = outputs(batch);
-                self.cache.poll_lookup(now, lookup, &mut values, Some(&mut versions)).map_ok(|()| {
-                    let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
-                    let lost = self.lost.refused + self.lost.unknown + updates_given_up(&self.cache);
-                    self.promises.check_lookup(&served, self.began, lost, env);
-                })
-            }
-            Step::Update(batch, gradients) => {
-                self.cache.poll_admit(now, batch, gradients, None).map_ok(|()| {
-                    // A made-up cost, so that the budgets are steered up and down.
-                    let loss = StepLoss { loss: 1.0, job_cost: (mix(now.0) % 100) as f64 / 1e3 };
-                    self.cache.accept(now, batch, gradients, None, Some(loss));
-                })
-            }
-            Step::Flush { flush, .. } => self.cache.poll_flush(flush),
-            Step::Read(batch, read) => {
-                let (mut values, mut versions) = outputs(batch);
-                let polled = self.cache.poll_read(read, &mut values, Some(&mut versions));
-                polled.map_ok(|()| self.promises.check_rising(batch.distinct(), &versions, env))
-            }
-        };
-        let Poll::Ready(result) = polled else { return false };
-        self.longest_wait = self.longest_wait.max(env.now - self.began);
-        self.began = env.now;
-        let rest = Step::Thinking(env.now + env.up_to(env.plan.think * 2));
-        match (std::mem::replace(&mut self.step, rest), result) {
-            (Step::Lookup(batch, _), Ok(())) => {
-                self.step = Step::Update(batch.clone(), self.gradients(&batch, env))
-            }
-            (Step::Update(batch, _), Ok(())) => {
-                self.steps += 1;
-                self.promises.check_update(batch.distinct(), updates_given_up(&self.cache));
-                env.oracle.accept(self.number, self.table.id, batch.distinct());
-            }
-            (Step::Flush { is_last: true, .. }, Ok(())) => self.step = Step::Done,
-            (_, Ok(())) => {}
-            (_, Err(Error::UpdatesLost(lost))) => self.note(&lost, env),
-            (_, Err(Error::HistoryChanged)) => {
-                let rest = std::mem::replace(&mut self.step, Step::Done);
-                self.restart(env);
-                self.step = rest;
-            }
-            (_, Err(error)) => panic!("worker {} failed: {error}", self.number),
-        }
-        true
-    }
-
-    fn begin_call(&mut self, now: Time, env: &mut Env) -> Step {
-        if self.is_finishing || env.chance(0.03) {
-            return Step::Flush { flush: self.cache.begin_flush(now), is_last: self.is_finishing };
-        }
-        if env.chance(0.05) {
-            let batch = draw_batch(env);
-            return Step::Read(batch.clone(), self.cache.begin_read(now, &batch));
-        }
-        let batch = self.prefetched.take().unwrap_or_else(|| draw_batch(env));
-        let lookup = self.cache.begin_lookup(now, &batch);
-        if env.chance(0.5) {
-            self.prefetched = Some(draw_batch(env)).filter(|next| self.cache.prefetch(now, next).is_ok());
-        }
-        Step::Lookup(batch, lookup)
-    }
-
-    fn gradients(&self, batch: &Batch, env: &mut Env) -> Vec<f32> {
+    pub fn gradients(&self, batch: &Batch, env: &mut Env) -> Vec<f32> {
         let dim = self.table.spec.dim;
         let mut cell = |column| match self.counts() {
             true if column == self.number => -1.0,
@@ -287,10 +222,26 @@ impl Worker {
         (0..batch.distinct().len() * dim).map(|at| cell(at % dim)).collect()
     }
 
-    fn note(&mut self, lost: &Lost, env: &mut Env) {
+    pub fn note(&mut self, lost: &Lost, env: &mut Env) {
         env.trace(format_args!("worker {}: {lost}", self.number));
         self.lost.refused += lost.refused;
         self.lost.unknown += lost.unknown;
+    }
+
+    /// Forgets what the last cache has sent and shown.
+    pub fn forget_cache(&mut self, env: &mut Env) {
+        self.promises = Promises::new(self.number, &self.table);
+        self.restarts += 1;
+        self.reads.clear();
+        env.wake(Host::Worker(self.number), Duration::ZERO);
+    }
+
+    pub fn draw_cache_config(&self, env: &mut Env) -> CacheConfig {
+        let mut settings = env.plan.cache;
+        if !self.table.spec.optimizer.is_linear() && env.chance(0.5) {
+            settings.wire = Format::Int8;
+        }
+        settings
     }
 }
 
@@ -301,22 +252,8 @@ pub(crate) struct LostUpdates {
     pub unknown: u64,
 }
 
-fn new_cache(table: &TableInfo, env: &mut Env) -> Cache {
-    let mut settings = env.plan.cache;
-    if !table.spec.optimizer.is_linear() && env.chance(0.5) {
-        settings.wire = Format::Int8;
-    }
-    Cache::new(table, env.plan.settings.shards, settings, env.rng.random()).expect("the plan is valid")
-}
-
-/// How many updates a cache has given up on, whether or not it has reported them yet.
-fn updates_given_up(cache: &Cache) -> u64 {
-    let stats = cache.stats();
-    stats.updates_refused + stats.updates_unknown
-}
-
 /// A few rows, the low-numbered ones far more often.
-fn draw_batch(env: &mut Env) -> Arc<Batch> {
+pub(crate) fn draw_batch(env: &mut Env) -> Arc<Batch> {
     let count = env.rng.random_range(1..6);
     let ids: Vec<RowId> =
         (0..count).map(|_| row((env.rng.random::<f64>().powi(3) * env.plan.rows as f64) as u64)).collect();

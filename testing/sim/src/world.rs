@@ -155,23 +155,23 @@ impl World {
 
     /// How many steps each worker has taken.
     pub fn steps(&self) -> Vec<u64> {
-        self.workers.iter().map(|worker| worker.steps).collect()
+        self.workers.iter().map(|worker| worker.record.steps).collect()
     }
 
     /// The longest that any worker's call has waited since this was last asked.
     pub fn take_longest_wait(&mut self) -> Duration {
         self.workers
             .iter_mut()
-            .map(|worker| std::mem::take(&mut worker.longest_wait))
+            .map(|worker| std::mem::take(&mut worker.record.longest_wait))
             .max()
             .unwrap_or_default()
     }
 
     /// How many updates the workers have been told were refused, and how many are of unknown outcome.
     pub fn updates_lost(&self) -> (u64, u64) {
-        self.workers
-            .iter()
-            .fold((0, 0), |sum, worker| (sum.0 + worker.lost.refused, sum.1 + worker.lost.unknown))
+        self.workers.iter().fold((0, 0), |sum, worker| {
+            (sum.0 + worker.record.lost.refused, sum.1 + worker.record.lost.unknown)
+        })
     }
 
     /// Tells the oracle that every copy of something was destroyed on purpose.
