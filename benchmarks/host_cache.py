@@ -1,0 +1,83 @@
+"""What do partitions on threads and a cache for each host gain? `journal/host-cache.md` has the figures.
+
+To compare with version 0.1, run this with the Python of an environment that has that installed, and `--old`.
+"""
+
+import argparse
+
+from runner import bench
+
+CLUSTER = "--servers 2 --shards 4 --data /dev/shm --no-memory-check"
+MANY = f"{CLUSTER} --batch 128 --barrier --wire int8 --dim 16"
+
+
+def cpu(old):
+    """Processor time for each id that is looked up, and for each row that is moved."""
+    flags = f"--workload standin --rows 10000000 {CLUSTER} --workers 4 --wire int8 --steps 1500 --warmup 50%"
+    for name, more in [("separate", "")] + ([] if old else [("shared", "--hosts 1 --barrier")]):
+        report = bench(f"{flags} {more} {plain(old)}")
+        workers = (report["worker_cpu_s"] - report["model_cpu_s"]) / report["lookups"]
+        servers = report["server_cpu_s"] / (report["rows_pulled"] + report["rows_pushed"])
+        yield f"{name}: {workers * 1e9:.0f} ns an id, {servers * 1e9:.0f} ns a row, {speed(report)}"
+
+
+def calls(old):
+    """Time in the cache's calls on the trainer's thread, while a GPU would take 30 ms for each step."""
+    for workers in 1, 2:
+        flags = f"--workload criteo {CLUSTER} --workers {workers} --batch 8192 --step-ms 30 --steps 90"
+        report = bench(f"{flags} --warmup 50% --heldout 10k")
+        yield f"{workers} workers: {report['wait_ms']['mean']:.1f} ms a step, {speed(report)}"
+
+
+def lone(_old):
+    """One trainer with small batches, on two cores with its server."""
+    flags = "--workload criteo --servers 1 --shards 1 --data /dev/shm --workers 1 --batch 128 --steps 4000"
+    yield speed(bench(f"{flags} --heldout 10k", cores=2))
+
+
+def peer(old):
+    """Speed with no cap on the links, against PyTorch RPC with an f32 wire."""
+    for workload, steps in [] if old else [("clicks", 300), ("standin", 300), ("longtail", 50)]:
+        flags = f"--workload {workload} --servers 4 --workers 8 --barrier --steps {steps} --heldout 10k"
+        flags += " --data /dev/shm --no-memory-check"
+        ours, theirs = bench(f"{flags} --hosts 2 --wire int8"), bench(f"{flags} --peer torch-rpc")
+        ratio = ours["samples_per_s"] / theirs["samples_per_s"]
+        yield f"{workload}: {ratio:.2f} times; {speed(ours)} against {speed(theirs)}"
+
+
+def rows(_old):
+    """Rows moved by 64 workers on 8 hosts, over 64 separate caches."""
+    for workload in "clicks", "shop":
+        flags = f"--workload {workload} {MANY} --workers 64 --hosts 8 --steps 600 --warmup 50%"
+        shared, separate = bench(flags), bench(f"{flags} --separate-caches")
+        moved = [report["rows_pulled"] + report["rows_pushed"] for report in (shared, separate)]
+        yield f"{workload}: {moved[0] / moved[1]:.2f}; {speed(shared)} against {speed(separate)}"
+
+
+def frames(_old):
+    """Frames to one server, for each host and step."""
+    for trainers in 8, 16:
+        flags = f"--workload clicks {MANY} --workers {2 * trainers} --hosts 2 --steps 400 --warmup 50%"
+        counters = bench(flags)["counters"]
+        yield f"{trainers} trainers: {counters['frames_sent'] / 2 / (counters['steps'] / trainers):.2f}"
+
+
+def plain(old):
+    """Version 0.1 has no labels for this workload, and so no model to spend time in."""
+    return "" if old else "--no-labels"
+
+
+def speed(report):
+    loss = report.get("heldout_log_loss")
+    return f"{report['samples_per_s'] / 1e3:.0f}k/s" + (f" at loss {loss:.4f}" if loss else "")
+
+
+if __name__ == "__main__":
+    cases = {case.__name__: case for case in (cpu, calls, lone, peer, rows, frames)}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=cases)
+    parser.add_argument("--old", action="store_true", help="the installed embank is version 0.1")
+    options = parser.parse_args()
+    for name in options.cases:
+        for line in cases[name](options.old):
+            print(name, line, flush=True)
