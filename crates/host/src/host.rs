@@ -284,10 +284,12 @@ impl Host {
 
     /// Holds requests back for as long as the trainer's next call, or its group's, is worth waiting for.
     pub(crate) fn hold(&mut self, now: Time, trainer: TrainerId) {
-        let longest = LINGER.max(self.config.cache.flush_interval / 16);
-        let is_in_group = self.lockstep.group().contains(&trainer);
-        self.held_until
-            .get_or_insert(now + if is_in_group { self.lockstep.hold().min(longest) } else { LINGER });
+        if self.lockstep.group().contains(&trainer) {
+            let until = now + self.lockstep.hold().min(LINGER.max(self.config.cache.flush_interval / 16));
+            self.held_until = Some(self.held_until.map_or(until, |earlier| earlier.min(until)));
+        } else {
+            self.held_until.get_or_insert(now + LINGER);
+        }
     }
 
     fn stop_gathering(&mut self, now: Time) {

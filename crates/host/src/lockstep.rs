@@ -14,8 +14,10 @@ use embank_wire::Time;
 
 use crate::TrainerId;
 
-/// The bounds on how long a group's calls are held back so that they can be joined: a quarter of a step.
-const MIN_HOLD: Duration = Duration::from_millis(10);
+/// How long a group's calls are held back so that they can be joined. Waiting for a trainer to begin its step costs
+/// little, since the others will have to wait for it anyway. A later call may have no partner at all, so it waits
+/// for a quarter of a step, within these bounds.
+const MIN_HOLD: Duration = Duration::from_millis(5);
 const MAX_HOLD: Duration = Duration::from_millis(100);
 
 /// The host's trainers. `U` is what one of them hands over in a step.
@@ -151,7 +153,7 @@ impl<U> Lockstep<U> {
 
     /// How long the group's calls may be held back.
     pub fn hold(&self) -> Duration {
-        self.hold
+        if self.is_expecting() { MAX_HOLD } else { self.hold }
     }
 
     /// Joins no more calls until the next step, so that one step's calls are held back once at most.
