@@ -4,8 +4,14 @@ To compare with version 0.1, run this with the Python of an environment that has
 """
 
 import argparse
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
+import numpy as np
 from runner import bench
+
+import embank
 
 CLUSTER = "--servers 2 --shards 4 --data /dev/shm --no-memory-check"
 MANY = f"{CLUSTER} --batch 128 --barrier --wire int8 --dim 16"
@@ -62,6 +68,29 @@ def frames(_old):
         yield f"{trainers} trainers: {counters['frames_sent'] / 2 / (counters['steps'] / trainers):.2f}"
 
 
+def tables(_old):
+    """The same with 100 tables, which each trainer prefetches and updates together but looks up one by one."""
+    def train(rank):
+        cache, random = embank.CacheConfig(shared=f"{address}-{rank // trainers}"), np.random.default_rng(rank)
+        with embank.connect(address, cache=cache) as client:
+            client.expect_numbered_steps()
+            opened = [client.table(f"t{trainers}-{number}", dim=16) for number in range(100)]
+            steps = [[(it, embank.Batch(random.zipf(1.2, 64))) for it in opened] for _ in range(81)]
+            for step, (now, later) in enumerate(pairwise(steps)):
+                client.prefetch_many(later)
+                updates = [(table, batch, table.lookup(batch) + 0.01) for table, batch in now]
+                sent.setdefault((rank, step), opened[0].stats().host.frames_sent)
+                barrier.wait()
+                client.update_many(updates, loss=1.0, step=step)
+
+    with embank.local() as cluster:
+        for trainers in 8, 16:
+            address, sent, barrier = cluster.address, {}, threading.Barrier(2 * trainers)
+            with ThreadPoolExecutor(2 * trainers) as pool:
+                list(pool.map(train, range(2 * trainers)))
+            yield f"{trainers} trainers: {(sent[0, 79] - sent[0, 39]) / 40:.2f}"
+
+
 def plain(old):
     """Version 0.1 has no labels for this workload, and so no model to spend time in."""
     return "" if old else "--no-labels"
@@ -73,7 +102,7 @@ def speed(report):
 
 
 if __name__ == "__main__":
-    cases = {case.__name__: case for case in (cpu, calls, lone, peer, rows, frames)}
+    cases = {case.__name__: case for case in (cpu, calls, lone, peer, rows, frames, tables)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--old", action="store_true", help="the installed embank is version 0.1")

@@ -24,7 +24,7 @@ RULES = {
 }
 # By step: the rank that sleeps before it hands over, and the rank that drops its rows' gradient.
 SLEEPS = {0: 3, 5: 1, 11: 0, 12: 2, 24: 1, STEPS - 1: 2}
-SKIPS = {8: 2, 11: 3, 17: 0, 18: 0}
+SKIPS = {8: 2, 11: 3, 17: 0, 18: 0, STEPS - 1: 1}
 # These steps are made of two backward passes, the first under `no_sync`.
 ACCUMULATES = {20, 21, 30}
 
@@ -70,11 +70,12 @@ def train(client: embank.Client, name: str, depth: int) -> dict:
         dense.step()
         if SKIPS.get(step) != rank:
             sparse.step()
-        elif step % 2:
+        elif step in (11, 17):
             sparse.zero_grad()
-        # In the other skipped steps this drops the gradient, and only the next lookup shows the skip.
+        # In the other skipped steps this drops the gradient, and only the next call shows the skip.
         dense.zero_grad()
     sparse.flush()
+    dist.barrier()
     host = tables[0].stats().host
     return {"head": model.module.head.weight, "agent": host.pid, "overdue": host.overdue_steps}
 

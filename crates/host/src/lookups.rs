@@ -46,6 +46,8 @@ struct JointLookup {
     is_joinable: bool,
     /// Set when the caches first get it.
     batch: Option<Arc<JointBatch>>,
+    /// Set if it was prefetched.
+    round: Option<Round>,
     stage: Stage,
 }
 
@@ -58,7 +60,7 @@ struct Part {
 
 enum Stage {
     ToPrefetch,
-    Prefetched(Round),
+    Prefetched,
     ToServe,
     Serving(Began, Vec<(Option<embank_cache::Lookup>, PieceRows)>),
     Served(Began, Tick, Arc<Vec<PieceRows>>),
@@ -88,7 +90,7 @@ impl Lookups {
     }
 
     /// Finds or makes the joint lookup that will serve a call that `began` then. Rows may be `early` by so long.
-    /// If it was prefetched, also returns its round.
+    /// If this is the first call on a prefetch, also returns its round.
     pub fn claim(
         &mut self,
         (trainer, batch): (TrainerId, &Arc<Batch>),
@@ -100,6 +102,7 @@ impl Lookups {
         let Some(i) = self.joints.iter().position(|joint| joint.parts.iter().any(is_mine)) else {
             return (self.add(part, Stage::ToServe, group), None);
         };
+        self.joints[i].renew_if_older(began, early);
         let is_good = self.is_still_good(&self.joints[i].stage, trainer, began, early);
         let joint = &mut self.joints[i];
         joint.parts.retain(|it| it.trainer != trainer);
@@ -108,19 +111,21 @@ impl Lookups {
             return (self.add(part, Stage::ToServe, &BTreeSet::new()), None);
         }
         joint.parts.push(part);
-        let round = if let Stage::Prefetched(round) = &joint.stage { Some(round.clone()) } else { None };
-        if matches!(joint.stage, Stage::ToPrefetch | Stage::Prefetched(_)) {
+        let is_first = matches!(joint.stage, Stage::ToPrefetch | Stage::Prefetched);
+        if is_first {
             joint.stage = Stage::ToServe;
         }
-        (joint.id, round)
+        (joint.id, joint.round.clone().filter(|_| is_first))
     }
 
     /// Has the trainer's oldest prefetch of this `round` served, before any call asks for it.
-    pub fn anticipate(&mut self, trainer: TrainerId, round: &Round) {
-        let is_of_round =
-            |it: &JointLookup| matches!(&it.stage, Stage::Prefetched(of) if Arc::ptr_eq(of, round));
+    pub fn anticipate(&mut self, now: Time, trainer: TrainerId, round: &Round, early: Duration) {
+        let is_of_round = |it: &JointLookup| it.round.as_ref().is_some_and(|of| Arc::ptr_eq(of, round));
         if let Some(joint) = self.joints.iter_mut().find(|it| is_of_round(it) && it.has(trainer)) {
-            joint.stage = Stage::ToServe;
+            joint.renew_if_older(now, early / 2);
+            if matches!(joint.stage, Stage::Prefetched) {
+                joint.stage = Stage::ToServe;
+            }
         }
     }
 
@@ -147,7 +152,7 @@ impl Lookups {
                     spread.map(partitions.caches().zip(batch.pieces()), |(cache, it)| {
                         cache.prefetch(now, it).ok()
                     });
-                    joint.stage = Stage::Prefetched(round.clone());
+                    (joint.stage, joint.round) = (Stage::Prefetched, Some(round.clone()));
                 }
                 (Stage::ToServe, _) => {
                     let batch = joint.seal(partitions, spread);
@@ -287,6 +292,7 @@ impl Lookups {
             parts: vec![part],
             is_joinable,
             batch: None,
+            round: None,
             stage,
         });
         self.clock
@@ -300,6 +306,15 @@ impl JointLookup {
 
     fn is_complete(&self, group: &BTreeSet<TrainerId>) -> bool {
         !self.is_joinable || group.iter().all(|&trainer| self.has(trainer))
+    }
+
+    /// Has rows that have waited for over `age` looked up again, for all who have yet to take them.
+    fn renew_if_older(&mut self, now: Time, age: Duration) {
+        planted!(Bug::ServesEarlyRows, return);
+        let is_old = matches!(self.stage, Stage::Served(Began(time, _), ..) if now - time > age);
+        if is_old && !age.is_zero() && !self.parts.iter().any(|part| part.is_claimed) {
+            self.stage = Stage::Prefetched;
+        }
     }
 
     fn seal(&mut self, partitions: &Partitions, spread: Spread) -> Arc<JointBatch> {

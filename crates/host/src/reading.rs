@@ -199,7 +199,7 @@ impl Host {
         let claimed: BTreeSet<_> = lookup.claims.iter().map(|&(handle, _)| handle).collect();
         for round in rounds.iter().filter(|_| !self.early.is_zero()) {
             for &handle in round.iter().filter(|handle| !claimed.contains(handle)) {
-                self.tables[handle].lookups.anticipate(trainer, round);
+                self.tables[handle].lookups.anticipate(now, trainer, round, self.early);
                 self.gathering.insert(handle);
             }
         }
