@@ -8,6 +8,7 @@ import argparse
 import copy
 import statistics
 import time
+from functools import reduce
 from itertools import pairwise
 
 import numpy as np
@@ -39,7 +40,9 @@ class Dlrm(nn.Module):
 
     def forward(self, numbers: Tensor, ids: Tensor) -> Tensor:
         bottom = self.bottom(numbers)
-        vectors = torch.stack([bottom, *(bag(its) for bag, its in zip(self.bags, ids, strict=True))], dim=1)
+        pooled = [bag(its) for bag, its in zip(self.bags, ids, strict=True)]
+        # Further tables are added into the same fields, so that the dense part stays as it is.
+        vectors = torch.stack([bottom, *(reduce(torch.add, pooled[i::FIELDS]) for i in range(FIELDS))], dim=1)
         dots = torch.bmm(vectors, vectors.transpose(1, 2)).flatten(1).index_select(1, self.pairs)
         return self.top(torch.cat([bottom, dots], dim=1)).squeeze(1)
 
@@ -68,6 +71,7 @@ def train(model: nn.Module, optimizer, batches, device: torch.device, move_ids: 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--batch", type=int, default=2048)
+    parser.add_argument("--tables", type=int, default=FIELDS, help=f"at least {FIELDS}")
     parser.add_argument("--dim", type=int, default=16)
     parser.add_argument("--steps", type=int, default=30, help="in each round")
     parser.add_argument("--threads", type=int, default=4)
@@ -77,7 +81,7 @@ def main() -> None:
     torch.set_num_threads(options.threads)
     torch.manual_seed(0)
     device, random = torch.device(options.device), np.random.default_rng(0)
-    rows = np.geomspace(4, 500_000, FIELDS).astype(int).tolist()
+    rows = np.geomspace(4, 500_000 * FIELDS // options.tables, options.tables).astype(int).tolist()
     plain = Dlrm(rows, options.dim).to(device)
     with embank.local() as client:
         model = embank.torch.convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(LR))

@@ -69,9 +69,13 @@ def frames(_old):
 
 
 def tables(_old):
-    """The same with 100 tables, which each trainer prefetches and updates together but looks up one by one."""
+    """The same with 100 tables, which are prefetched and updated together but looked up one by one."""
+
     def train(rank):
-        cache, random = embank.CacheConfig(shared=f"{address}-{rank // trainers}"), np.random.default_rng(rank)
+        cache, random = (
+            embank.CacheConfig(shared=f"{address}-{rank // trainers}"),
+            np.random.default_rng(rank),
+        )
         with embank.connect(address, cache=cache) as client:
             client.expect_numbered_steps()
             opened = [client.table(f"t{trainers}-{number}", dim=16) for number in range(100)]

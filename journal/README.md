@@ -14,6 +14,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [client](client.md): one lock, one thread, one frame a step.
+- [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.
 
 **Keeping the rows**
 

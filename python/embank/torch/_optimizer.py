@@ -145,12 +145,9 @@ class Optimizer(torch.optim.Optimizer):
 
     def flush(self) -> None:
         """Returns once every update that this worker has pushed is acknowledged."""
-        for module in self._table_modules:
-            module._gradients.before_use()
-        if not any(part.get() for it in self._by_table for part in it.parts):
-            # The other ranks' flushes would wait for a step that this one has dropped.
-            for client in self._clients():
-                _steps.skip(client)
+        # The other ranks' flushes would wait for a step that this one has left out.
+        for client in self._clients():
+            _steps.skip(client)
         self.tables[0].client.flush(self.tables)
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
