@@ -90,7 +90,7 @@ What stands, for version 0.1's rules:
   than 16 workers and the reference does not, which is the likely cause. So that line does not show that the cache is free.
 - Without the barrier, the same jobs ran 1.4 to 1.5 times as fast.
 - On `longtail`, 87 to 111 kB flowed into the servers for each sample, where its rows account for about 22, and steps stalled
-  for 30 s. **We have not found why.** Pushes or shards that are sent again over congested links are the suspects.
+  for 30 s. The last section says why.
 
 ## The storm of retries on `longtail`
 
