@@ -60,10 +60,10 @@ impl CachePolicy {
         self.caches
     }
 
-    /// Takes what the shards say. A faster cache may have finished the round that this one is in.
+    /// Takes what the shards say. If any cache is at work, it may have finished the round that this one is in.
     pub fn hear(&mut self, caches: u32, rounds: u32) {
         self.caches = caches;
-        self.rounds = self.rounds.max(rounds.saturating_sub(1));
+        self.rounds = self.rounds.max(rounds.saturating_sub(caches.min(1)));
     }
 
     /// Counts a step of so many `trainers`, and returns the share of the learning rate that it gets.
@@ -194,6 +194,9 @@ mod tests {
         assert_eq!((policy.begin_step(1), policy.checks_oscillation()), (0.75, false));
         policy.hear(2, 900);
         assert_eq!((policy.begin_step(1), policy.checks_oscillation()), (1.0, true));
+        let mut reopened = CachePolicy::new(*policy.staleness());
+        reopened.hear(0, 2);
+        assert_eq!(reopened.begin_step(1), 0.75);
         assert_eq!(CachePolicy::new(Staleness::default()).begin_step(1), 1.0);
     }
 }

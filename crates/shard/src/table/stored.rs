@@ -72,10 +72,11 @@ impl ShardTable {
     pub fn load(&mut self, at: ApplyContext, block: &RowBlock) -> Result<(), Malformed> {
         let rows = self.rows_of(block)?;
         let ids = rows.clone().map(|row| row.header.id);
-        // A restored table is not young again: its hottest row had an update in every round.
+        // A restored table is not young again: its hottest row had an update in every round. An imported
+        // row is at version 1 without one.
         let oldest = rows.clone().map(|row| row.header.version.0).max().unwrap_or(0);
         self.push_stats.training.rounds =
-            self.push_stats.training.rounds.max(oldest.min(u32::MAX.into()) as u32);
+            self.push_stats.training.rounds.max(oldest.saturating_sub(1).min(u32::MAX.into()) as u32);
         let probe = self.rows.probe(ids.clone());
         let done = self.already_applied(at, &probe, ids);
         for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
