@@ -7,6 +7,7 @@
 mod cluster;
 mod collector;
 mod collector_link;
+mod interface;
 mod job;
 mod local_table;
 mod memory;
@@ -30,9 +31,10 @@ mod wire;
 mod worker;
 pub mod workload;
 
+pub use interface::Store;
 pub use job::Job;
 pub use local_table::LocalTable;
 pub use protocol::{Counters, RowsMoved, StalenessGauges};
 pub use run::run;
 pub use wire::Wire;
-pub use worker::{Store, work};
+pub use worker::work;

@@ -5,7 +5,6 @@
 //! loss *summed* over the batch, so that many workers' gradients add up to the joint batch's.
 
 use crate::rng::Rng;
-use crate::score::log_loss;
 
 /// Every logit starts here, at about the rate at which people click.
 pub(crate) const BIAS: f32 = -1.5;
@@ -134,6 +133,10 @@ fn factor_length(row: &[f32]) -> f32 {
         lanes = std::array::from_fn(|lane| lanes[lane] + piece[lane] * piece[lane]);
     }
     lanes.iter().sum::<f32>() + rest.iter().map(|value| value * value).sum::<f32>() - row[0] * row[0]
+}
+
+pub(crate) fn log_loss(logit: f32, label: f32) -> f32 {
+    logit.max(0.0) - logit * label + (-logit.abs()).exp().ln_1p()
 }
 
 #[cfg(test)]

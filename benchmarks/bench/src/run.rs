@@ -13,6 +13,7 @@ use embank_link::{Listener, Security};
 
 use crate::cluster::{Cluster, peer_command};
 use crate::collector::Collector;
+use crate::interface::Store;
 use crate::job::Job;
 use crate::network::{self, Machine, Network};
 use crate::options::{Options, Peer};
@@ -23,7 +24,6 @@ use crate::report::{Report, Setting};
 use crate::store::EmbankStore;
 use crate::verify::{self, Check};
 use crate::wire::Wire;
-use crate::worker::Store;
 use crate::{memory, protocol, synchronous, units, worker};
 
 /// How to start the other processes of a run.

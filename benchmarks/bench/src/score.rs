@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::model::sigmoid;
+use crate::model::{log_loss, sigmoid};
 
 /// The quality of a model on samples that it was not trained on.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,10 +37,6 @@ impl Score {
         }
         Self { log_loss, auc: ordered_pairs / (clicks * (count - clicks)), calibration }
     }
-}
-
-pub(crate) fn log_loss(logit: f32, label: f32) -> f32 {
-    logit.max(0.0) - logit * label + (-logit.abs()).exp().ln_1p()
 }
 
 #[cfg(test)]

@@ -10,9 +10,9 @@ use embank_link::Security;
 use embank_rows::{Batch, Version};
 use serde_json::Value;
 
+use crate::interface::Store;
 use crate::job::Job;
 use crate::protocol::{Counters, RowsMoved, StalenessGauges};
-use crate::worker::Store;
 
 /// The client's figures that are not counts of events, and so cannot be subtracted or added up.
 const GAUGES: [&str; 3] = ["cached_rows", "dirty_rows", "bytes"];

@@ -20,6 +20,7 @@ mod monitor;
 mod reachability;
 mod repair;
 mod report;
+mod reporter;
 mod server_maps;
 
 pub use change::Change;
@@ -29,4 +30,5 @@ pub use map::{
     ClusterMap, ClusterSettings, Contact, CoordinatorId, Durability, Incarnation, Learner, Member, Pair,
     Placement, Position, ServerEntry, ServerState,
 };
-pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, Reporter, RowsHeld, Space};
+pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
+pub use reporter::Reporter;

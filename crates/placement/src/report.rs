@@ -1,7 +1,4 @@
-//! What servers and coordinators tell each other, and the server's side of that exchange.
-
-use std::sync::Arc;
-use std::time::Duration;
+//! What servers and coordinators tell each other.
 
 use embank_rows::ShardId;
 use embank_wire::status::Rebuild;
@@ -9,13 +6,7 @@ use embank_wire::{Epoch, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
-use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair, Position};
-use crate::reachability::Reachability;
-use crate::server_maps::ServerMaps;
-
-/// A replica that has not run for this many failure timeouts is hung. A busy machine is seldom that late.
-const HANG_TIMEOUTS: u32 = 4;
-const SHORTEST_HANG: Duration = Duration::from_secs(4);
+use crate::map::{Contact, CoordinatorId, Member, Position};
 
 /// A server's heartbeat. Each is complete, so that a coordinator needs no memory of earlier ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,162 +114,6 @@ pub struct HeartbeatAck {
     pub reaches_store: bool,
 }
 
-/// Decides when a server reports, and which maps it obeys.
-#[derive(Debug)]
-pub struct Reporter {
-    last: Report,
-    maps: ServerMaps,
-    reachability: Reachability,
-    settings: ClusterSettings,
-    leader: Option<CoordinatorId>,
-    leader_heard: Time,
-    /// No shard depends on an earlier run of this server any more.
-    has_succeeded: bool,
-    /// Since when this process has run without a pause, and when it last did.
-    awake: (Time, Time),
-    /// `None` if a report is due at once.
-    sent: Option<Time>,
-}
-
-impl Reporter {
-    /// The reporter of a process that has just started, and found the map `saved` on its disk.
-    pub fn new(member: Member, contact: Contact, clean_start: bool, saved: Option<Arc<ClusterMap>>) -> Self {
-        let last = Report {
-            member,
-            sequence: 0,
-            contact,
-            revision: 0,
-            newest_map: MapVersion::default(),
-            silent_leader: None,
-            leaving: false,
-            disk_full: false,
-            free: Space::AMPLE,
-            hung: false,
-            clean_start,
-            replicas: Vec::new(),
-        };
-        Self {
-            last,
-            maps: ServerMaps::new(saved),
-            reachability: Reachability::default(),
-            settings: ClusterSettings::new(0, 0),
-            leader: None,
-            leader_heard: Time::default(),
-            has_succeeded: false,
-            awake: Default::default(),
-            sent: None,
-        }
-    }
-
-    /// Notes that a coordinator answered.
-    pub fn handle_heartbeat_ack(&mut self, now: Time, heartbeat_ack: HeartbeatAck) {
-        if heartbeat_ack.reaches_store && self.leader == Some(heartbeat_ack.coordinator) {
-            self.leader_heard = now;
-        }
-    }
-
-    /// The servers to ping, besides the coordinators.
-    pub fn followers(&self) -> impl Iterator<Item = Member> {
-        self.reachability.followers()
-    }
-
-    /// Notes that a follower answered a ping.
-    pub fn handle_pong(&mut self, at: Time, from: Member) {
-        self.reachability.handle_pong(at, from);
-    }
-
-    /// Takes a coordinator's map. Call [`Self::poll_map_to_save`] and [`Self::poll_map_to_obey`] afterwards.
-    ///
-    /// Replicas obey it if it is the newest so far and knows of this run. The second condition proves
-    /// that it is no older than the process, which a revision read from disk could not.
-    pub fn handle_map(&mut self, now: Time, map: Arc<ClusterMap>) {
-        if !self.maps.accept(&map) || map.revision <= self.last.revision {
-            return;
-        }
-        self.last.revision = map.revision;
-        self.settings = map.settings;
-        if self.leader != map.leader {
-            self.leader = map.leader;
-            self.leader_heard = now;
-        }
-        let me = self.last.member;
-        self.reachability.handle_map(&map, me);
-        let pairs = map.shards.iter().flat_map(|placement| placement.active.iter().chain(&placement.forming));
-        self.has_succeeded = pairs.flat_map(Pair::members).all(|run| run.server != me.server || run == me);
-        if map.servers.get(&me.server).is_some_and(|entry| entry.incarnation == me.incarnation) {
-            self.maps.obey(map);
-        }
-    }
-
-    /// The newest map that this server has. Offer it to any coordinator that sends an older one.
-    pub fn newest_map(&self) -> Option<&Arc<ClusterMap>> {
-        self.maps.newest()
-    }
-
-    /// A map to write to the disk, in place of the last. Call [`Self::handle_map_saved`] once it is synced.
-    pub fn poll_map_to_save(&mut self) -> Option<Arc<ClusterMap>> {
-        self.maps.poll_save()
-    }
-
-    /// Notes that `map` is on the disk. Call [`Self::poll_map_to_obey`] afterwards.
-    pub fn handle_map_saved(&mut self, map: &ClusterMap) {
-        self.maps.handle_saved(map);
-    }
-
-    /// The map to hand to the replicas, if there is a new one. It has only the tables that are saved.
-    pub fn poll_map_to_obey(&mut self) -> Option<Arc<ClusterMap>> {
-        self.maps.poll_obey()
-    }
-
-    /// Whether the next run may claim a clean start, if this one syncs its logs before it stops.
-    /// That must not cover up a crash before this run, while a shard depends on the run that crashed.
-    pub fn can_stop_cleanly(&self) -> bool {
-        self.last.clean_start || self.has_succeeded
-    }
-
-    /// Asks for this server's shards to be handed over. [`ClusterMap::may_stop`] tells when they are.
-    pub fn leave(&mut self) {
-        self.last.leaving = true;
-        self.sent = None;
-    }
-
-    /// Says how much room there is. If the disk stays full, the shards go to servers that have some.
-    pub fn set_free_space(&mut self, free: Space) {
-        (self.last.free, self.last.disk_full) = (free, free.disk_bytes == 0);
-    }
-
-    /// The report for every coordinator, if one is due or a replica has news.
-    pub fn poll_report(&mut self, now: Time, mut replicas: Vec<ReplicaReport>) -> Option<Report> {
-        self.last.hung = self.is_hung(now, &replicas);
-        self.reachability.excuse(&mut replicas, now, self.awake.0, self.settings.failure_timeout);
-        let has_news = !replicas.iter().map(summary).eq(self.last.replicas.iter().map(summary));
-        if !has_news && now < self.next_wake() {
-            return None;
-        }
-        let is_silent = now >= self.leader_heard + self.settings.failure_timeout;
-        self.last.silent_leader = self.leader.filter(|_| is_silent);
-        self.last.replicas = replicas;
-        self.last.newest_map = self.newest_map().map(|map| map.version()).unwrap_or_default();
-        self.last.sequence += 1;
-        self.sent = Some(now);
-        Some(self.last.clone())
-    }
-
-    /// When the next report is due.
-    pub fn next_wake(&self) -> Time {
-        self.sent.map_or(Time::default(), |sent| sent + self.settings.heartbeat())
-    }
-
-    /// Whether a replica stood still while we ran. If the whole process was paused, nothing is wrong with it now.
-    fn is_hung(&mut self, now: Time, replicas: &[ReplicaReport]) -> bool {
-        let (since, last) = self.awake;
-        let since = if now > last + self.settings.failure_timeout / 2 { now } else { since };
-        self.awake = (since, now);
-        let limit = (self.settings.failure_timeout * HANG_TIMEOUTS).max(SHORTEST_HANG);
-        replicas.iter().any(|replica| now >= replica.ran_at.max(since) + limit)
-    }
-}
-
 impl ReplicaReport {
     /// Whether it should go to the coordinators at once, if `before` was the last that did.
     pub fn is_news_since(&self, before: &Self) -> bool {
@@ -287,7 +122,7 @@ impl ReplicaReport {
 }
 
 /// The part of a report that a coordinator may be waiting for: all but the log's steady growth.
-fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
+pub(crate) fn summary(report: &ReplicaReport) -> impl PartialEq + use<> {
     let ReplicaReport { shard, epoch, tip, rows, disk_stalled, backup, learner, rebuild, .. } = *report;
     (shard, epoch, tip.epoch, rows, disk_stalled, backup, learner, rebuild.is_some())
 }
