@@ -134,7 +134,7 @@ def plot(outcomes):
         axis.axhline(GATE_PERCENT, color="grey", linestyle=":")
         axis.yaxis.set_major_formatter("{x:g}%")
         axis.set(title=title, xlabel="times fewer rows moved than with no cache")
-        axis.legend(loc="upper left", frameon=False)
+        axis.legend(frameon=False)
     real.set_ylabel("rise in held-out log loss")
     figure.savefig(ROOT / "docs/plots/quality.png", dpi=100)
 

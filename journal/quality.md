@@ -2,7 +2,8 @@
 
 The fear is a model that gets worse without anyone noticing. The test is one pass of a factorisation machine over
 64 M `criteo` samples (batch 128, 16 floats, row-wise Adagrad), through real servers and freely running workers, scored
-on 1 M more. [docs/tuning.md](../docs/tuning.md) has the final table. This is how we got there, and what did not work.
+on 1 M more. `docs/tuning.md` at `7b446d1` has the final table, and [steering](steering.md) tells how these rules fared on real data.
+This is how we got there, and what did not work.
 
 Figures marked *model* come from a throwaway simulation of workers in even rounds (`journal/rules.cpp` at `0bf0096`).
 It has its own data, so its losses compare only with each other. All others are from the real system on 8-core
