@@ -52,7 +52,7 @@ tuning! {
     adagrad_scale: f32 = 0.036,
     /// The most that Adagrad's first scale can be. On MovieLens 0.26 added 0.03%, and 0.53 added 0.09%.
     adagrad_max_scale: f32 = 0.23,
-    /// The first scale under Adam and SGD. On MovieLens the steering took SGD to 0.1, and Adam to 0.2.
+    /// The first scale under Adam and SGD. On MovieLens the steering keeps both near it.
     constant_lr_scale: f32 = 0.13,
     /// Their steps do not shrink, so their budgets stop growing after this many rounds. Not fitted.
     constant_lr_max_rounds: u32 = 1000,
@@ -91,7 +91,7 @@ tuning! {
     /// The first scale counts as right with the weight of this many rounds of readings.
     steering_prior_rounds: u32 = 30,
     /// The cost counts as at least this many standard errors of the readings. With 0, MovieLens's last scale
-    /// ranged from 0.2 to 0.6 between seeds, and with 2 from 0.2 to 0.34. With 3 it never rose.
+    /// ranged from 0.2 to 0.6 between seeds, and with 2 from 0.2 to 0.34. With 3 it did not rise.
     steering_noise_floor: f32 = 2.25,
     /// The scale rises by at most this share in a round. Three times this saved nothing on MovieLens or `shop`.
     steering_rise: f32 = 0.01,
@@ -139,7 +139,7 @@ tuning! {
     /// while its push is on the way. Not fitted.
     write_bound_share: f32 = 0.875,
     /// How many updates of a hot row may be in flight beyond its budget. With no such limit and no late
-    /// reads, 500 workers lost 6%.
+    /// reads, 500 workers lost 6%. With late reads, and 8 or 64 workers, it made no difference.
     extra_in_flight: u32 = 2,
 
     /// The oscillation above which a step counts as harmful. Healthy runs stay near 1 or 2, and reach 5
