@@ -2,7 +2,8 @@
 
 [Local steps](local-steps.md) made one cache exact, and brought a meter of what staleness costs. This entry is about
 several caches: what they cost once we measured them on real data, and how the defaults were chosen.
-[docs/tuning.md](../docs/tuning.md#the-evidence) has the final table, and `make quality` repeats it.
+[docs/tuning.md](../docs/tuning.md#the-evidence) has the final table, and `make quality` repeats it. The rules are those of `a2b6cbe`.
+The variants that lost were changes of a line or two, which are described here and were not committed.
 
 A *cost* is the rise in held-out log loss over synchronous training from the same seed, and ± is its standard error. A
 *saving* is how many times fewer rows moved than with no cache. Runs have 8 caches, a barrier, one batch of prefetch and
@@ -135,7 +136,8 @@ It stays silent for some real harm: MovieLens with no windows (0.36%), and the s
 
 With a barrier, nothing was lost. Nor did 64 free-running workers lose much on `shop`: 0.028%, and 0.021% with a warm-up of
 24 rounds. But 500 of them are a lottery again. Over 24 M samples of `clicks` they cost 0.1% to 2.4%, and 1.6% on average, with a
-cache or without. A warm-up of 24 rounds left 1.2% ± 0.8, and one of 60 rounds gave -0.51% ± 0.03. Such jobs should ask for one.
+cache or without. A warm-up of 24 rounds left 1.2% ± 0.8, and one of 60 rounds gave -0.51% ± 0.03, against
+a reference with the same warm-up. Such jobs should ask for one.
 
 ## A generator that the rules had not seen
 

@@ -52,7 +52,7 @@ tuning! {
     adagrad_scale: f32 = 0.036,
     /// The most that Adagrad's first scale can be. On MovieLens 0.26 added 0.03%, and 0.53 added 0.09%.
     adagrad_max_scale: f32 = 0.23,
-    /// The first scale under Adam and SGD. On MovieLens the steering keeps both near it.
+    /// The first scale under Adam and SGD. On MovieLens the steering took both to about half of it.
     constant_lr_scale: f32 = 0.13,
     /// Their steps do not shrink, so their budgets stop growing after this many rounds. Not fitted.
     constant_lr_max_rounds: u32 = 1000,
