@@ -34,20 +34,21 @@ No arithmetic changed, so replicas agree as before, and a row takes the same mem
 
 ## The whole server
 
-No quiet machine was free. These are single runs on 32 cores with over 100 busy threads, where a thread often loses its core and
-its caches. The runs in a column were made at the same time, so that they shared that noise. Every run verified its rows and versions.
+No quiet machine was free, so all of this is rough. The 32 cores had over 100 busy threads for the first two columns, and 30 to 40 for the
+last. The runs in each of the first two were made at the same time; those in the last, two at a time. Every run verified its rows and versions.
 
-| Nanoseconds for a row moved | First set | Second set |
-|---|--:|--:|
-| Version 0.1 | 1,560 | 1,370 |
-| Now, but with no bursts for rows and windows | | 1,440 |
-| **Now** | 1,436 | 1,240 |
-| With huge pages for the index, the windows and the first 32 MiB of rows | 1,407 | |
-| With huge pages for everything | 1,354 | |
-| With `--threads 2`, not 16 | | 1,110 |
+| Nanoseconds for a row moved | One run | One run | Two runs |
+|---|--:|--:|--:|
+| Version 0.1 | 1,560 | 1,370 | 1,433-1,487 |
+| Now, but with no bursts for rows and windows | | 1,440 | 1,574-1,715 |
+| **Now** | 1,436 | 1,240 | 1,460-1,464 |
+| With huge pages for the index, the windows and the first 32 MiB of rows | 1,407 | | |
+| With huge pages for everything | 1,354 | | |
+| With `--threads 2`, not 16 | | 1,110 | 1,326-1,381 |
 
-So the servers take about 0.9 times what version 0.1 took, and the bursts save about a seventh. The two versions do not do the same
-work: this one moves 36 M rows where version 0.1 moved 22 M, because its staleness budgets start tighter, and it saves rows as they change.
+So the servers take 0.9 to 1.0 times what version 0.1 took. The bursts save 7% to 15%, which about pays for what this version has added, such as
+saving rows as they change. It also moves 36 M rows where version 0.1 moved 22 M, because its staleness budgets start tighter and this run gives
+no loss to steer them by. So in the last column it trained on 141,000 to 146,000 samples a second, against 203,000 to 253,000.
 Forcing huge pages gained too little to risk the stalls that they cause when they are scarce.
 
 ## What is left
