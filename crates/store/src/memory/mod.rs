@@ -366,8 +366,9 @@ mod tests {
         let mut store = RowStore::new(65, 0);
         for batch in 0..300 {
             insert_all(&mut store, &(batch * 1000..(batch + 1) * 1000).map(RowId).collect::<Vec<_>>());
-            let rows_bytes = 320 * u64::from(store.count());
-            assert!(store.bytes() <= rows_bytes + (rows_bytes / 2).min(5 * pages::CHUNK_BYTES as u64));
+            let (allowed, spare) = (320 * u64::from(store.count()), store.rows.spare_bytes());
+            assert!(store.bytes() - spare <= allowed, "{} bytes in batch {batch}", store.bytes() - spare);
+            assert!(spare <= (allowed / 2).min(5 * pages::CHUNK_BYTES as u64));
         }
     }
 }

@@ -64,11 +64,17 @@ impl Slab {
 
     /// The memory taken, with the chunks that wait for slots.
     pub fn bytes(&self) -> u64 {
+        u64::from(self.len) * self.slot_bytes as u64 + self.spare_bytes()
+    }
+
+    /// The part of [`Self::bytes`] that holds no slots.
+    pub fn spare_bytes(&self) -> u64 {
         let unused_slots = self.chunks.len() * self.slots_a_chunk as usize - self.len as usize;
-        let used_bytes = (self.len as usize * self.slot_bytes).next_multiple_of(SMALL_PAGE_BYTES);
+        let used_bytes = self.len as usize * self.slot_bytes;
+        let rest_of_page = used_bytes.next_multiple_of(SMALL_PAGE_BYTES) - used_bytes;
         // The kernel needs a page of its own to map even one slot, which tells with thousands of tiny tables.
         let page_table_bytes = self.chunks.len() * SMALL_PAGE_BYTES;
-        (used_bytes + page_table_bytes + self.allocator.spare_bytes(unused_slots * self.slot_bytes)) as u64
+        (rest_of_page + page_table_bytes + self.allocator.spare_bytes(unused_slots * self.slot_bytes)) as u64
     }
 
     #[inline(always)]
