@@ -293,8 +293,10 @@ impl Host {
     }
 
     fn stop_gathering(&mut self, now: Time) {
-        // A group whose step is still open is not late: its hold begins when the step is complete.
-        if !self.lockstep.group().iter().any(|&trainer| self.lockstep.is_waiting(trainer)) {
+        // A group whose step is still open is not late: its hold begins when the step is complete. But a lookup
+        // cannot wait for that, since the step may be waiting for its trainer.
+        let is_step_open = self.lockstep.group().iter().any(|&trainer| self.lockstep.is_waiting(trainer));
+        if !is_step_open || self.gathering.iter().any(|&it| self.tables[it].lookups.is_holding_a_lookup()) {
             self.lockstep.disband();
             self.start_batches(now, true);
         }

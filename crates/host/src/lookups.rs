@@ -135,6 +135,11 @@ impl Lookups {
         waiting.flat_map(|joint| &joint.parts).map(|part| part.batch.distinct().len()).reduce(|a, b| a + b)
     }
 
+    /// Whether a lookup, rather than a prefetch, has yet to be handed to the caches.
+    pub fn is_holding_a_lookup(&self) -> bool {
+        self.joints.iter().any(|joint| matches!(joint.stage, Stage::ToServe))
+    }
+
     /// How many rows are being looked up.
     pub fn rows_being_served(&self) -> usize {
         let serving = self.joints.iter().filter(|it| matches!(it.stage, Stage::Serving(..)));

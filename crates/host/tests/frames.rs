@@ -86,3 +86,16 @@ fn a_trainer_that_runs_free_is_never_held() {
     look_up(&mut host, free);
     assert_eq!(rows_asked(&mut host, NOW), 2 * TABLES as usize);
 }
+
+#[test]
+fn a_lookup_is_not_held_for_a_trainer_that_waits_for_its_step() {
+    let (mut host, group, _) = after_a_joint_step(2);
+    group.iter().for_each(|&trainer| look_up(&mut host, trainer));
+    assert_eq!(rows_asked(&mut host, NOW), 3 * TABLES as usize);
+    let mut skipped = Step::new(Vec::new(), None, Some(1), &Threads::new(1)).unwrap();
+    assert_eq!(host.poll_update(NOW, group[0], &mut skipped), Poll::Ready(Ok(())));
+
+    let mut one_more = Lookup::new(NOW, group[1], batches(group[1], 2));
+    assert!(host.poll_lookup(NOW, &mut one_more).is_pending());
+    assert_eq!(rows_asked(&mut host, NOW + Duration::from_millis(100)), 2 * TABLES as usize);
+}
