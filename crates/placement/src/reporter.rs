@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_wire::Time;
-use serde::{Deserialize, Serialize};
 
 use crate::lineage::MapVersion;
 use crate::map::{ClusterMap, ClusterSettings, Contact, CoordinatorId, Member, Pair};
