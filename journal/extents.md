@@ -68,7 +68,7 @@ The log peaks at one and a half times its interval, so the last line and the thi
 line that writes least of those with slack.
 
 **We expected extents to write less than segments, and they write more.** A segment cost about 0.8 bytes for each byte of log: 220 and 70 in
-this table's terms, whatever the ids. Under Zipf ids that is a tie with `f32`. With `int8` the disk takes 225 bytes an update where it took 156, and
+this table's terms, whatever the ids. Under Zipf ids that is nearly a tie with `f32`, though the real runs below wrote 42% more. With `int8` the disk takes 225 bytes an update where it took 156, and
 with even ids 367. A short log and a small disk are bought with writes. Only a table most of which is idle writes less than before.
 
 ## The flush that fell behind
@@ -79,6 +79,32 @@ logged since its last turn. Under the same load the log stayed under 310 MB, and
 
 Nothing slows writers down for a flush. Extents and the log share one thread, so a slow disk delays both, but at most one extent goes with
 each sync of the log. A load that logs more than about 5 MB a sync for long would still lengthen the log.
+
+## Against version 0.1
+
+`make bench-restart`, on a 32-core virtual machine that ran nothing else. Three servers with 12 shards share one disk, and eight workers without a
+cache push Zipf ids as `f32`. Version 0.1 (`7b446d1`) and extents (`c43cd27`) took turns, three runs each: the median and the range. The last column
+is one run, at the largest size that the disk held. Every run ended with the rows' versions adding up to the updates made.
+
+| | 0.1, 20 M rows | Extents, 20 M rows | Extents, 40 M rows | Aim |
+|---|--:|--:|--:|--:|
+| Peak disk over rows | 3.66 (3.61-3.67) | 2.03 (2.01-2.06) | 1.85 | 2 |
+| Restart of all servers with cold caches, s | 9.8 (9.4-10.0) | 7.2 (6.4-7.3) | 13.8 | |
+| The same, over the time to read the rows' bytes | 1.9 (1.7-2.1) | 1.2 (1.0-1.2) | 1.05 | 2 |
+| Rebuild of one server under load, s | 20.5 (17.4-22.6) | 20.3 (18.8-23.3) | 39.6 | |
+| The same, over the time to write its rows' bytes | 11 (8-12) | 9 (8-10) | 8.5 | 2 |
+| Training's speed during it | 0.53 (0.44-0.87) | 0.64 (0.56-0.95) | 1.40 | 0.85 |
+| Million updates a second | 1.11 (1.10-1.31) | 1.44 (1.27-1.45) | 1.20 | |
+| Bytes written for an update, on each copy | 415 (408-422) | 588 (584-590) | 580 | |
+
+- **Peak disk** meets its aim once a shard has about 1 GB. At 20 M rows a shard has 490 MB, and the log's least interval and its files of 32 MiB weigh more.
+- **The restart** meets its aim, but the ratio flatters it. A restart reads about 1.6 times the rows, so 1.05 shows that this virtual disk can
+  go faster than our probe found. Against a true limit, expect 1.6 or more. We could not try 100 M rows on a server; here each held 27 M.
+- **The rebuild misses its aim, and is no faster than before.** Extents did not change how a copy is sent. The likely cause, which we did not confirm,
+  is that training alone wrote 1.7 GB/s to a disk that takes about 1.8, and a copy moves eight blocks for each sync of the log. The share of speed kept
+  rests on a baseline of 8 s, and as 1.40 shows it is mostly noise. It needs servers with disks of their own.
+- **Training** was not slower here, though the two commits differ in much besides storage. On a machine with four runnable threads for each core, and shards of
+  390 MB, it was: 0.86 to 1.09 M updates a second against 1.15 to 1.51. The disk peaked at 2.3 times the rows there, against 3.8.
 
 ## How we know that it is safe
 
