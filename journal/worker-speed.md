@@ -61,3 +61,17 @@ no margin, and a slower machine sends more of them for `max_age`.
 **Fat LTO with one codegen unit** was tried last, because iterator adapters showed up uninlined in a profile. In three alternating
 pairs on `standin` with 2 servers and 4 workers it gave 207 to 225 thousand samples/s against 194 to 224, and the build took 142 s
 in place of 52. It is two lines of `Cargo.toml`, and was not kept.
+
+## With local steps and tight budgets
+
+Version 0.2 costs the worker more, not less. On `standin` (10 M rows, `int8`, 2 servers, 4 workers, 1,000 steps), one run each on an overloaded machine, an id cost
+452 ns in version 0.1. At `ee3d55e` it cost 736 ns without the model, though that includes drawing labels. Most of the difference is traffic: the tighter budgets moved 0.85 rows an id
+where 0.1 moved 0.50. And a row that is kept but seldom hit costs three visits to cold memory in each step, at about 80 ns each, where one that passes through reuses a warm slot.
+
+| Tried | Result | Kept? |
+|---|---|---|
+| Prefetching into L2 instead of L1, and 16 or 32 rows ahead | 79 to 88 ns a random row in a small test, whichever way | No |
+| Asking for the pages of 64 copies in one tight loop, as [the shard does](shard-hot-path.md) | 0.72 to 0.93 CPU-s per million rows against 0.63 to 0.88, in three side-by-side pairs of `cargo bench -p embank-cache` | No, and never committed |
+| Prefetching a row's buffer only if the step will use it, and a copy only if the answer replaces it | Not measured apart | Yes |
+
+Not tried: giving a row that passes through no entry, and not keeping a row whose copy would seldom last until its next use.

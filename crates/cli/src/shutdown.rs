@@ -26,6 +26,9 @@ impl ShutdownArgs {
         if self.until_stdin_closes {
             let target = target.clone();
             std::thread::spawn(move || {
+                // If the parent dies just as this process is being paused, nobody else would ever wake it.
+                #[cfg(target_os = "linux")]
+                let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::CONT));
                 std::io::stdin().lock().bytes().take_while(Result::is_ok).for_each(drop);
                 target.send_replace(RunState::Stop);
             });
