@@ -138,7 +138,7 @@ def test_the_torch_rpc_peer_learns_in_each_wire_format_and_sends_little_else(wir
     flags = (
         f"--workload clicks --workers 2 --hosts 2 --link-mbit 10000 --steps 60 --heldout 10k --wire {wire}"
     )
-    figures = report(f"{flags} --peer torch-rpc --barrier --prefetch 0")
+    figures = report(f"{flags} --peer torch-rpc --barrier --prefetch 1")
     assert figures["heldout_auc"] > 0.65
     rows, traffic = figures["distinct_rows"] / figures["samples"], figures["server_bytes_per_sample"]
     # A row's id goes in twice: to ask for it, and with its gradient.
