@@ -27,6 +27,8 @@ SLEEPS = {0: 3, 5: 1, 11: 0, 12: 2, 24: 1, STEPS - 1: 2}
 SKIPS = {8: 2, 11: 3, 17: 0, 18: 0, STEPS - 1: 1}
 # These steps are made of two backward passes, the first under `no_sync`.
 ACCUMULATES = {20, 21, 30}
+# In these steps every rank evaluates the model between `backward()` and `step()`.
+EVALUATES = {3, 22}
 
 
 class Model(nn.Module):
@@ -67,6 +69,9 @@ def train(client: embank.Client, name: str, depth: int) -> dict:
         if not is_last:
             continue
         time.sleep(0.5 if SLEEPS.get(step) == rank else 0)
+        if step in EVALUATES:
+            with torch.no_grad():
+                model.module(ids)
         dense.step()
         if SKIPS.get(step) != rank:
             sparse.step()

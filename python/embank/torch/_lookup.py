@@ -60,7 +60,8 @@ class Call:
 
 def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:
     """Fills in the rows of all the lookups, in one exchange with each server."""
-    _steps.before_lookup(client)
+    if for_training:  # An evaluation may come between a backward pass and its step.
+        _steps.before_lookup(client)
     for it in lookups:
         shape = len(it.batch), it.table.dim
         it.rows = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=pinned)
