@@ -4,8 +4,8 @@ To compare with version 0.1, run this with the Python of an environment that has
 """
 
 import argparse
-import threading
-from concurrent.futures import ThreadPoolExecutor
+import multiprocessing
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -70,29 +70,28 @@ def frames(_old):
 
 def tables(_old):
     """The same with 100 tables, which are prefetched and updated together but looked up one by one."""
-
-    def train(rank):
-        cache, random = (
-            embank.CacheConfig(shared=f"{address}-{rank // trainers}"),
-            np.random.default_rng(rank),
-        )
-        with embank.connect(address, cache=cache) as client:
-            client.expect_numbered_steps()
-            opened = [client.table(f"t{trainers}-{number}", dim=16) for number in range(100)]
-            steps = [[(it, embank.Batch(random.zipf(1.2, 64))) for it in opened] for _ in range(81)]
-            for step, (now, later) in enumerate(pairwise(steps)):
-                client.prefetch_many(later)
-                updates = [(table, batch, table.lookup(batch) + 0.01) for table, batch in now]
-                sent.setdefault((rank, step), opened[0].stats().host.frames_sent)
-                barrier.wait()
-                client.update_many(updates, loss=1.0, step=step)
-
-    with embank.local() as cluster:
+    context = multiprocessing.get_context("spawn")
+    with embank.local() as cluster, context.Manager() as manager:
         for trainers in 8, 16:
-            address, sent, barrier = cluster.address, {}, threading.Barrier(2 * trainers)
-            with ThreadPoolExecutor(2 * trainers) as pool:
-                list(pool.map(train, range(2 * trainers)))
-            yield f"{trainers} trainers: {(sent[0, 79] - sent[0, 39]) / 40:.2f}"
+            train = partial(train_many_tables, cluster.address, trainers, manager.Barrier(2 * trainers))
+            with context.Pool(2 * trainers) as pool:
+                yield f"{trainers} trainers: {pool.map(train, range(2 * trainers), 1)[0]:.2f}"
+
+
+def train_many_tables(address, trainers, barrier, rank):
+    """Returns the frames that the trainer's host sent in each step of the second half."""
+    random, sent = np.random.default_rng(rank), []
+    with embank.connect(address, cache=embank.CacheConfig(shared=f"{address}-{rank // trainers}")) as client:
+        client.expect_numbered_steps()
+        opened = [client.table(f"t{trainers}-{number}", dim=16) for number in range(100)]
+        steps = [[(table, embank.Batch(random.zipf(1.2, 64))) for table in opened] for _ in range(81)]
+        for step, (now, later) in enumerate(pairwise(steps)):
+            client.prefetch_many(later)
+            updates = [(table, batch, table.lookup(batch) + 0.01) for table, batch in now]
+            sent.append(opened[0].stats().host.frames_sent)
+            barrier.wait()
+            client.update_many(updates, loss=1.0, step=step)
+    return (sent[79] - sent[39]) / 40
 
 
 def plain(old):
