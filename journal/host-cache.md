@@ -37,7 +37,38 @@ other tables that were prefetched together. Those rows may wait 200 ms for their
 
 ## What it measured
 
-`benchmarks/host_cache.py` repeats the measurements.
+`python benchmarks/host_cache.py CASE` repeats each line, and `benchmarks/converted_step.py --prefetch 1 --tables N` the last. The commit is `f21af3a`,
+and version 0.1 is `7b446d1`. **Other jobs kept the machine's 32 cores at a load of 30 to 50, so no time below is more than a hint.** Where there are two
+figures they are two runs, alternating with 0.1's; the others are single runs. The differences from 0.1 include the new cache's, and not only this page's changes.
+
+| Case | | Version 0.1 | Now | The aim | |
+|---|---|--:|--:|--:|---|
+| `rows` | Rows moved by 64 workers on 8 hosts, over 64 separate caches: `clicks` | | 0.64 | 0.55 | missed |
+| | The same on `shop` | | 0.65 | 0.75 | met |
+| `frames` | Frames to a server for each host and step: 8 and 16 trainers, one table | | 1.06 and 1.34 | 2 | met |
+| `tables` | The same with 100 tables | | 1.12 and 2.10 | 2 | met with 8 |
+| `calls` | Time in a lone trainer's calls at batch 8,192, in ms a step | 41, 52 | 19, 12 | an eighth | missed |
+| | The same with two trainers that have separate caches | 57, 54 | 46, 39 | | |
+| `cpu` | Workers' CPU for an id in ns, with separate caches | 596, 539 | 781, 667 | 0.4 times | missed |
+| | The same with one shared cache and a barrier, agent included | | 914, 728 | 0.4 times | missed |
+| | Servers' CPU for a row moved in ns, with separate caches | 1,369, 1,309 | 1,408, 1,230 | 0.55 times | missed |
+| `lone` | Thousands of samples a second, for one trainer at batch 128 on two cores | 104, 78 | 63, 86 | no slower | missed |
+| `peer` | Speed of 8 workers on 2 hosts over PyTorch RPC, with no cap on the links: `clicks`, `standin`, `longtail` | | 0.70, 0.43, 0.59 | 3, 2, 1.5 | missed |
+| | A DLRM step over the unmodified model's, with 26 and 400 tables | | 1.58 and 2.87 | 1.15 and 1.3 | missed |
+
+Held-out log loss was no worse in any pair that has one. In `rows` it was 0.4980 against 0.5049 on `clicks`, and 0.5154 against 0.5155 on `shop`, at 16 floats over
+600 steps. In `lone` it was 0.544 against 0.561. The first 30 rounds of a shared table are not prefetched, and took three frames a step with 100 tables.
+
+**Sharing buys traffic and exactness, and so far it costs speed where the network is free.** With no model to compute, 8 workers on `clicks` ran at 286,000 samples a second with
+separate caches, and at 116,000 and 129,000 with two shared ones. A joint step is a chain: the last hand-over, the optimizer step, the next lookup. At batch 512 only
+two partitions work on it while four trainers wait. A partition for every 2,048 rows instead of 8,192 gave 183,000 and 91,000, at 1.5 times the CPU, so it was not kept.
+It is the first thing to try again on a quiet machine.
+
+**The lone trainer is slower.** Three more alternating pairs gave 59, 73 and 72 thousand against 86, 110 and 126. In one profile of each, the cache's update took 1,306 samples
+against 736, and taking in replies 609 against 115. The extra copy of the rows, which lets a lookup be served before its caller asks, took about 150. A lone cache now keeps
+every row that it sees, and my guess is that it therefore misses the processor's caches more.
+
+**Not done.** Duplicates are still removed on the trainer's thread, and a lone trainer's `update` waits for its partitions. Ray was tried by hand, with three actors, and has no test.
 
 ## What went wrong
 
