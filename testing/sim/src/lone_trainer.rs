@@ -115,7 +115,7 @@ impl LoneTrainer {
                 self.cache.poll_lookup(now, lookup, &mut values, Some(&mut versions)).map_ok(|()| {
                     let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
                     let lost = worker.lost.refused + worker.lost.unknown + updates_given_up(&self.cache);
-                    worker.promises.check_lookup(0, &served, self.began, lost, env);
+                    worker.promises.check_lookup(0, &served, self.began, None, lost, env);
                 })
             }
             Step::Update(batch, gradients) => {

@@ -76,7 +76,17 @@ impl Promises {
     }
 
     /// Checks a lookup that began at the true time `began`. The worker has `lost` so many updates in all.
-    pub fn check_lookup(&mut self, trainer: usize, served: &Served, began: Time, lost: u64, env: &mut Env) {
+    ///
+    /// Each row must hold all of the worker's other updates, or at least as many as `earlier` gives for it.
+    pub fn check_lookup(
+        &mut self,
+        trainer: usize,
+        served: &Served,
+        began: Time,
+        earlier: Option<&[u64]>,
+        lost: u64,
+        env: &mut Env,
+    ) {
         env.count("lookups checked", 1);
         self.check_rising(trainer, served.ids, served.versions, env);
         if env.oracle.expects_loss {
@@ -84,15 +94,15 @@ impl Promises {
         }
         let (worker, TableInfo { id: table, spec, staleness, .. }) = (self.worker, &self.table);
         let horizon = Time(began.0.saturating_sub(env.plan.cache.max_read_delay.as_nanos() as u64));
-        for ((&id, version), cells) in
-            served.ids.iter().zip(served.versions).zip(served.values.chunks(spec.dim))
+        for (i, ((&id, version), cells)) in
+            served.ids.iter().zip(served.versions).zip(served.values.chunks(spec.dim)).enumerate()
         {
             let saved = env.oracle.acknowledged(*table, id, None, horizon);
             let is_within = version.0 + u64::from(staleness.read_bound) >= saved;
             assert!(is_within, "read bound: worker {worker} got row {id} at {version}, long after {saved}");
             if spec.optimizer.is_linear() {
                 let (own, accepted) = (cells[worker] as u64, env.oracle.accepted(*table, id, Some(worker)));
-                let is_each_once = (own..=own + lost).contains(&accepted);
+                let is_each_once = own <= accepted && own + lost >= earlier.map_or(accepted, |it| it[i]);
                 assert!(
                     is_each_once,
                     "own updates: worker {worker} sees {own} of its {accepted} in row {id}"

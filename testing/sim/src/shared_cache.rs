@@ -39,8 +39,8 @@ struct Trainer {
     step: u64,
     prefetched: Option<Arc<Batch>>,
     accepted: u64,
-    /// How many steps the host had taken when its call began.
-    steps_before: u64,
+    /// How many updates of each of its lookup's rows the host had accepted when the call began.
+    accepted_before: Vec<u64>,
     /// The true times at which its call began, and before which it does nothing.
     began: Time,
     sleeps_until: Time,
@@ -145,7 +145,7 @@ impl SharedCache {
                 step: 0,
                 prefetched: None,
                 accepted: 0,
-                steps_before: 0,
+                accepted_before: Vec::new(),
                 began: env.now,
                 sleeps_until: Time(0),
             }
@@ -180,8 +180,8 @@ impl SharedCache {
                 let (values, versions) = copy(&rows[0], batch, worker);
                 let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
                 // Free-running trainers' updates during the call may be in some partitions' rows and not in others'.
-                let meanwhile = if self.has_barrier { 0 } else { worker.steps - trainer.steps_before };
-                worker.promises.check_lookup(me, &served, trainer.began, lost + meanwhile, env);
+                let earlier = (!self.has_barrier).then_some(&trainer.accepted_before[..]);
+                worker.promises.check_lookup(me, &served, trainer.began, earlier, lost, env);
             }),
             Call::Update(batch, step) => host.poll_update(now, trainer.id, step).map_ok(|()| {
                 worker.promises.check_update(me, batch.distinct(), lost);
@@ -216,7 +216,7 @@ impl SharedCache {
 
     fn begin_next_call(&mut self, i: usize, worker: &WorkerRecord, env: &mut Env) {
         let (host, now, trainer) = (&mut self.host, self.now, &mut self.trainers[i]);
-        (trainer.began, trainer.steps_before) = (env.now, worker.steps);
+        trainer.began = env.now;
         let mut sleeps = true;
         trainer.call = match std::mem::replace(&mut trainer.call, Call::None) {
             Call::None => {
@@ -244,6 +244,10 @@ impl SharedCache {
             Call::Flush(_, true) | Call::Done => Call::Done,
             Call::Flush(..) | Call::Update(..) => Call::None,
         };
+        if let Call::Lookup(batch, _) = &trainer.call {
+            let accepted = |&id| env.oracle.accepted(worker.table.id, id, Some(worker.number));
+            trainer.accepted_before = batch.distinct().iter().map(accepted).collect();
+        }
         if sleeps && env.chance(0.5) {
             // Mostly short enough for the host to join the trainers' calls.
             let longest = if env.chance(0.15) { env.plan.think * 8 } else { Duration::from_millis(5) };
