@@ -234,6 +234,7 @@ fn trimming_bounds_the_disk_however_long_the_log_runs() {
         let (rows, log): (Vec<_>, Vec<_>) =
             fs.list().unwrap().into_iter().partition(|name| name == "manifest" || name.starts_with("extent"));
         let mut bytes_of = |names: &[String]| names.iter().map(|name| fs.size(name).unwrap()).sum::<u64>();
+        // 3000, less the 102 bytes that the rows took as one segment.
         assert!(bytes_of(&log) < 2898);
         // The size of one manifest and its two extents.
         assert!(bytes_of(&rows) <= 195);

@@ -368,7 +368,9 @@ mod tests {
             insert_all(&mut store, &(batch * 1000..(batch + 1) * 1000).map(RowId).collect::<Vec<_>>());
             let (allowed, spare) = (320 * u64::from(store.count()), store.rows.spare_bytes());
             assert!(store.bytes() - spare <= allowed, "{} bytes in batch {batch}", store.bytes() - spare);
-            assert!(spare <= (allowed / 2).min(5 * pages::CHUNK_BYTES as u64));
+            // At most four chunks wait beside the one that is being filled, and each chunk has a page table.
+            let page_tables = allowed.div_ceil(pages::CHUNK_BYTES as u64) * pages::SMALL_PAGE_BYTES as u64;
+            assert!(spare <= (allowed / 2).min(5 * pages::CHUNK_BYTES as u64 + page_tables));
         }
     }
 }
