@@ -5,7 +5,7 @@ measured it. Its speed came from workers with no barrier, against a peer that se
 figure came from other runs at another learning rate. Three of its workloads had no labels at all.
 
 `make bench` now takes speed and loss from the same runs. [Performance](../docs/performance.md#the-scoreboard) has the
-table. This entry tells how it was made fair, and where it is not yet.
+table for version 0.1's rules, and [the last section](#version-02-on-a-quiet-machine) that for 0.2's. This entry tells how it was made fair, and where it is not yet.
 
 ## Labels that can catch a cheat
 
@@ -106,3 +106,44 @@ on a full link takes longer than that. The timeout now also allows for the unans
 
 We did not find out which requests are still repeated; small ones that queue behind the rows are the likely ones. The price is that a large request which a live server really
 drops is repeated later than before. A broken connection or a failover still repeats everything at once.
+
+## Version 0.2 on a quiet machine
+
+We measured `f21af3a`, which has local steps, steered budgets, a cache for each host and `compact`. The jobs ran one at a time on a
+32-core virtual machine (AMD EPYC) that did nothing else, and kept 13 cores or fewer busy on average. **Each line is one run, on seed 0,**
+so we do not know the spread. No run failed, and none is left out. This repeats them in about 17 minutes:
+
+    make bench ARGS='--workloads clicks shop standin --lines synchronous peer no-cache embank compact'
+
+| Workload | Line | Thousand samples/s | Log loss over synchronous | Rows pulled, pushed for each id | Bytes a sample into the servers | Links used | Thousand samples/s if they were full |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `clicks` | PyTorch RPC, `int8` | 229.5 | +73% | 0.337, 0.343 | 743 | 68% | 320 |
+| `clicks` | No cache, `int8` | 109.3 | +0.07% | 0.353, 0.343 | 1,485 | 65% | 160 |
+| `clicks` | Shared caches, `int8` | 217.3 | **+0.66%** | 0.131, 0.151 | 683 | 59% | 348 |
+| `clicks` | Shared caches, `compact` | 263.3 | **+0.88%** | 0.159, 0.184 | 425 | 45% | 559 |
+| `shop` | PyTorch RPC, `int8` | 229.1 | +62% | 0.454, 0.466 | 546 | 50% | 435 |
+| `shop` | No cache, `int8` | 139.1 | +0.02% | 0.527, 0.466 | 1,088 | 61% | 218 |
+| `shop` | Shared caches, `int8` | 233.6 | +0.04% | 0.244, 0.293 | 702 | 66% | 338 |
+| `shop` | Shared caches, `compact` | 340.2 | +0.04% | 0.248, 0.300 | 378 | 51% | 628 |
+| `standin` | PyTorch RPC, `int8` | 132.0 | +1,770% | 0.573, 0.614 | 1,306 | 69% | 182 |
+| `standin` | No cache, `int8` | 33.8 | -0.05% | 0.823, 0.614 | 2,740 | 37% | 87 |
+| `standin` | Shared caches, `int8` | 77.9 | **+0.12%** | 0.477, 0.511 | 2,185 | 68% | 109 |
+| `standin` | Shared caches, `compact` | 120.7 | +0.00% | 0.471, 0.511 | 1,055 | 51% | 225 |
+
+Speed is over the second half of 400, 300 and 120 steps, from a new table. The synchronous losses were 0.4894, 0.5098 and 0.5005, the same to
+six digits as in the first measurement. The results also hold a synchronous run of `clicks` on seed 1, which has no partner.
+
+- **`clicks` fails the gate of 0.1% by a wide margin, and the caches are the cause:** +0.66% and +0.88%, against +0.07% with none.
+  [Longer runs of another job](../docs/tuning.md) pass it. We have not found out why this one, of 13 million samples, does not.
+- `shop` now passes, at +0.04% where version 0.1's rules cost 0.35% on this seed. `standin` passes with `compact` and just misses with `int8`; one run cannot tell those apart.
+- The caches multiply speed by 1.99, 1.68 and 2.30 on `clicks`, `shop` and `standin`, and `compact` by another 1.21, 1.46 and 1.55.
+  The uncached run of `standin` used only 37% of its links, so most of that 2.30 is not saved traffic: by bytes it is 1.25.
+- **No lead over the peer is shown.** It used 50% to 69% of its links, under the 85% that we ask for. Even so, `int8` only about matched it on `clicks` and `shop`,
+  and both formats were slower on `standin`. By bytes into the servers, `compact` would lead by 1.75, 1.44 and 1.24, and `int8` by 1.09, 0.78 and 0.60.
+  Those are calculated, not measured, and all are short of our marks of 3, 2.2 and 2.
+- With `int8`, about as many bytes flow into the servers as under version 0.1's rules: 683, 702 and 2,185 for a sample, against 660, 746 and 2,129.
+- **We were wrong to blame the empty links on the overloaded machine alone.** They stay 31% to 63% idle on a quiet one, and the uncached runs are no faster than
+  they were. We have not found what holds them up. The barrier is a suspect, because the first measurement's runs without it used 71% to 85%.
+
+We did not measure `longtail`, separate caches, `f32`, one copy, or workers with no barrier. Two later commits change the host and the warm-up (`0dc9714`, `e50a654`),
+and are not in these figures.
