@@ -4,35 +4,23 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use embank_planted::planted;
-use embank_rows::{Batch, ShardId, Version};
+use embank_rows::{Batch, Version};
 use embank_wire::{Error, Time};
 
 use crate::cache::Cache;
 use crate::directory::AHEAD;
-use crate::steps::{self, CallId, Step, Ticket};
+use crate::steps::{self, CallId, Step};
 
 /// A lookup under way. It pins its rows until it is ready or given to [`Cache::cancel_lookup`].
 #[must_use]
 pub struct Lookup {
     step: CallId,
     began: Time,
-    awaited: Option<AwaitedReply>,
 }
-
-/// An answer without which a pending lookup cannot be ready.
-#[derive(Clone, Copy)]
-pub struct AwaitedReply(ShardId, Ticket);
 
 /// An exact read under way, until it is ready or given to [`Cache::cancel_read`].
 #[must_use]
 pub struct ExactRead(CallId);
-
-impl Lookup {
-    /// After a poll that was pending: there is no need to poll again before [`Cache::is_answered`] this.
-    pub fn awaited(&self) -> Option<AwaitedReply> {
-        self.awaited
-    }
-}
 
 impl Cache {
     /// Asks for the rows that a later lookup of the same batch will need.
@@ -53,7 +41,7 @@ impl Cache {
     pub fn begin_lookup(&mut self, now: Time, batch: &Arc<Batch>) -> Lookup {
         let began = self.tick(now);
         if self.check_readable().is_err() {
-            return Lookup { step: self.steps.next_call(), began, awaited: None };
+            return Lookup { step: self.steps.next_call(), began };
         }
         let mut step =
             steps::take(&mut self.steps.prefetched, batch).unwrap_or_else(|| self.begin_step(batch));
@@ -64,7 +52,7 @@ impl Cache {
             let after_own_pushes = self.steps.had_late_rows || is_too_early;
             self.reads.request_stale(&mut self.core, &mut step, after_own_pushes);
         }
-        let lookup = Lookup { step: step.id, began, awaited: None };
+        let lookup = Lookup { step: step.id, began };
         self.steps.pending.push(step);
         lookup
     }
@@ -92,7 +80,6 @@ impl Cache {
         let is_ready = self.reads.is_servable(&mut self.core, &mut step, lookup.began);
         planted!(Bug::DefaultRowOnTimeout, let is_ready = is_ready || waited.as_millis() > 300);
         if !is_ready {
-            lookup.awaited = step.awaited.last().map(|&(shard, ticket)| AwaitedReply(shard, ticket));
             self.steps.pending.push(step);
             return Poll::Pending;
         }
@@ -102,11 +89,6 @@ impl Cache {
         self.steps.served.push_back(step);
         self.release_abandoned();
         Poll::Ready(Ok(()))
-    }
-
-    /// Whether the answer has come, or never will.
-    pub fn is_answered(&self, AwaitedReply(shard, ticket): AwaitedReply) -> bool {
-        self.reads.stream(shard).is_done_with(ticket) || self.check_readable().is_err()
     }
 
     /// Gives up on a lookup. Does nothing if it was ready.
