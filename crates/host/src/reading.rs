@@ -85,6 +85,8 @@ impl Host {
             }
             self.begin_lookup(now, lookup)?;
         }
+        planted!(Bug::DefaultRowOnTimeout, self.gathering.extend(lookup.claims.iter().map(|it| it.0)));
+        planted!(Bug::DefaultRowOnTimeout, self.start_batches(now, false));
         let result = ready!(self.poll_claims(lookup));
         let (trainer, mut served) = (lookup.trainer, Vec::new());
         for ((handle, id), (_, batch)) in lookup.claims.drain(..).zip(&lookup.wanted) {
