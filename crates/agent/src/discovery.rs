@@ -38,6 +38,8 @@ pub(crate) fn start(identity: &Identity, command: &[OsString]) -> io::Result<Cha
     let channel = find(identity)?;
     let mut command = Command::new(program);
     command.args(leading).arg("agent").stdin(OwnedFd::from(listener)).stdout(Stdio::null());
+    // It outlives the rank that starts it, and a tool that looks for that rank must not find it.
+    command.env_remove("RANK").env_remove("LOCAL_RANK");
     let failed = |why: &dyn std::fmt::Display| io::Error::other(format!("cannot run {program:?}: {why}"));
     match command.spawn().map_err(|error| failed(&error))?.wait() {
         Ok(status) if !status.success() => Err(failed(&status)),
