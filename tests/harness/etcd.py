@@ -23,12 +23,14 @@ class Etcd:
         ]
 
     def start(self) -> "Etcd":
-        with self.data.with_suffix(".log").open("ab") as log:
+        path = self.data.with_suffix(".log")
+        with path.open("ab") as log:
             self.process = subprocess.Popen(self._command, stdout=log, stderr=log)
         try:
             wait_until(self._answers, "etcd answers")
         except BaseException:
             self.kill()
+            print(f"The end of etcd's log:\n{path.read_text()[-4000:]}")
             raise
         return self
 
@@ -47,6 +49,7 @@ class Etcd:
         )
 
     def _answers(self) -> bool:
+        assert self.process.poll() is None, f"etcd exited with {self.process.returncode}"
         reply = self.ctl("get", "any", "--dial-timeout=200ms", check=False)
         return reply.returncode == 0 or b"user name is empty" in reply.stderr
 

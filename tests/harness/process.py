@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import fcntl
+import functools
 import os
 import random
 import select
@@ -10,6 +12,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -51,16 +54,25 @@ def is_running(pid: int) -> bool:
     return state.strip()[:1] not in ("", "Z")
 
 
+_ports_given: set[int] = set()
+
+
+@functools.cache
+def _port_locks() -> int:
+    """A file in which a process locks one byte for each port that it was given, until it exits."""
+    return os.open(Path(tempfile.gettempdir()) / f"embank-test-ports-{os.getuid()}", os.O_RDWR | os.O_CREAT)
+
+
 def free_port() -> int:
-    """A port below those that the kernel hands out, so that it stays free while its node restarts."""
+    """A port that neither the kernel nor another test is given, so that it stays free while its node is down."""
     while True:
         port = random.SystemRandom().randrange(12_000, 32_000)
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", port))
-            except OSError:
-                continue
-        return port
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            fcntl.lockf(_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
+            probe.bind(("127.0.0.1", port))
+            if port not in _ports_given:
+                _ports_given.add(port)
+                return port
 
 
 class Node:
