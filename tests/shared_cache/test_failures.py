@@ -3,12 +3,16 @@
 import os
 import random
 import signal
+import socket
+import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
-from trainers import IDS, ONES, Trainer, agent_of, open_table
+from trainers import IDS, ONES, Trainer, agent_of, agent_sockets, open_table
 
 import embank
 from harness import Cluster, wait_until
@@ -171,3 +175,72 @@ def test_a_joint_step_waits_once_for_a_paused_trainer_whose_update_then_still_co
     other.signal(signal.SIGCONT)
     other.run("client.update_many([(table, IDS, -ONES)], step=0)")
     assert (table.lookup(IDS) == 11).all()
+
+
+def test_a_trainer_that_is_paused_while_it_starts_the_agent_holds_up_nobody(
+    connect, name, tmp_path, monkeypatch
+):
+    python, entered, go_on = sys.executable, tmp_path / "entered", tmp_path / "go-on"
+    slow = tmp_path / "slow-python"
+    slow.write_text(
+        f'#!/bin/sh\ntouch {entered}\nuntil [ -e {go_on} ]; do sleep 0.05; done\nexec {python} "$@"'
+    )
+    slow.chmod(0o700)
+    with ThreadPoolExecutor() as pool:
+        try:
+            with monkeypatch.context() as patch:
+                patch.setattr(sys, "executable", str(slow))
+                paused = pool.submit(connect)
+                wait_until(entered.exists, "the first trainer is starting the agent")
+            table = open_table(connect(timeout=5), name)
+            assert table.client.is_shared
+        finally:
+            go_on.touch()
+        assert agent_of(open_table(paused.result(), name)) == agent_of(table)
+
+
+def test_a_stranger_who_takes_the_agent_s_name_and_never_accepts_blocks_nobody(connect, name):
+    client = connect()
+    agent, [own] = agent_of(open_table(client, name)), agent_sockets()
+    with own:
+        address = own.getpeername()
+    client.close()
+    wait_until(lambda: not is_running(agent), "the agent exits")
+    with socket.socket(socket.AF_UNIX) as stranger, socket.socket(socket.AF_UNIX) as filler:
+        stranger.bind(address)
+        stranger.listen(0)
+        filler.connect(address)
+        embank._client._has_warned.clear()
+        with pytest.warns(RuntimeWarning, match="not accepting"):
+            train(open_table(connect(), name), 3)
+
+
+def test_the_agent_s_log_tells_of_a_dead_trainer_s_updates_that_were_refused(tmp_path, name):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster, Trainer(cluster.address, name) as trainer:
+        agent = trainer.run("table.lookup(IDS) is None or agent_of(table)")
+        cluster.servers[0].pause()
+        trainer.run("table.update(IDS, -ONES)")
+        os.kill(agent, signal.SIGSTOP)
+        trainer.kill()
+        cluster.servers[0].resume()
+        with embank.connect(cluster.address) as other:
+            other.drop_table(name)
+        os.kill(agent, signal.SIGCONT)
+        wait_until(lambda: not is_running(agent), "the agent exits")
+    log = Path(tempfile.gettempdir()) / f"embank-agent-{agent}.log"
+    assert f"up to {len(IDS)} updates" in log.read_text()
+    log.unlink()
+
+
+def test_ctrl_c_is_not_swallowed_by_an_update_that_the_agent_accepts_all_the_same(start):
+    trainer = start()
+    agent = trainer.run("table.lookup(IDS) is None or agent_of(table)")
+    os.kill(agent, signal.SIGSTOP)
+    trainer.begin("table.update(IDS, -ONES)")
+    time.sleep(1)
+    trainer.signal(signal.SIGINT)
+    time.sleep(1)
+    os.kill(agent, signal.SIGCONT)
+    with pytest.raises(KeyboardInterrupt):
+        trainer.result()
+    assert trainer.run("table.stats().updates_accepted") in (0, len(IDS))

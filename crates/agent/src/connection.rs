@@ -78,14 +78,15 @@ impl Connection {
         shapes.iter().map(move |&(rows, dim)| Arrays::take(&mut memory, rows, dim).expect("it was reserved"))
     }
 
-    /// Makes a call, and also says whether the caller was interrupted meanwhile.
-    pub fn call(&mut self, request: &Request, patience: Patience) -> io::Result<(Response, bool)> {
+    /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
+    /// update which returns an error was not accepted.
+    pub fn call(&mut self, request: &Request, patience: Patience) -> io::Result<Response> {
         let Answer::<Response> { message: mut response, was_interrupted, .. } =
             self.exchange(request, patience)?;
         if matches!(response.result, Err(Error::Interrupted)) && !was_interrupted {
             response.result = Err(Error::unavailable(format!("timed out after {:?}", patience.timeout)));
         }
-        Ok((response, was_interrupted))
+        Ok(response)
     }
 
     /// Even a call that is given up waits for its answer, since only that says whether an update was accepted.

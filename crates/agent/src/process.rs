@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::net::Shutdown;
 use std::os::fd::AsFd;
-use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -20,7 +20,7 @@ use rustix::io::retry_on_intr;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::channel::Channel;
-use crate::discovery::name_of;
+use crate::discovery::{listen, name_of};
 use crate::memory::SharedMemory;
 use crate::protocol::{Hello, MAX_MEMORY_BYTES, Outcome, Request, Response};
 use crate::service::Service;
@@ -36,7 +36,7 @@ thread_local! {
 }
 
 struct Agent {
-    name: Vec<u8>,
+    name: String,
     /// Started for the first trainer, with its timeout.
     host: Mutex<Option<(Arc<RunningHost>, Duration)>>,
     trainers: Mutex<HashMap<u128, Weak<Service<Trainer>>>>,
@@ -51,10 +51,10 @@ pub fn detach(mut agent: Command) -> io::Result<()> {
     agent.stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop)
 }
 
-/// Serves the trainers that connect to the socket on standard input, until all of them have gone.
-pub fn serve() -> io::Result<()> {
-    let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let name = listener.local_addr()?.as_abstract_name().ok_or(io::ErrorKind::InvalidInput)?.to_vec();
+/// Serves the trainers that connect to `name`, until they and the starter on standard input have gone. Returns at
+/// once if another agent has that name.
+pub fn serve(name: String) -> io::Result<()> {
+    let starter = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
     let _ = rustix::process::setsid();
     // A scheduler signals all of a job's processes, and the trainers then want to flush.
@@ -66,12 +66,19 @@ pub fn serve() -> io::Result<()> {
         leave_note(panic);
         std::process::abort();
     }));
+    // Only now, since a signal to the starter's process group could have paused this process until `setsid`.
+    let listener = listen(&name)?;
+    starter.shutdown(Shutdown::Write)?;
+    let Some(listener) = listener else { return Ok(()) };
     let agent = Arc::new(Agent { name, host: Mutex::default(), trainers: Mutex::default() });
-    accept_until_idle(listener, &agent)?;
-    if let Some((host, timeout)) = agent.host.lock().take()
-        && let Err(error) = host.close(timeout)
-    {
+    accept_until_idle(starter, listener, &agent)?;
+    let Some((host, timeout)) = agent.host.lock().take() else { return Ok(()) };
+    if let Err(error) = host.close(timeout) {
         leave_note(&format!("the updates of trainers that had gone could not be delivered: {error}"));
+    } else if let lost @ 1.. = host.updates_lost_untold() {
+        leave_note(&format!(
+            "the servers refused, or may not have applied, up to {lost} updates of trainers that had died"
+        ));
     }
     Ok(())
 }
@@ -85,30 +92,30 @@ fn leave_note(note: &dyn std::fmt::Display) {
     let _ = File::create_new(note_path(std::process::id())).and_then(|mut file| writeln!(file, "{note}"));
 }
 
-fn accept_until_idle(listener: UnixListener, agent: &Arc<Agent>) -> io::Result<()> {
+fn accept_until_idle(starter: UnixStream, listener: UnixListener, agent: &Arc<Agent>) -> io::Result<()> {
     // Each connection's thread writes one byte here when it ends.
     let (ended, ends) = UnixStream::pair()?;
-    let (ends, mut connections) = (Arc::new(ends), 0);
-    loop {
+    let ends = Arc::new(ends);
+    let start_serving = |socket| {
+        let (agent, ends, channel) = (agent.clone(), ends.clone(), Channel::new(socket)?);
+        std::thread::Builder::new().name("embank-trainer".into()).spawn(move || {
+            // Any error means that the trainer has gone, or has broken the protocol.
+            let _ = agent.serve(Arc::new(channel.watching_its_process()));
+            let _ = (&*ends).write_all(&[0]);
+        })
+    };
+    let mut connections = usize::from(start_serving(starter).is_ok());
+    while connections > 0 {
         let mut files = [PollFd::new(&listener, PollFlags::IN), PollFd::new(&ended, PollFlags::IN)];
         retry_on_intr(|| poll(&mut files, None))?;
-        if !files[1].revents().is_empty() {
+        // The listener comes first, because the starter connects just before it lets go.
+        if files[0].revents().is_empty() {
             connections -= (&ended).read(&mut [0; 64])?;
-        } else if let Ok((socket, _)) = listener.accept()
-            && let (Ok(channel), ..MAX_CONNECTIONS) = (Channel::new(socket), connections)
-        {
-            let (agent, ends) = (agent.clone(), ends.clone());
-            let thread = std::thread::Builder::new().name("embank-trainer".into()).spawn(move || {
-                // Any error means that the trainer has gone, or has broken the protocol.
-                let _ = agent.serve(Arc::new(channel.watching_its_process()));
-                let _ = (&*ends).write_all(&[0]);
-            });
-            connections += usize::from(thread.is_ok());
-        }
-        if connections == 0 {
-            return Ok(());
+        } else if let (Ok((socket, _)), ..MAX_CONNECTIONS) = (listener.accept(), connections) {
+            connections += usize::from(start_serving(socket).is_ok());
         }
     }
+    Ok(())
 }
 
 impl Agent {
@@ -141,7 +148,7 @@ impl Agent {
 
     /// The trainer leaves the cache when the last connection that holds its service ends.
     fn join(&self, hello: &Hello) -> Result<Arc<Service<Trainer>>> {
-        if name_of(&hello.identity).as_bytes() != self.name {
+        if name_of(&hello.identity) != self.name {
             return Err(Error::Denied("this agent serves another job".into()));
         }
         if !hello.is_first {

@@ -17,7 +17,7 @@ use crate::process::note_path;
 use crate::protocol::{Arrays, Hello, Identity, MAX_MEMORY_BYTES, Outcome, Part, Request};
 use crate::{Sharing, discovery};
 
-/// An agent may be on its way out, or another trainer in the middle of starting one.
+/// An agent may be on its way out.
 const ATTEMPTS: u32 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 
@@ -81,8 +81,8 @@ impl AgentSession {
                 Ok(Err(refusal)) => return Ok(Err(refusal.to_string())),
                 Err(error) => error,
             };
-            use ErrorKind::{AddrInUse, BrokenPipe, ConnectionReset, UnexpectedEof};
-            if !matches!(trouble.kind(), AddrInUse | BrokenPipe | ConnectionReset | UnexpectedEof) {
+            use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+            if !matches!(trouble.kind(), BrokenPipe | ConnectionRefused | ConnectionReset | UnexpectedEof) {
                 break;
             }
             std::thread::sleep(FIRST_PAUSE * (1 << attempt));
@@ -119,7 +119,7 @@ impl AgentSession {
                     given.iter().zip(connection.arrays(&shapes)).map(|(given, arrays)| given.write(arrays));
                 let request = request(parts.collect());
                 self.count_sent(given, u64::wrapping_add);
-                let (response, was_interrupted) =
+                let response =
                     connection.call(&request, patience).map_err(|error| self.lose_agent(&error))?;
                 if response.result.is_err() {
                     self.count_sent(given, u64::wrapping_sub);
@@ -128,9 +128,7 @@ impl AgentSession {
                 for (handle, settled) in response.settled {
                     tables.entry(handle).and_modify(|table| table.settled = table.settled.max(settled));
                 }
-                response
-                    .result
-                    .and_then(|outcome| if was_interrupted { Err(Error::Interrupted) } else { Ok(outcome) })
+                response.result
             });
         if result.is_ok() {
             connection.arrays(&shapes).for_each(&mut take);

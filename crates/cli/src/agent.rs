@@ -10,9 +10,11 @@ use crate::Respawn;
     hide = true,
     after_help = "\
 Examples:
-  embank agent    as a trainer runs it, with a listening socket as its standard input"
+  embank agent NAME    as a trainer runs it, with one end of a socket pair as standard input"
 )]
 pub(crate) struct Args {
+    /// The name of the socket on which the other trainers find it
+    name: String,
     /// Serve in this process, instead of starting one that is nobody's child
     #[arg(long)]
     detached: bool,
@@ -21,10 +23,10 @@ pub(crate) struct Args {
 #[cfg(target_os = "linux")]
 pub(crate) fn run(args: Args, respawn: &Respawn) -> Result<()> {
     if args.detached {
-        return embank_agent::serve().context("the agent cannot serve");
+        return embank_agent::serve(args.name).context("the agent cannot serve");
     }
     let mut agent = respawn.command();
-    agent.args(["agent", "--detached"]);
+    agent.args(["agent", &args.name, "--detached"]);
     embank_agent::detach(agent).context("cannot start the agent")
 }
 

@@ -67,6 +67,13 @@ impl RunningHost {
         Trainer::new(self, timeout, true)
     }
 
+    /// At most so many updates were refused, or had an unknown outcome, whose trainer had gone without closing.
+    pub fn updates_lost_untold(&self) -> u64 {
+        let state = self.shared.state.lock();
+        let lost = state.host.totals().map(|table| table.updates_refused + table.updates_unknown);
+        if state.has_orphans { lost.sum() } else { 0 }
+    }
+
     /// Refuses all further calls, delivers every update within `timeout`, and disconnects.
     pub fn close(&self, timeout: Duration) -> Result<()> {
         let shared = &self.shared;

@@ -35,6 +35,8 @@ pub(crate) struct ClientState {
     pub coordinator_trouble: Option<String>,
     /// When the router will next run of its own accord.
     pub router_due: Option<Time>,
+    /// Whether a trainer has gone without closing, and so without hearing how its updates ended.
+    pub has_orphans: bool,
     pub is_stopped: bool,
     /// The router found an invariant broken, so no cache can be trusted.
     pub is_broken: bool,
@@ -52,6 +54,7 @@ impl ClientState {
             closing_writers: BTreeSet::new(),
             coordinator_trouble: None,
             router_due: None,
+            has_orphans: false,
             is_stopped: false,
             is_broken: false,
         }

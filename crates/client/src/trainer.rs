@@ -187,6 +187,7 @@ impl Drop for Trainer {
     fn drop(&mut self) {
         let shared = &self.host.shared;
         let mut state = shared.state.lock();
+        state.has_orphans |= !self.is_closed.load(Relaxed);
         if !state.is_stopped && !state.is_broken {
             state.remove_trainer(shared.now(), self.id);
             shared.finish_call(&mut state);

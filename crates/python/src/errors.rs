@@ -27,15 +27,17 @@ pub(crate) fn detached<T: Send>(
     py: Python<'_>,
     call: impl FnOnce() -> Result<T, Error> + Send,
 ) -> PyResult<T> {
-    py.detach(call).map_err(|error| {
-        let interruption = INTERRUPTION.take();
-        if error == Error::Interrupted {
-            return interruption.unwrap_or_else(|| PyKeyboardInterrupt::new_err(()));
+    match (py.detach(call), INTERRUPTION.take()) {
+        (Ok(result), None) => Ok(result),
+        // A handler's exception is never swallowed, even if it came too late to stop the call.
+        (Ok(_) | Err(Error::Interrupted), Some(interruption)) => Err(interruption),
+        (Err(Error::Interrupted), None) => Err(PyKeyboardInterrupt::new_err(())),
+        (Err(error), interruption) => {
+            let raised = to_python(py, error).unwrap_or_else(|failure| failure);
+            raised.set_cause(py, interruption);
+            Err(raised)
         }
-        let raised = to_python(py, error).unwrap_or_else(|failure| failure);
-        raised.set_cause(py, interruption);
-        raised
-    })
+    }
 }
 
 /// The exception of `python/embank/_errors.py` that stands for `error`, with its cause as attributes.
