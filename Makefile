@@ -104,6 +104,11 @@ test-torchrec: setup .venv/test.installed ## Convert and train models of the rea
 	$(PY) -m pip install --quiet --no-deps --upgrade --target .tools/torchrec -r requirements/torchrec.txt $(FBGEMM)
 	PYTHONPATH=.tools/torchrec $(PY) -m pytest tests/pytorch/with_torchrec.py
 
+.PHONY: test-ray
+test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real Ray, through one shared cache
+	$(PY) -m pip install --quiet --upgrade --target .tools/ray ray
+	PYTHONPATH=$(CURDIR)/.tools/ray $(PY) -m pytest tests/shared_cache/with_ray.py
+
 .PHONY: bench-failover bench-restart bench-storage bench-checkpoint
 bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log
 	cargo bench -p embank-store --bench index

@@ -68,7 +68,7 @@ It is the first thing to try again on a quiet machine.
 against 736, and taking in replies 609 against 115. The extra copy of the rows, which lets a lookup be served before its caller asks, took about 150. A lone cache now keeps
 every row that it sees, and my guess is that it therefore misses the processor's caches more.
 
-**Not done.** Duplicates are still removed on the trainer's thread, and a lone trainer's `update` waits for its partitions. Ray was tried by hand, with three actors, and has no test.
+**Not done.** Duplicates are still removed on the trainer's thread, and a lone trainer's `update` waits for its partitions. Ray was tried by hand, with three actors, and had no test then; `make test-ray` is one now.
 
 ## What went wrong
 

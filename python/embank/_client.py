@@ -302,9 +302,12 @@ class Client:
         else:
             self._connect().skip_step(step)
 
-    def expect_numbered_steps(self) -> None:
-        """Say that this worker will pass `step` to `update_many`, so that even its first step is joined."""
-        self._connect().expect_numbered_steps()
+    def expect_numbered_steps(self, group: str = "") -> None:
+        """Say that this worker will pass `step` to `update_many`, so that even its first step is joined.
+
+        Only workers that give the same `group` are joined, or ever wait for each other.
+        """
+        self._connect().join_group(group)
 
     def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]]) -> None:
         """Do `table.prefetch(ids)` for each pair, in one exchange with each server."""

@@ -118,11 +118,14 @@ class HostStats(Stats):
         trainers: How many workers use it now.
         overdue_steps: Joint steps that were taken without a worker, which took over half the timeout to
             hand over its gradients.
+        inexact_steps: Joint steps that differed from one step on the workers' joint batch, because a worker
+            handed over its gradients after the others had gone on, or with another learning rate.
     """
 
     pid: int
     trainers: int
     overdue_steps: int
+    inexact_steps: int
 
 
 def describe_harm(stats: Stats, staleness: Staleness) -> str | None:
@@ -150,7 +153,8 @@ def parse_stats(text: str) -> Stats:
     told = json.loads(text)
     if host := told["host"]:
         host = HostStats(
-            **_fields(host), **{name: host[name] for name in ("pid", "trainers", "overdue_steps")}
+            **_fields(host),
+            **{name: host[name] for name in ("pid", "trainers", "overdue_steps", "inexact_steps")},
         )
     return Stats(**_fields(told), host=host)
 

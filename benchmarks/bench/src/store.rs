@@ -42,7 +42,7 @@ impl EmbankStore {
             };
         let step = (sharing.is_some() && job.training.barrier).then_some(0);
         if step.is_some() {
-            client.expect_numbered_steps()?;
+            client.signal(embank_client::Signal::Join(String::new()))?;
         }
         let table = client.table(&job.table_name, job.spec(), job.table.staleness())?;
         let operator = Operator::new(&job.address, options)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embank_cache::CacheConfig;
 use embank_client::{Counts, Source};
-use embank_host::Handle;
+use embank_host::{Handle, Signal};
 use embank_rows::{RowId, TableId, TableSpec, Version};
 use embank_wire::{ClusterId, Error, Staleness, TableInfo};
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,7 @@ pub enum Request {
         spec: TableSpec,
         staleness: Box<Staleness>,
     },
-    ExpectNumberedSteps,
+    Signal(Signal),
     Prefetch(Vec<Part>),
     Fetch(Source, Vec<Part>),
     Update {
@@ -99,6 +99,7 @@ pub enum Outcome {
     Done,
     Opened(Handle, Box<TableInfo>),
     Counts(Box<Counts>),
+    InexactSteps(u64),
 }
 
 /// One [`Part`]'s arrays.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embank_cache::Stats;
 use embank_client::{Counts, NetworkStats, Options, Session, Source, Wanted};
-use embank_host::{Gradients, Handle};
+use embank_host::{Gradients, Handle, Signal};
 use embank_rows::{Batch, TableId, TableSpec};
 use embank_wire::{Cause, Error, Lost, Result, Staleness, TableInfo};
 use parking_lot::Mutex;
@@ -234,8 +234,12 @@ impl Session for AgentSession {
         Ok((handle, *table))
     }
 
-    fn expect_numbered_steps(&self) -> Result<()> {
-        self.call(Request::ExpectNumberedSteps).map(drop)
+    fn signal(&self, signal: Signal) -> Result<u64> {
+        // It may come from a thread that only watches, so a loss is kept for the trainer's next call.
+        match self.ask(Request::Signal(signal)).inspect_err(|error| self.keep(error))? {
+            Outcome::InexactSteps(count) => Ok(count),
+            _ => Ok(0),
+        }
     }
 
     fn prefetch(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<()> {

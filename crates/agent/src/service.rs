@@ -61,7 +61,7 @@ impl<S: Session> Service<S> {
                 self.tables.lock().insert(handle, OpenTable { dim: table.spec.dim, recent: VecDeque::new() });
                 return Ok(Outcome::Opened(handle, table.into()));
             }
-            Request::ExpectNumberedSteps => session.expect_numbered_steps()?,
+            Request::Signal(ref signal) => return session.signal(signal.clone()).map(Outcome::InexactSteps),
             Request::Prefetch(ref parts) => {
                 session.prefetch(&self.decode(parts, memory, |part, batch, _| (part.table, batch))?)?;
             }

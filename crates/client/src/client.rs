@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::CacheConfig;
+use embank_host::Signal;
 use embank_rows::TableSpec;
 use embank_wire::Staleness;
 
@@ -45,9 +46,9 @@ impl Client {
         Ok(Table { session: self.session.clone(), handle, description })
     }
 
-    /// Says that this worker will number its steps, so that a shared cache joins even its first with the others'.
-    pub fn expect_numbered_steps(&self) -> Result<()> {
-        self.session.expect_numbered_steps()
+    /// Tells a shared cache about this worker's numbered steps. Returns how many of its group's have been inexact.
+    pub fn signal(&self, signal: Signal) -> Result<u64> {
+        self.session.signal(signal)
     }
 
     /// Takes part in a numbered step without any gradients, so that nobody waits for them.

@@ -42,6 +42,7 @@ pub use client::Client;
 pub use connection::NetworkStats;
 pub use control::ControlClient;
 pub use embank_cache::{CacheConfig, Histogram, Lost, Stats};
+pub use embank_host::Signal;
 pub use error::{Error, Result};
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
 pub use running::RunningHost;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::Stats;
-use embank_host::{Gradients, Handle};
+use embank_host::{Gradients, Handle, Signal};
 use embank_rows::{Batch, TableId, TableSpec, Version};
 use embank_wire::{Staleness, TableInfo};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ use crate::error::Result;
 #[allow(missing_docs, reason = "they are the methods of `Client` and `Table`")]
 pub trait Session: Send + Sync {
     fn open(&self, name: &str, spec: TableSpec, staleness: Staleness) -> Result<(Handle, TableInfo)>;
-    fn expect_numbered_steps(&self) -> Result<()>;
+    /// Returns how many of the steps of the trainer's group have been inexact.
+    fn signal(&self, signal: Signal) -> Result<u64>;
     fn prefetch(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<()>;
     fn fetch(&self, source: Source, wanted: &mut [Wanted<'_>]) -> Result<()>;
     fn update(&self, gradients: Vec<Gradients<'_>>, loss: Option<f32>, step: Option<u64>) -> Result<()>;
@@ -69,6 +70,8 @@ pub struct HostStats {
     pub trainers: u64,
     /// How many numbered steps were taken without a trainer, because it did not hand over in time.
     pub overdue_steps: u64,
+    /// How many numbered steps differed from one step on their group's joint batch.
+    pub inexact_steps: u64,
     /// This trainer's share of the processor time that the process has used.
     pub cpu_share_us: u64,
     /// All the trainers' counts for one table, if one was asked about.

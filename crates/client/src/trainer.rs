@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::Lost;
-use embank_host::{Flush, Gradients, Handle, Host, Lookup, ServedRows, Step, TrainerId};
+use embank_host::{Flush, Gradients, Handle, Host, Lookup, ServedRows, Signal, Step, TrainerId};
 use embank_rows::{Batch, TableId, TableSpec};
 use embank_wire::{Staleness, TableInfo, Time};
 use rustix::time::{ClockId, clock_gettime};
@@ -96,9 +96,8 @@ impl Session for Trainer {
         Ok((self.call(|host, now| host.open(now, self.id, &table, routes.history))?, table))
     }
 
-    fn expect_numbered_steps(&self) -> Result<()> {
-        self.host.shared.state.lock().host.expect_numbered_steps(self.id);
-        Ok(())
+    fn signal(&self, signal: Signal) -> Result<u64> {
+        self.call(|host, now| Ok(host.signal(now, self.id, signal)))
     }
 
     fn prefetch(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<()> {
@@ -152,6 +151,7 @@ impl Session for Trainer {
                 pid: std::process::id(),
                 trainers: host.trainers() as u64,
                 overdue_steps: host.overdue_steps(),
+                inexact_steps: host.inexact_steps(),
                 cpu_share_us: cpu_shares.of(self.id, &(cpu.as_micros() as u64)),
                 table: table.and_then(|table| host.total(table)).unwrap_or_default(),
                 traffic,

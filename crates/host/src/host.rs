@@ -8,7 +8,7 @@ use embank_cache::{CacheConfig, Stats};
 use embank_rows::{ShardId, TableId};
 use embank_wire::{Error, History, Lost, Refusal, Reply, RequestBody, TableInfo, Target, Time};
 
-use crate::lockstep::Lockstep;
+use crate::lockstep::{Lockstep, Signal};
 use crate::partitions::Recipe;
 use crate::tables::Tables;
 use crate::threads::Threads;
@@ -90,9 +90,12 @@ impl Host {
         self.last_trainer
     }
 
-    /// Notes that the trainer will number its steps, so that even its first is joined with the others'.
-    pub fn expect_numbered_steps(&mut self, trainer: TrainerId) {
-        self.lockstep.expect_numbers(trainer);
+    /// Hears of a trainer's numbered steps, and returns how many of its group's have been inexact.
+    pub fn signal(&mut self, now: Time, trainer: TrainerId, signal: Signal) -> u64 {
+        let inexact_steps = self.lockstep.signal(trainer, signal);
+        self.take_complete_steps(now);
+        self.has_news |= self.lockstep.deadline().is_some();
+        inexact_steps
     }
 
     /// Removes a trainer, for whatever reason. The updates that it had accepted are still delivered.
@@ -118,6 +121,11 @@ impl Host {
     /// How many numbered steps were taken without a trainer that did not hand over within `step_timeout`.
     pub fn overdue_steps(&self) -> u64 {
         self.lockstep.overdue_steps
+    }
+
+    /// How many numbered steps differed from one step on their group's joint batch.
+    pub fn inexact_steps(&self) -> u64 {
+        self.lockstep.inexact_steps
     }
 
     /// Opens a table of this `history` for a trainer. Opening it again with the same settings gives the same cache.

@@ -77,7 +77,7 @@ impl Host {
 
     /// Once they are good to serve, returns each table's rows. They include the trainer's own updates.
     pub fn poll_lookup(&mut self, now: Time, lookup: &mut Lookup) -> Poll<Result<Vec<ServedRows>, Error>> {
-        let is_waiting = self.lockstep.is_waiting(lookup.trainer);
+        let is_waiting = lookup.claims.is_empty() && self.must_wait(now, lookup.trainer);
         planted!(Bug::LookupOvertakesStep, let is_waiting = false);
         if lookup.claims.is_empty() {
             if is_waiting {

@@ -15,6 +15,7 @@ use embank_rows::{Batch, check_gradients, check_lr};
 use embank_wire::{Error, Time};
 
 use crate::host::Host;
+use crate::lockstep::Signal;
 use crate::table::PartOfStep;
 use crate::threads::Threads;
 use crate::{Handle, TrainerId};
@@ -128,15 +129,17 @@ impl Host {
             table.report_lost(trainer)?;
             self.tables.begin_use(handle, part.batch.distinct().len());
         }
-        if self.lockstep.is_waiting(trainer) {
+        if let Some(number) = step.number {
+            self.lockstep.signal(trainer, Signal::Reach(number));
+        }
+        if self.must_wait(now, trainer) {
             return Poll::Pending;
         }
-        let joint_number = step.number.filter(|&number| self.lockstep.has_company(trainer, number));
         let has_room = self.tables.each(step.parts(trainer), step.rows(), |table, part, spread| {
-            table.has_room(now, part, joint_number.is_some(), spread)
+            table.has_room(now, part, step.number.is_some(), spread)
         });
         let has_room = !has_room.contains(&false);
-        planted!(Bug::JointStepIgnoresBound, let has_room = has_room || joint_number.is_some());
+        planted!(Bug::JointStepIgnoresBound, let has_room = has_room || step.number.is_some());
         if !has_room {
             (self.is_urgent, self.wants_replies) = (true, true);
             return Poll::Pending;
@@ -146,10 +149,11 @@ impl Host {
             accounts.get(trainer)?.accepted += part.batch.distinct().len() as u64;
             accounts.staged += part.batch.distinct().len() as u64;
         }
-        if let Some(number) = joint_number {
-            self.lockstep.hand_over(now, trainer, number, step.take());
+        if let Some(number) = step.number {
+            let tables = Vec::from_iter(step.gradients.iter().map(|it| (it.table, it.lr)));
+            self.lockstep.hand_over(now, trainer, number, &tables, step.take());
         } else {
-            self.lockstep.step_alone(trainer, step.number);
+            self.lockstep.step_alone(trainer);
             self.take_step(now, &[(trainer, step)]);
             self.hold(now, trainer);
         }
@@ -178,7 +182,7 @@ impl Host {
     pub fn poll_delivered(&mut self, now: Time, flush: &mut Flush) -> Poll<Result<(), Error>> {
         let trainer = flush.trainer;
         if flush.under_way.is_none() {
-            if self.lockstep.is_waiting(trainer) {
+            if self.must_wait(now, trainer) {
                 return Poll::Pending;
             }
             self.lockstep.note_call(trainer);
@@ -206,11 +210,18 @@ impl Host {
         Poll::Ready(Ok(()))
     }
 
+    /// Whether a call of the trainer's has to wait until the others have handed over its last step.
+    pub(crate) fn must_wait(&mut self, now: Time, trainer: TrainerId) -> bool {
+        self.lockstep.note_blocked(trainer);
+        self.take_complete_steps(now);
+        self.lockstep.is_waiting(trainer)
+    }
+
     pub(crate) fn take_complete_steps(&mut self, now: Time) {
         while let Some(steps) = self.lockstep.take_complete(now) {
             self.take_step(now, &Vec::from_iter(steps.iter().map(|(&trainer, step)| (trainer, step))));
             (self.has_news, self.held_until) = (true, None);
-            if let Some(&trainer) = self.lockstep.group().first() {
+            if let Some(&trainer) = self.lockstep.group().first().or(steps.keys().next()) {
                 self.hold(now, trainer);
             }
         }

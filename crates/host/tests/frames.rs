@@ -5,7 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::CacheConfig;
-use embank_host::{Handle, Host, HostConfig, Lookup, Step, Threads, TrainerId};
+use embank_host::{Handle, Host, HostConfig, Lookup, Signal, Step, Threads, TrainerId};
 use embank_rows::{Batch, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_wire::{History, RequestBody, Staleness, TableInfo, Time};
 
@@ -26,7 +26,7 @@ fn after_a_joint_step(trainers: usize) -> (Host, Vec<TrainerId>, TrainerId) {
         host.open(NOW, trainer, &table, History(0)).unwrap();
     }
     for &trainer in &group {
-        host.expect_numbered_steps(trainer);
+        host.signal(NOW, trainer, Signal::Join(String::new()));
         assert!(host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, Vec::new())).is_ready());
     }
     for &trainer in &group {

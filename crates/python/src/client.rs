@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use embank_admin::Operator;
 use embank_agent::{Credentials, Sharing};
-use embank_client::Options;
+use embank_client::{Options, Signal};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -61,9 +61,20 @@ impl Client {
         self.1.as_deref()
     }
 
-    fn expect_numbered_steps(&self, py: Python<'_>) -> PyResult<()> {
+    fn join_group(&self, py: Python<'_>, name: String) -> PyResult<u64> {
         let client = self.0.get()?;
-        detached(py, || client.expect_numbered_steps())
+        detached(py, || client.signal(Signal::Join(name)))
+    }
+
+    /// Returns how many of the group's steps have been inexact.
+    fn reach_step(&self, py: Python<'_>, step: u64) -> PyResult<u64> {
+        let client = self.0.get()?;
+        detached(py, || client.signal(Signal::Reach(step)))
+    }
+
+    fn keep_claim(&self, py: Python<'_>) -> PyResult<u64> {
+        let client = self.0.get()?;
+        detached(py, || client.signal(Signal::KeepClaim))
     }
 
     fn skip_step(&self, py: Python<'_>, step: u64) -> PyResult<()> {

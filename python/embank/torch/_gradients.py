@@ -163,11 +163,14 @@ class PendingGradients:
 
     def _finish(self, module: nn.Module, backward_pass: int) -> None:
         self._running_passes.discard(backward_pass)
-        _steps.after_backward(cast(Any, module).tables[0].client)
+        _steps.after_backward(cast(Any, module).tables[0].client, self._is_dropped)
         anchor = module.get_parameter("anchor")
         # It has no gradient while FSDP accumulates without synchronising.
         if not self._running_passes and anchor.grad is not None:
             self._anchor, self._versions = _AnchorGradient(anchor, anchor.grad), self._holder_versions()
+
+    def _is_dropped(self) -> bool:
+        return self._anchor.was_cleared() if self._anchor else self not in _WAITING
 
     def _holder_versions(self) -> list[int]:
         return [gradient._version for it in self.by_table for _, gradient in it.get()]

@@ -60,8 +60,7 @@ class Call:
 
 def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:
     """Fills in the rows of all the lookups, in one exchange with each server."""
-    if for_training:  # An evaluation may come between a backward pass and its step.
-        _steps.before_lookup(client)
+    _steps.before_fetch(client, for_training)
     for it in lookups:
         shape = len(it.batch), it.table.dim
         it.rows = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=pinned)

@@ -75,7 +75,7 @@ class Optimizer(torch.optim.Optimizer):
         if self._ranks() > 1:
             for client in self._clients():
                 check_that_ranks_share(client)
-                _steps.begin_numbering(client, group)
+                _steps.join(client, self, model, group)
 
     @torch.no_grad()
     def step(self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None) -> Any:
@@ -120,7 +120,7 @@ class Optimizer(torch.optim.Optimizer):
         for module in self._table_modules:
             module._gradients.clear()
         for client in self._clients():
-            _steps.skip(client)
+            _steps.after_zero_grad(client)
         super().zero_grad(set_to_none)
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -145,10 +145,9 @@ class Optimizer(torch.optim.Optimizer):
 
     def flush(self) -> None:
         """Returns once every update that this worker has pushed is acknowledged."""
-        # The other ranks' flushes would wait for a step that this one has left out.
         for client in self._clients():
-            _steps.skip(client)
-        self.tables[0].client.flush(self.tables)
+            with _steps.flushing(client):
+                client.flush([table for table in self.tables if table.client is client])
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         """Shares the very objects, so that whatever a scheduler sets here reaches ``dense``."""
@@ -168,11 +167,11 @@ class Optimizer(torch.optim.Optimizer):
         updates = [
             (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
         ]
-        client.update_many(updates, lr=[lr for *_, lr in due], loss=loss, step=_steps.number(client))
-        _steps.end(client)
-        for module in self._table_modules:
-            if module.tables[0].client is client:
-                module._gradients.clear()
+        with _steps.handing_over(client) as number:
+            client.update_many(updates, lr=[lr for *_, lr in due], loss=loss, step=number)
+            for module in self._table_modules:
+                if module.tables[0].client is client:
+                    module._gradients.clear()
 
     def _clients(self) -> list[Client]:
         return list(dict.fromkeys(table.client for table in self.tables))

@@ -10,7 +10,7 @@ use embank_agent::service::Service;
 use embank_cache::CacheConfig;
 use embank_client::{Counts, Session, Source, Wanted};
 use embank_fuzz::{catalog, values};
-use embank_host::{Flush, Gradients, Handle, Host, HostConfig, Lookup, Step, Threads, TrainerId};
+use embank_host::{Flush, Gradients, Handle, Host, HostConfig, Lookup, Signal, Step, Threads, TrainerId};
 use embank_rows::{Batch, ShardId, TableId, TableSpec};
 use embank_wire::{Error, History, Result, Staleness, TableInfo, Time};
 
@@ -42,9 +42,8 @@ impl Session for Trainer {
         Ok((self.call(|host, now, me| host.open(now, me, &table, History(0)))?, table))
     }
 
-    fn expect_numbered_steps(&self) -> Result<()> {
-        self.call(|host, _, me| host.expect_numbered_steps(me));
-        Ok(())
+    fn signal(&self, signal: Signal) -> Result<u64> {
+        Ok(self.call(|host, now, me| host.signal(now, me, signal)))
     }
 
     fn prefetch(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use embank_cache::{Error, Lost};
 use embank_host::{
-    Flush, Gradients, Handle, Host, HostConfig, Lookup, Read, ServedRows, Step, Threads, TrainerId,
+    Flush, Gradients, Handle, Host, HostConfig, Lookup, Read, ServedRows, Signal, Step, Threads, TrainerId,
 };
 use embank_rows::{Batch, ShardId, Version};
 use embank_wire::{History, Reply, RequestBody, Time};
@@ -106,6 +106,7 @@ impl Training for SharedCache {
             }
         }
         self.host.check_invariants();
+        assert_eq!(self.host.inexact_steps(), 0, "a step was reported as inexact");
         requests
     }
 
@@ -137,7 +138,7 @@ impl SharedCache {
             let id = host.join();
             assert_eq!(host.open(Time(0), id, &worker.table, History(0)), Ok(TABLE));
             if has_barrier {
-                host.expect_numbered_steps(id);
+                host.signal(Time(0), id, Signal::Join(String::new()));
             }
             Trainer {
                 id,
