@@ -34,11 +34,19 @@ test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
 	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --shared-caches)
+	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --compact)
 
 # For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=off TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
 SEEDS ?= 0-999
 twin: setup .venv/test.installed ## Train beside plain PyTorch through 1,000 random jobs, and compare weights
 	TWIN_SEEDS=$(SEEDS) $(PY) -m pytest -n $(TEST_JOBS) --dist worksteal tests/twin -k 'not planted' $(ARGS)
+
+# Needs `rustup target add aarch64-unknown-linux-gnu`, and Debian's qemu-user and gcc-aarch64-linux-gnu.
+.PHONY: test-arm
+test-arm: ## See under emulation that ARM computes the very bits that the tests pin on x86-64
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc \
+	CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER='qemu-aarch64 -L /usr/aarch64-linux-gnu' \
+	cargo test --target aarch64-unknown-linux-gnu -p embank-rows -p embank-wire --lib $(ARGS)
 
 model: ## Check every interleaving of failover, within wider bounds than `make test` does
 	cargo test --profile checked -p embank-placement --test model -- --include-ignored --nocapture

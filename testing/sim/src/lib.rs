@@ -50,6 +50,11 @@ pub fn run_with_shared_caches(seed: u64, trace: bool) -> Result<Counters, String
     run_plan(Plan { trace, shares_caches: true, ..Plan::draw(seed) }, nemesis::attack)
 }
 
+/// The same as [`run`], with the compact wire. Half of the seeds share caches.
+pub fn run_with_compact_wire(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_plan(Plan { trace, ..Plan::draw_compact(seed) }, nemesis::attack)
+}
+
 fn run_attack(seed: u64, trace: bool, attack: fn(&mut World)) -> Result<Counters, String> {
     run_plan(Plan { trace, ..Plan::draw(seed) }, attack)
 }

@@ -31,6 +31,9 @@ struct Args {
     /// Make each worker a host on which several trainers share one cache.
     #[arg(long, conflicts_with_all = ["old_map", "little_memory"])]
     shared_caches: bool,
+    /// Train a table through the compact wire.
+    #[arg(long, conflicts_with_all = ["old_map", "little_memory", "shared_caches"])]
+    compact: bool,
 }
 
 fn main() -> ExitCode {
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         (true, _) => embank_sim::run_with_old_map,
         (_, true) => embank_sim::run_with_little_memory,
         _ if args.shared_caches => embank_sim::run_with_shared_caches,
+        _ if args.compact => embank_sim::run_with_compact_wire,
         _ => embank_sim::run,
     };
     let next = AtomicU64::new(seeds.start);

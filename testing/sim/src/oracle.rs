@@ -45,8 +45,8 @@ struct WriterPushes {
     table: TableId,
     acknowledged: Sequence,
     is_closed: bool,
-    /// The rows of each push that is not acknowledged yet, with their counts of updates.
-    sent: BTreeMap<Sequence, Vec<(RowId, u64)>>,
+    /// Each push that is not acknowledged yet, and its rows with their counts of updates.
+    sent: BTreeMap<Sequence, (Push, Vec<(RowId, u64)>)>,
 }
 
 impl Oracle {
@@ -88,8 +88,9 @@ impl Oracle {
         }
         assert_eq!(pushes.worker, worker, "writer {} was given to two workers", push.writer);
         if push.sequence > pushes.acknowledged {
-            let rows: Vec<_> = push.rows.iter(spec).map(|(row, _)| (row.id, row.updates.into())).collect();
-            assert_eq!(*pushes.sent.entry(push.sequence).or_insert(rows.clone()), rows, "a retry changed");
+            let rows = push.rows.iter(spec).map(|(row, _)| (row.id, row.updates.into())).collect();
+            let (first, _) = pushes.sent.entry(push.sequence).or_insert((push.clone(), rows));
+            assert_eq!(first, push, "a retry changed");
         }
     }
 
@@ -110,7 +111,7 @@ impl Oracle {
         pushes.is_closed |= is_closed;
         while pushes.acknowledged < applied {
             pushes.acknowledged = pushes.acknowledged.next();
-            let rows =
+            let (_, rows) =
                 pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
             for (id, updates) in rows {
                 self.rows.entry((pushes.table, id)).or_default().acknowledged.push((

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
-use embank_rows::Format;
+use embank_rows::{Format, Init, Optimizer, TableSpec};
 use embank_wire::Staleness;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -30,6 +30,10 @@ pub struct Plan {
     pub workers: usize,
     /// Whether each worker is a host on which several trainers share one cache.
     pub shares_caches: bool,
+    /// The table that is trained, beside the one that counts.
+    pub weights: TableSpec,
+    /// The format in which half of that table's caches send their rows.
+    pub lossy_wire: Format,
     /// How many rows each table has.
     pub rows: u64,
     /// The mean time that a worker spends between steps.
@@ -64,6 +68,12 @@ impl Plan {
             coordinators: 1,
             workers: 3,
             shares_caches: false,
+            weights: TableSpec {
+                dim: 3,
+                optimizer: Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 },
+                init: Init::Uniform { low: -1.0, high: 1.0, seed },
+            },
+            lossy_wire: Format::Int8,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
             staleness: Staleness {
@@ -144,6 +154,19 @@ impl Plan {
         (tuning.steering_min_memory, tuning.steering_memory_share) = (4, 0.0);
         (tuning.steering_rise, tuning.steering_fall, tuning.steering_noise_floor) = (9.0, 9.0, 0.0);
         tuning.rounds_without_prefetch = pick(rng, &[0, 30]);
+        plan
+    }
+
+    /// A random plan whose trained table uses the compact wire, at some width and under some optimizer.
+    pub fn draw_compact(seed: u64) -> Self {
+        let (mut plan, rng) = (Self::draw(seed), &mut SmallRng::seed_from_u64(seed));
+        let (lr, eps) = (0.1, 1e-10);
+        let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0 };
+        let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps };
+        plan.weights.optimizer = pick(rng, &[plan.weights.optimizer, row_wise, adam]);
+        plan.weights.dim = pick(rng, &[1, 8, 11, 16]);
+        (plan.lossy_wire, plan.shares_caches) = (Format::Compact, rng.random());
+        plan.workers = plan.workers.max(3);
         plan
     }
 

@@ -239,7 +239,7 @@ impl WorkerRecord {
     pub fn draw_cache_config(&self, env: &mut Env) -> CacheConfig {
         let mut settings = env.plan.cache;
         if !self.table.spec.optimizer.is_linear() && env.chance(0.5) {
-            settings.wire = Format::Int8;
+            settings.wire = env.plan.lossy_wire;
         }
         settings
     }

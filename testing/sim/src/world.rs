@@ -195,10 +195,7 @@ impl World {
 /// A map with no servers and two tables: one to count with, and one whose bits depend on the order of pushes.
 fn first_map(plan: &Plan) -> ClusterMap {
     let counts = TableSpec { dim: plan.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
-    let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
-    let weights =
-        TableSpec { dim: 3, optimizer, init: Init::Uniform { low: -1.0, high: 1.0, seed: plan.seed } };
-    let tables = [(1, "counts", counts), (2, "weights", weights)].map(|(id, name, spec)| TableInfo {
+    let tables = [(1, "counts", counts), (2, "weights", plan.weights)].map(|(id, name, spec)| TableInfo {
         id: TableId(id),
         name: name.to_owned(),
         spec,
