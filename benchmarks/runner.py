@@ -18,7 +18,8 @@ def bench(flags, *, cores=None, planted=None):
     `planted` names a deliberate bug to switch on, in the build that `make planted` makes.
     """
     bug = {"PYTHONPATH": str(ROOT / "target/planted"), "EMBANK_PLANTED": planted} if planted else {}
-    pinned = ["taskset", "--cpu-list", f"0-{cores - 1}"] if cores else []
+    allowed = ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores])) if cores else ""
+    pinned = ["taskset", "--cpu-list", allowed] if cores else []
     command = [*pinned, sys.executable, "-m", "embank", "bench", "--json", *flags.split()]
     return json.loads(
         subprocess.run(command, stdout=subprocess.PIPE, env=os.environ | bug, check=True).stdout
