@@ -11,13 +11,28 @@ import embank
 from harness import wait_until
 from harness.process import PATIENCE_S
 
-ENDLESS_IDS = """
+PREAMBLE = """
 import re, sys
 import numpy as np, embank
 
 def resident(field):
     return int(re.search(field + r":\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+"""
 
+MANY_TABLES = """
+with embank.connect(sys.argv[1], cache=embank.CacheConfig(bytes="48MiB")) as client:
+    before = resident("VmRSS")
+    tables = [client.table(f"one-of-many-{number}", dim=32) for number in range(300)]
+    gradients = np.ones((10, 32), np.float32)
+    for step in range(160):
+        batch = embank.Batch(np.arange(10) + step // 2 * 10)
+        client.lookup_many([(table, batch) for table in tables])
+        client.update_many([(table, batch, gradients) for table in tables])
+    client.flush()
+    print(resident("VmHWM") - before, sum(table.stats().evictions for table in tables))
+"""
+
+ENDLESS_IDS = """
 with embank.connect(sys.argv[1], cache=embank.CacheConfig(bytes="64MiB")) as client:
     staleness = embank.Staleness(adaptive=False)
     table = client.table("new", dim=16, optimizer=embank.Sgd(lr=1.0), staleness=staleness)
@@ -73,10 +88,20 @@ def test_an_idle_worker_sends_what_it_buffered_with_no_flush(worker: embank.Clie
 
 
 def test_the_process_grows_by_little_more_than_cache_bytes_on_endless_new_ids(client: embank.Client) -> None:
-    command = [sys.executable, "-c", ENDLESS_IDS, client.address]
+    command = [sys.executable, "-c", PREAMBLE + ENDLESS_IDS, client.address]
     done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
     assert done.returncode == 0, done.stderr
     grown, evictions = map(int, done.stdout.split())
     assert evictions > 1_000_000
     # The rest is the sockets' buffers and the allocator's slack.
     assert grown < 80 << 20
+
+
+def test_hundreds_of_tables_stay_within_the_caches_bytes() -> None:
+    with embank.local() as cluster:
+        command = [sys.executable, "-c", PREAMBLE + MANY_TABLES, cluster.address]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=4 * PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    grown, evictions = map(int, done.stdout.split())
+    assert evictions > 50_000
+    assert grown < 48 << 20

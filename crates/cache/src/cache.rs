@@ -88,7 +88,7 @@ impl Cache {
             reads: ReadPath::new(shards, ReadOptions { revision, follows_feed, confirms, row_bytes }),
             exact_reads: ExactReads::default(),
             writes: WritePath::new(&core),
-            eviction: Eviction::new(capacity, seed),
+            eviction: Eviction::new(seed),
             meter: Meter::default(),
             oscillation: Oscillation::new(spec.optimizer.is_linear(), config.wire, staleness.tuning),
             core,
@@ -267,6 +267,7 @@ impl Cache {
         if !core.is_caching() {
             return;
         }
+        self.eviction.fit_sightings(core.capacity);
         let target_rows = self.steps.cacheable_rows(core.capacity);
         for (i, &slot) in step.slots.iter().enumerate() {
             if let Some(&later) = step.slots.get(i + 2 * AHEAD)

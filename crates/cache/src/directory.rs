@@ -62,6 +62,10 @@ impl Directory {
         size_of_val(&*self.entries) + self.index.bytes() + self.free.capacity() * size_of::<Slot>()
     }
 
+    pub fn slack_bytes(&self) -> usize {
+        self.entries.slack_bytes() + self.index.slack_bytes()
+    }
+
     /// Pins each row, giving it an entry like `new` if it has none.
     pub fn pin_all(&mut self, ids: &[RowId], mut new: CacheEntry) -> Vec<Slot> {
         self.reclaim_idle();

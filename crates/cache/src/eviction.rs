@@ -3,7 +3,7 @@
 //! Once the cache is full, a row gets in only on its second sighting within a short memory of the
 //! rows turned away. A scan shows no row twice, so it displaces nothing. The row to go is found by
 //! the CLOCK algorithm's hand, which wears down each row's count of uses, so a hot set that has moved on is gone
-//! after a few turns. `journal/cache-eviction.md` has the other policies that were tried.
+//! after a few turns. `journal/cache-policy.md` has the other policies that were tried.
 
 use embank_rows::{RowId, mix, prefetch};
 
@@ -27,13 +27,15 @@ pub(crate) struct Eviction {
 }
 
 impl Eviction {
-    pub fn new(capacity: usize, seed: u64) -> Self {
-        Self { sightings: no_sightings(capacity), turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
+    pub fn new(seed: u64) -> Self {
+        Self { sightings: Vec::new(), turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
     }
 
-    /// Starts the memory of sightings anew, if it is too large for the `capacity` or far too small.
+    /// Starts the memory of sightings, or starts it anew if it is too large for the `capacity` or far too small.
     pub fn fit_sightings(&mut self, capacity: usize) {
-        if !(sets(capacity / 4)..=sets(capacity)).contains(&self.sightings.len()) {
+        if self.sightings.is_empty() {
+            self.sightings = no_sightings(capacity);
+        } else if !(sets(capacity / 4)..=sets(capacity)).contains(&self.sightings.len()) {
             self.sightings = no_sightings(capacity / 2);
         }
     }
@@ -51,7 +53,7 @@ impl Eviction {
         prefetch(&self.sightings[self.sighting(id).0..][..1]);
     }
 
-    /// Counts a use of the row, which may admit it. A `admit_at_once` row needs no earlier sighting while
+    /// Counts a use of the row, which may admit it. A row that is to be admitted at once needs no earlier sighting while
     /// fewer than `target_rows` rows are cached. The caller evicts down to `target_rows` afterwards.
     #[inline]
     pub fn record_use(

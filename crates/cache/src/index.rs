@@ -7,6 +7,8 @@
 
 use embank_rows::prefetch;
 
+use crate::pages::Pages;
+
 /// A row's place among the entries.
 pub(crate) type Slot = u32;
 
@@ -14,7 +16,7 @@ pub(crate) type Slot = u32;
 pub(crate) const BYTES_PER_ROW: usize = 4 * size_of::<Bucket>();
 
 pub(crate) struct Index {
-    buckets: Vec<Bucket>,
+    buckets: Pages<Bucket>,
     len: usize,
 }
 
@@ -38,11 +40,15 @@ impl Bucket {
 
 impl Index {
     pub fn new() -> Self {
-        Self { buckets: vec![EMPTY; 16], len: 0 }
+        Self { buckets: Pages::filled(16, EMPTY), len: 0 }
     }
 
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.buckets)
+    }
+
+    pub fn slack_bytes(&self) -> usize {
+        self.buckets.slack_bytes()
     }
 
     pub fn prefetch(&self, tag: Tag) {
@@ -51,27 +57,27 @@ impl Index {
 
     /// The first slot filed under `tag` that `is_match` accepts.
     pub fn find(&self, tag: Tag, is_match: impl Fn(Slot) -> bool) -> Option<Slot> {
-        let at = self.row(tag, |bucket| bucket.is_empty() || (bucket.tag == tag && is_match(bucket.slot)));
+        let at = self.probe(tag, |bucket| bucket.is_empty() || (bucket.tag == tag && is_match(bucket.slot)));
         let bucket = self.buckets[at];
         (!bucket.is_empty()).then_some(bucket.slot)
     }
 
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         if 2 * self.len >= self.buckets.len() {
-            let larger = vec![EMPTY; 2 * self.buckets.len()];
-            for bucket in std::mem::replace(&mut self.buckets, larger) {
+            let larger = Pages::filled(2 * self.buckets.len(), EMPTY);
+            for &bucket in std::mem::replace(&mut self.buckets, larger).iter() {
                 if !bucket.is_empty() {
-                    self.i(bucket);
+                    self.place(bucket);
                 }
             }
         }
-        self.i(Bucket { tag, slot });
+        self.place(Bucket { tag, slot });
         self.len += 1;
     }
 
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
         let mask = self.buckets.len() - 1;
-        let mut hole = self.row(tag, |bucket| bucket.slot == slot || bucket.is_empty());
+        let mut hole = self.probe(tag, |bucket| bucket.slot == slot || bucket.is_empty());
         assert!(!self.buckets[hole].is_empty(), "slot {slot} is not in the index");
         let mut next = (hole + 1) & mask;
         while !self.buckets[next].is_empty() {
@@ -87,12 +93,12 @@ impl Index {
         self.len -= 1;
     }
 
-    fn i(&mut self, bucket: Bucket) {
-        let at = self.row(bucket.tag, Bucket::is_empty);
+    fn place(&mut self, bucket: Bucket) {
+        let at = self.probe(bucket.tag, Bucket::is_empty);
         self.buckets[at] = bucket;
     }
 
-    fn row(&self, tag: Tag, stop: impl Fn(Bucket) -> bool) -> usize {
+    fn probe(&self, tag: Tag, stop: impl Fn(Bucket) -> bool) -> usize {
         let mut at = self.home(tag);
         while !stop(self.buckets[at]) {
             at = (at + 1) & (self.buckets.len() - 1);

@@ -12,10 +12,17 @@ use crate::stats::PushCause;
 /// Freeing memory takes time in proportion to the cache, so a cache may stay above its share by this factor.
 const TOLERANCE: f64 = 1.125;
 
+/// About what a table costs however few rows it has, in the cache and in its host; and what each shard adds.
+const BYTES_PER_CACHE: usize = 32 << 10;
+const BYTES_PER_SHARD: usize = 2 << 10;
+
 /// Divides `total` bytes among `caches`, which are then no longer limited by their own [`crate::CacheConfig::bytes`].
+/// What they need besides their rows counts against up to half of it.
 ///
 /// Call it whenever one is opened or closed, and a few times a second while they are in use.
 pub fn share_bytes(total: u64, caches: &mut [&mut Cache]) {
+    let overhead: usize = caches.iter().map(|cache| cache.overhead_bytes()).sum();
+    let total = total.saturating_sub(overhead as u64).max(total / 2);
     let is_active = caches.iter().any(|cache| cache.traffic.is_behind(cache.core.stats.distinct_rows));
     let claims: Vec<_> = caches.iter_mut().map(|cache| cache.claim(is_active)).collect();
     let shares = divide(total as f64, &claims);
@@ -66,6 +73,11 @@ impl Cache {
             bytes: wanted_rows as f64 * self.row_bytes(),
             weight: (self.traffic.recent_rows() + 1.0) * self.row_bytes(),
         }
+    }
+
+    fn overhead_bytes(&self) -> usize {
+        let slack = self.core.directory.slack_bytes() + self.core.values.slack_bytes();
+        BYTES_PER_CACHE + BYTES_PER_SHARD * self.core.shards as usize + slack
     }
 
     fn row_bytes(&self) -> f64 {

@@ -1,46 +1,112 @@
-//! Growing arrays that move only while they are small.
+//! Growing arrays in pages of their own. This is the crate's only unsafe code.
 //!
-//! Doubling a large one would pause the trainer, and for a moment hold half as much again as
-//! `bytes`. They do not ask for huge pages: `journal/worker-speed.md` says why.
+//! An array from the allocator leaves holes behind as it doubles, and a thousand tables then took half as much
+//! again as `bytes`. A mapping takes only the pages that have been written, and gives all of them back.
+//!
+//! # Why it is sound
+//!
+//! - `start` points to the beginning of `map`, which is aligned to a page, belongs to this array alone and never
+//!   moves. Without a map it dangles, and `len` is 0.
+//! - The first `len` items fit in the map, and each has been written.
+//! - Items are `Copy`, so none has to be dropped.
+
+#![allow(unsafe_code)]
 
 use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use memmap2::{MmapMut, MmapOptions};
 
-/// At this size an array takes all the address space that it is expected to need.
-const SMALL_BYTES: usize = 1 << 20;
+const SMALL_PAGE_BYTES: usize = 4 << 10;
+/// Address space costs nothing, so even a small array gets this much.
+const FIRST_BYTES: usize = 256 << 10;
+/// At this size an array moves for the last time, to all the address space that it is expected to need. Moving a
+/// larger one would pause the trainer, and for a moment hold it twice.
+const LARGE_BYTES: usize = 4 << 20;
 
 /// An array that is expected to reach some length, and may go beyond it.
 pub(crate) struct Pages<T> {
-    items: Vec<T>,
+    map: Option<MmapMut>,
+    start: NonNull<T>,
+    len: usize,
     expected: usize,
 }
 
+// SAFETY: it owns its items, as a `Vec` does.
+unsafe impl<T: Send> Send for Pages<T> {}
+// SAFETY: the same.
+unsafe impl<T: Sync> Sync for Pages<T> {}
+
 impl<T: Copy> Pages<T> {
     pub fn new(expected: usize) -> Self {
-        Self { items: Vec::new(), expected }
+        const { assert!(size_of::<T>() > 0 && align_of::<T>() <= SMALL_PAGE_BYTES) };
+        Self { map: None, start: NonNull::dangling(), len: 0, expected }
+    }
+
+    /// Exactly so many copies of `item`.
+    pub fn filled(len: usize, item: T) -> Self {
+        let mut pages = Self::new(len);
+        pages.grow(len, item);
+        pages
+    }
+
+    /// The most memory that it takes besides its items: the rest of its last page.
+    pub fn slack_bytes(&self) -> usize {
+        if self.map.is_some() { SMALL_PAGE_BYTES } else { 0 }
     }
 
     /// Makes it at least `len` long.
     #[inline]
     pub fn grow(&mut self, len: usize, filler: T) {
-        if len > self.items.capacity() && len * size_of::<T>() >= SMALL_BYTES {
-            // Address space costs nothing until it is touched, but a system may refuse to promise it.
-            let mut larger = Vec::new();
-            let _ = larger.try_reserve_exact(self.expected);
-            larger.reserve_exact(len.max(2 * self.items.len()));
-            larger.extend_from_slice(&self.items);
-            self.items = larger;
+        if len > self.capacity() {
+            self.remap(len);
         }
-        if len > self.items.len() {
-            self.items.resize(len, filler);
+        for i in self.len..len {
+            // SAFETY: `i` is below the capacity.
+            unsafe { self.start.add(i).write(filler) };
         }
+        self.len = self.len.max(len);
     }
 
     /// Makes it at most `len` long, and frees the rest.
     pub fn truncate(&mut self, len: usize) {
-        self.items.truncate(len);
-        self.items.shrink_to_fit();
+        self.len = self.len.min(len);
+        let Some(map) = &self.map else { return };
+        // A multiple of any system's page size.
+        let kept = size_of_val::<[T]>(self).next_multiple_of(FIRST_BYTES);
+        if self.len * size_of::<T>() < LARGE_BYTES {
+            self.remap(self.len);
+        } else if kept < map.len() {
+            // SAFETY: no item lies in these pages, and they are written again before one does.
+            let _ = unsafe {
+                map.unchecked_advise_range(memmap2::UncheckedAdvice::DontNeed, kept, map.len() - kept)
+            };
+        }
+    }
+
+    #[inline]
+    fn capacity(&self) -> usize {
+        self.map.as_ref().map_or(0, |map| map.len() / size_of::<T>())
+    }
+
+    /// Moves the items to a mapping with room for at least `len`, which is no fewer than there are.
+    #[cold]
+    fn remap(&mut self, len: usize) {
+        let bytes_of = |items: usize| items.checked_mul(size_of::<T>()).expect("out of address space");
+        let (needed, expected) = (bytes_of(len), bytes_of(self.expected));
+        let map_anon = |bytes: usize| MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
+        let map = match needed {
+            ..=FIRST_BYTES => map_anon(FIRST_BYTES),
+            ..=LARGE_BYTES => map_anon(LARGE_BYTES),
+            // A system may refuse to promise so much.
+            _ if needed <= expected => map_anon(expected).or_else(|_| map_anon(expected.min(2 * needed))),
+            _ => map_anon(needed.saturating_mul(2)),
+        };
+        let mut map = map.expect("out of address space");
+        let start = NonNull::from(&mut map[..]).cast::<T>();
+        // SAFETY: the new map has room for the items, and does not overlap the old one.
+        unsafe { start.copy_from_nonoverlapping(self.start, self.len) };
+        (self.map, self.start) = (Some(map), start);
     }
 }
 
@@ -49,63 +115,31 @@ impl<T> Deref for Pages<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        &self.items
+        // SAFETY: see the top of this file.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
     }
 }
 
 impl<T> DerefMut for Pages<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
-        &mut self.items
+        // SAFETY: see the top of this file.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
     }
 }
 
-/// Lines of `dim` floats, starting on a cache line.
-pub(crate) struct RowArray {
-    dim: usize,
-    blocks: Pages<Block>,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C, align(64))]
-struct Block([f32; Block::FLOATS]);
-
-impl Block {
-    const FLOATS: usize = 16;
-}
-
-impl RowArray {
-    pub fn new(dim: usize, expected: usize) -> Self {
-        Self { dim, blocks: Pages::new((expected * dim).div_ceil(Block::FLOATS)) }
-    }
-
-    pub fn bytes(&self) -> usize {
-        size_of_val(&*self.blocks)
-    }
-
-    #[inline]
-    pub fn grow(&mut self, rows: usize) {
-        self.blocks.grow((rows * self.dim).div_ceil(Block::FLOATS), Block([0.0; Block::FLOATS]));
-    }
-
-    pub fn truncate(&mut self, rows: usize) {
-        self.blocks.truncate((rows * self.dim).div_ceil(Block::FLOATS));
-    }
-
-    pub fn move_row(&mut self, from: u32, to: u32) {
-        let floats: &mut [f32] = zerocopy::transmute_mut!(&mut *self.blocks);
-        floats.copy_within(from as usize * self.dim..(from as usize + 1) * self.dim, to as usize * self.dim);
-    }
-
-    #[inline]
-    pub fn get(&self, row: u32) -> &[f32] {
-        let floats: &[f32] = zerocopy::transmute_ref!(&*self.blocks);
-        &floats[row as usize * self.dim..][..self.dim]
-    }
-
-    #[inline]
-    pub fn get_mut(&mut self, row: u32) -> &mut [f32] {
-        let floats: &mut [f32] = zerocopy::transmute_mut!(&mut *self.blocks);
-        &mut floats[row as usize * self.dim..][..self.dim]
+    #[test]
+    fn items_survive_every_move_and_truncation() {
+        let (mut pages, mut plain) = (Pages::new(2 << 20), Vec::new());
+        for (round, len) in (1u64..).zip([0, 3, 40_000, 1 << 20, 5 << 20, 600_000, 3 << 20, 5, 0, 9]) {
+            pages.truncate(len);
+            pages.grow(len, round);
+            plain.resize(len, round);
+            assert!(*pages == *plain, "at length {len}");
+        }
     }
 }

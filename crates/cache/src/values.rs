@@ -3,12 +3,17 @@
 use embank_rows::{TableSpec, prefetch};
 
 use crate::directory::{SPARE_SLOTS, Slot};
-use crate::pages::RowArray;
+use crate::pages::Pages;
 
 /// Both are as wide as a row with its optimizer state.
 pub(crate) struct Values {
     copies: RowArray,
     buffers: RowArray,
+}
+
+struct RowArray {
+    width: usize,
+    floats: Pages<f32>,
 }
 
 impl Values {
@@ -18,7 +23,7 @@ impl Values {
 
     /// No slots yet. There will be about `capacity`, and with none no step is ever held back.
     pub fn new(spec: &TableSpec, capacity: usize) -> Self {
-        let rows = |floats| RowArray::new(floats, capacity + SPARE_SLOTS);
+        let rows = |width| RowArray { width, floats: Pages::new((capacity + SPARE_SLOTS) * width) };
         Self {
             copies: rows(spec.row_floats()),
             buffers: rows(if capacity > 0 { spec.row_floats() } else { 0 }),
@@ -26,22 +31,30 @@ impl Values {
     }
 
     pub fn bytes(&self) -> usize {
-        self.copies.bytes() + self.buffers.bytes()
+        size_of_val(&*self.copies.floats) + size_of_val(&*self.buffers.floats)
+    }
+
+    pub fn slack_bytes(&self) -> usize {
+        self.copies.floats.slack_bytes() + self.buffers.floats.slack_bytes()
     }
 
     pub fn grow(&mut self, slots: usize) {
-        self.copies.grow(slots);
-        self.buffers.grow(slots);
+        for RowArray { width, floats } in [&mut self.copies, &mut self.buffers] {
+            floats.grow(slots * *width, 0.0);
+        }
     }
 
     pub fn truncate(&mut self, slots: usize) {
-        self.copies.truncate(slots);
-        self.buffers.truncate(slots);
+        for RowArray { width, floats } in [&mut self.copies, &mut self.buffers] {
+            floats.truncate(slots * *width);
+        }
     }
 
     pub fn move_row(&mut self, from: Slot, to: Slot) {
-        self.copies.move_row(from, to);
-        self.buffers.move_row(from, to);
+        for RowArray { width, floats } in [&mut self.copies, &mut self.buffers] {
+            let from = from as usize * *width;
+            floats.copy_within(from..from + *width, to as usize * *width);
+        }
     }
 
     #[inline]
@@ -65,5 +78,17 @@ impl Values {
         if let Some(&slot) = slot {
             prefetch(self.copy(slot));
         }
+    }
+}
+
+impl RowArray {
+    #[inline]
+    fn get(&self, slot: Slot) -> &[f32] {
+        &self.floats[slot as usize * self.width..][..self.width]
+    }
+
+    #[inline]
+    fn get_mut(&mut self, slot: Slot) -> &mut [f32] {
+        &mut self.floats[slot as usize * self.width..][..self.width]
     }
 }

@@ -99,6 +99,7 @@ impl ReadStream {
 
     pub fn ask(&mut self, read: PendingRead) {
         self.last_ticket = self.last_ticket.next();
+        self.pending.reserve_exact(1);
         self.pending.push_back(Pending { ticket: self.last_ticket, read, attempt: None, was_sent: false });
     }
 

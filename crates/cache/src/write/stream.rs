@@ -155,6 +155,7 @@ impl PushStream {
         let first_row = self.next_row;
         self.next_row = first_row.wrapping_add(row_refs.len() as u32);
         self.rows += row_refs.len();
+        self.pushes.reserve_exact(1);
         self.pushes.push_back(Unacknowledged { report: None, rows, first_row, row_refs });
     }
 
@@ -347,6 +348,7 @@ impl PushStream {
     }
 
     fn settle(&mut self, count: usize, outcome: &Outcome) {
+        self.outcomes.reserve_exact(count);
         for push in self.pushes.drain(..count) {
             self.rows -= push.row_refs.len();
             self.outcomes.push_back((push.row_refs, outcome.clone()));
