@@ -21,6 +21,9 @@ use crate::{Handle, TrainerId};
 /// Callers may skip a lookup that they prefetched. Beyond this many, the oldest are forgotten.
 const MAX_UNCLAIMED: usize = 64;
 
+/// A row counts its pins in 16 bits, and each lookup under way takes a few.
+pub(crate) const MAX_LOOKUPS: usize = 4096;
+
 /// The tables that were prefetched together, and so will probably be looked up together.
 pub(crate) type Round = Arc<Vec<Handle>>;
 
@@ -83,6 +86,11 @@ impl Lookups {
     /// Whether the trainer has prefetched a batch that it has not looked up yet.
     pub fn has_prefetched(&self, trainer: TrainerId) -> bool {
         self.joints.iter().flat_map(|joint| &joint.parts).any(|it| it.trainer == trainer && !it.is_claimed)
+    }
+
+    /// Whether it can take no more lookups until some have ended.
+    pub fn is_full(&self) -> bool {
+        self.joints.len() >= MAX_LOOKUPS
     }
 
     pub fn prefetch(&mut self, trainer: TrainerId, batch: &Arc<Batch>, group: &BTreeSet<TrainerId>) {

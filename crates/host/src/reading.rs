@@ -11,11 +11,11 @@ use embank_wire::{Error, Time};
 
 use crate::host::Host;
 use crate::joint::{JointBatch, PieceRows, ServedRows};
-use crate::lookups::{Round, Start, Tick};
+use crate::lookups::{MAX_LOOKUPS, Round, Start, Tick};
 use crate::threads::ROWS_WORTH_A_THREAD;
 use crate::{Handle, TrainerId};
 
-/// A lookup in several tables, until it is ready or given to [`Host::cancel_lookup`].
+/// A lookup in several tables, until it has succeeded or been given to [`Host::cancel_lookup`].
 #[must_use]
 pub struct Lookup {
     trainer: TrainerId,
@@ -191,6 +191,9 @@ impl Host {
         let mut rounds = Vec::<Round>::new();
         for (handle, batch) in &lookup.wanted {
             let lookups = &mut self.tables[*handle].lookups;
+            if lookups.is_full() {
+                return Err(Error::Invalid(format!("a table takes at most {MAX_LOOKUPS} lookups at a time")));
+            }
             let (id, round) =
                 lookups.claim((trainer, batch), (lookup.began, self.early), self.lockstep.group());
             lookup.claims.push((*handle, id));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use embank_cache::CacheConfig;
 use embank_host::{Handle, Host, HostConfig, Lookup, Signal, Step, Threads, TrainerId};
 use embank_rows::{Batch, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
-use embank_wire::{History, RequestBody, Staleness, TableInfo, Time};
+use embank_wire::{Error, History, RequestBody, Staleness, TableInfo, Time};
 
 const TABLES: u32 = 100;
 const NOW: Time = Time(1_000_000_000);
@@ -98,4 +98,14 @@ fn a_lookup_is_not_held_for_a_trainer_that_waits_for_its_step() {
     let mut one_more = Lookup::new(NOW, group[1], batches(group[1], 2));
     assert!(host.poll_lookup(NOW, &mut one_more).is_pending());
     assert_eq!(rows_asked(&mut host, NOW + Duration::from_millis(100)), 2 * TABLES as usize);
+}
+
+#[test]
+fn a_call_with_too_many_batches_of_one_table_is_refused_and_harms_no_later_one() {
+    let (mut host, _, free) = after_a_joint_step(1);
+    let mut lookup = Lookup::new(NOW, free, vec![batches(free, 1).remove(0); 40_000]);
+    assert!(matches!(host.poll_lookup(NOW, &mut lookup), Poll::Ready(Err(Error::Invalid(_)))));
+    host.cancel_lookup(lookup);
+    look_up(&mut host, free);
+    assert_eq!(rows_asked(&mut host, NOW), 2 * TABLES as usize);
 }
