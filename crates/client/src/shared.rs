@@ -39,10 +39,11 @@ impl Shared {
         Time(0) + self.origin.elapsed()
     }
 
-    /// Sends what the host asks, and wakes whoever a call has given something to do.
-    pub fn finish_call(&self, state: &mut ClientState) {
+    /// Sends what the host asks, and wakes whoever a call has given something to do. Says whether there was news.
+    pub fn finish_call(&self, state: &mut ClientState) -> bool {
         state.send(self.now());
-        if state.host.take_news() {
+        let has_news = state.host.take_news();
+        if has_news {
             self.wake_callers.notify_all();
         }
         // The router would otherwise sleep through a timer.
@@ -52,6 +53,7 @@ impl Shared {
             state.router_due = Some(due);
             self.wake_router.notify_one();
         }
+        has_news
     }
 
     /// Calls `poll` now and after all news until it is ready, for `timeout` at most.
@@ -66,11 +68,13 @@ impl Shared {
         loop {
             let now = self.now();
             let polled = poll(state, now);
-            self.finish_call(state);
+            let has_news = self.finish_call(state);
             if let Poll::Ready(result) = polled {
                 return result;
             } else if now >= deadline {
                 return Err(timed_out(timeout, state.outage()));
+            } else if now < next_check && has_news {
+                // This thread was not waiting yet when the others were woken, and the news may be for it.
             } else if now < next_check {
                 self.wake_callers.wait_for(state, next_check.min(deadline) - now);
             } else if MutexGuard::unlocked(state, self.options.interrupted) {
