@@ -95,12 +95,12 @@ impl<T: Copy> Pages<T> {
         let bytes_of = |items: usize| items.checked_mul(size_of::<T>()).expect("out of address space");
         let (needed, expected) = (bytes_of(len), bytes_of(self.expected));
         let map_anon = |bytes: usize| MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
-        let map = match needed {
-            ..=FIRST_BYTES => map_anon(FIRST_BYTES),
-            ..=LARGE_BYTES => map_anon(LARGE_BYTES),
+        let map = match () {
+            () if needed <= FIRST_BYTES => map_anon(FIRST_BYTES),
+            () if needed <= LARGE_BYTES => map_anon(LARGE_BYTES),
             // A system may refuse to promise so much.
-            _ if needed <= expected => map_anon(expected).or_else(|_| map_anon(expected.min(2 * needed))),
-            _ => map_anon(needed.saturating_mul(2)),
+            () if needed <= expected => map_anon(expected).or_else(|_| map_anon(expected.min(2 * needed))),
+            () => map_anon(needed.saturating_mul(2)),
         };
         let mut map = map.expect("out of address space");
         let start = NonNull::from(&mut map[..]).cast::<T>();
