@@ -41,6 +41,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
 - [security](security.md): TLS, tokens and strangers.
+- [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
 - [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
 
 **The evidence**

@@ -91,7 +91,7 @@ impl Receiver {
 
     /// As [`Self::receive`], but a frame whose body has more than `limit` bytes is an error.
     pub async fn receive_at_most<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Error> {
-        Ok(embank_wire::frame::deserialize_shared(&self.receive_body(limit).await?)?)
+        Ok(embank_wire::frame::read_message(&self.receive_body(limit).await?)?)
     }
 
     /// The size of the next frame's body, before any room is set aside for it. It can be cancelled.

@@ -24,6 +24,7 @@ pub(crate) struct Join {
     pub identity: Option<Identity>,
     pub incarnation: Incarnation,
     /// The newest map that it has, which shows whether the coordinator's is old or was lost.
+    #[serde(deserialize_with = "embank_wire::strict")]
     pub newest_map: Option<Arc<ClusterMap>>,
 }
 
@@ -38,7 +39,7 @@ pub(crate) struct Joined {
 pub(crate) enum ServerMessage {
     Heartbeat(Box<Report>, Usage),
     /// Answers a map that is older than the server's own, or conflicts with it.
-    OwnMap(Arc<ClusterMap>),
+    OwnMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +51,7 @@ pub(crate) enum CoordinatorMessage {
     /// Answers a heartbeat.
     HeartbeatAck(HeartbeatAck),
     /// Sent after joining, and at every change.
-    Map(Arc<ClusterMap>),
+    Map(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

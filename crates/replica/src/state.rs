@@ -157,8 +157,8 @@ impl AppliedState {
             let index = shard.applied().next();
             let Some(record) = self.cursor.read(log, index, config, out) else { return false };
             bytes += record_bytes(&record);
-            let entry =
-                LogEntry::decode(&record.payload).expect("a committed entry was encoded by a primary");
+            let entry = LogEntry::decode(&record.payload)
+                .unwrap_or_else(|error| panic!("committed entry {index} cannot be applied: {error}"));
             let Some(digest) = shard.apply(index, &entry) else { continue };
             self.digest = Some((index, digest));
             while let Some(expected) = self.expected.pop_front_if(|expected| expected.0 <= index) {

@@ -22,7 +22,13 @@ pub enum Call {
     /// The caller may then send [`WorkerReport`]s.
     Watch,
     /// Creates the table unless it exists with this `spec`, and sets its bounds: [`Answer::Table`].
-    OpenTable { name: String, spec: TableSpec, staleness: Staleness },
+    OpenTable {
+        name: String,
+        #[serde(deserialize_with = "crate::strict")]
+        spec: TableSpec,
+        #[serde(deserialize_with = "crate::strict")]
+        staleness: Staleness,
+    },
     /// For [`Answer::Status`].
     Status,
     /// For [`Answer::Workers`].
@@ -39,7 +45,7 @@ pub enum Call {
     /// For [`Answer::Catalog`].
     Catalog,
     /// Stores the catalog's next revision, unless another change came first.
-    ReplaceCatalog(Catalog),
+    ReplaceCatalog(#[serde(deserialize_with = "crate::strict")] Catalog),
     /// Writes the servers' newest map into a store that has lost it, or has an older one: [`Answer::MapRewritten`].
     /// It waits to hear from every server but those in `without`.
     RewriteMap { without: Vec<ServerId> },
@@ -60,13 +66,13 @@ pub enum Answer {
     /// The last routes still hold.
     Alive,
     /// The table, and routes from the same map, whose history it belongs to.
-    Table(Box<TableInfo>, Routes),
+    Table(#[serde(deserialize_with = "crate::strict")] Box<TableInfo>, Routes),
     /// The cluster as this coordinator sees it.
     Status(Box<Status>),
     /// The sum of the workers' reports to this coordinator, since it started.
     Workers(Box<WorkerReport>),
     /// All tables, as the map has them now.
-    Catalog(Catalog),
+    Catalog(#[serde(deserialize_with = "crate::strict")] Catalog),
     /// What the shard starts again from.
     LossAccepted(AcceptedLoss),
     /// Whether the store needed it. If not, it was left as it was.

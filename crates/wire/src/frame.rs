@@ -1,7 +1,7 @@
 //! The frame: a version, a capped length and a checksum around one value.
 //!
 //! ```text
-//! "eb" | protocol: u16 | length: u32 | CRC-32C of the body: u32 | body (postcard)
+//! "eb" | protocol: u16 | length: u32 | CRC-32C of the body: u32 | body (protobuf)
 //! ```
 
 use std::collections::VecDeque;
@@ -11,16 +11,16 @@ use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::protobuf::{Reader, UnknownFields, Writer};
 use crate::zero_copy;
 
-/// Raised with every change to any message. Processes that differ in it refuse each other.
+/// Raised only by a change that `docs/upgrades.md` does not allow. Processes that differ in it refuse each other.
 pub const PROTOCOL: u16 = 2;
 /// Bytes before the body.
 pub const HEADER_BYTES: usize = 12;
 /// The largest body allowed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 
-const UNEXPECTED: Malformed = Malformed::Content("not the message that was expected");
 const MAGIC: [u8; 2] = *b"eb";
 /// A buffer that one huge frame has stretched beyond this is given back.
 const KEPT_BYTES: usize = 64 << 10;
@@ -41,6 +41,9 @@ pub enum Malformed {
     /// The body was damaged on the way.
     #[error("a frame failed its checksum")]
     Checksum,
+    /// The body has a variant, or a field that may not be skipped, which this release does not know.
+    #[error("the data uses a feature of a newer embank release: upgrade this process")]
+    Newer,
     /// The body is intact but makes no sense.
     #[error("malformed message: {0}")]
     Content(&'static str),
@@ -73,7 +76,7 @@ impl Header {
 
     /// Checks the body that followed this header, and reads its value.
     pub fn open<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, Malformed> {
-        self.check(body).and_then(|()| deserialize(body))
+        self.check(body).and_then(|()| Reader::new(body, UnknownFields::Skip)?.read())
     }
 
     /// Checks the body that followed this header.
@@ -82,7 +85,7 @@ impl Header {
     }
 }
 
-/// Frames that wait to be written. Their [shared] fields are not copied.
+/// Frames that wait to be written. Their [shared](zero_copy) fields are not copied.
 #[derive(Debug, Default)]
 pub struct Outgoing {
     copied: Vec<u8>,
@@ -98,7 +101,7 @@ impl Outgoing {
     pub fn add<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), Malformed> {
         let (start, first_view) = (self.copied.len(), self.views.len());
         self.copied.extend_from_slice(&[0; HEADER_BYTES]);
-        postcard::serialize_with_flavor(value, &mut *self).expect("messages are plain data");
+        Writer { copied: &mut self.copied, views: Some(&mut self.views) }.write(value);
 
         let (mut bytes, mut digest) = (0, Digest::new(CrcAlgorithm::Crc32Iscsi));
         for part in self.parts_from(start + HEADER_BYTES, first_view) {
@@ -155,29 +158,6 @@ impl Outgoing {
     }
 }
 
-impl postcard::ser_flavors::Flavor for &mut Outgoing {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.copied.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, part: &[u8]) -> postcard::Result<()> {
-        match zero_copy::view(part) {
-            Some(view) => self.views.push_back((self.copied.len(), view)),
-            None => self.copied.extend_from_slice(part),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
 /// Appends a frame that holds `value` to `out`, or leaves `out` as it was if that is too large.
 pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), Malformed> {
     let mut frame = Outgoing::default();
@@ -186,34 +166,32 @@ pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(),
 
 /// Appends `value` with no frame around it, for formats that have their own checks.
 pub fn serialize<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("messages are plain data, and a vector takes every write");
+    Writer { copied: out, views: None }.write(value);
 }
 
-/// Reads a value that fills `bytes` exactly.
+/// Reads a stored value, such as a log entry or the map. A field that this release does not know is an error,
+/// since whoever ignored it would compute other rows than its peers, or write the value back without it.
 pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(UNEXPECTED),
-    }
+    Reader::new(bytes, UnknownFields::Refuse)?.read()
 }
 
-/// Like [`deserialize`], but the value's [shared] fields may be views of `buffer`.
+/// Like [`deserialize`], but the value's [shared](zero_copy) fields may be views of `buffer`.
 pub fn deserialize_shared<T: DeserializeOwned>(buffer: &Bytes) -> Result<T, Malformed> {
     zero_copy::lending(buffer, || deserialize(buffer))
 }
 
-/// Like [`deserialize_shared`] for a `Vec<T>`, but decodes each item only when it is asked for.
-pub fn deserialize_each<T: DeserializeOwned>(
-    buffer: &Bytes,
+/// Reads the message in a frame's `body`, of which its [shared](zero_copy) fields may be views. Fields that this
+/// release does not know are skipped, except in the parts that are marked [`crate::strict`].
+pub fn read_message<T: DeserializeOwned>(body: &Bytes) -> Result<T, Malformed> {
+    zero_copy::lending(body, || Reader::new(body, UnknownFields::Skip)?.read())
+}
+
+/// Like [`read_message`] for a `Vec<T>`, but decodes each item only when it is asked for. Stop at the first error.
+pub fn read_messages<T: DeserializeOwned>(
+    body: &Bytes,
 ) -> Result<impl Iterator<Item = Result<T, Malformed>>, Malformed> {
-    let (count, mut rest): (usize, _) = postcard::take_from_bytes(buffer).map_err(|_| UNEXPECTED)?;
-    Ok((1..=count).map(move |number| match zero_copy::lending(buffer, || postcard::take_from_bytes(rest)) {
-        Ok((item, after)) if after.is_empty() == (number == count) => {
-            rest = after;
-            Ok(item)
-        }
-        _ => Err(UNEXPECTED),
-    }))
+    let mut reader = Reader::new(body, UnknownFields::Skip)?;
+    Ok(std::iter::from_fn(move || zero_copy::lending(body, || reader.read_item()).transpose()))
 }
 
 /// CRC-32C.

@@ -1,7 +1,7 @@
 //! Passes large byte strings into and out of frames as views, instead of as copies.
 //!
 //! A gradient goes through a worker's frame, a log record and a peer's frame on its way to two rows.
-//! Mark the fields that carry it with `#[serde(with = "shared")]`; the bytes on the wire stay the same.
+//! Mark the fields that carry it with `#[serde(with = "zero_copy")]`; the bytes on the wire stay the same.
 //! Serde passes only slices between a field and its format, so their owner waits in a thread-local.
 
 use std::cell::RefCell;

@@ -11,7 +11,7 @@ use embank_wire::{Hello, Reply, Request, Welcome};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const KINDS: [fn(&[u8]); 14] = [
+const KINDS: [fn(&[u8]); 15] = [
     open::<Hello>,
     open::<Welcome>,
     open::<Vec<Request>>,
@@ -22,6 +22,7 @@ const KINDS: [fn(&[u8]); 14] = [
     open::<ServerAnswer>,
     open::<embank_wire::activity::WorkerReport>,
     open::<embank_replica::PeerMessage>,
+    open::<embank_shard::LogEntry>,
     open::<between_nodes::Join>,
     open::<between_nodes::ServerMessage>,
     // These carry the cluster's map, which is stored in the same encoding.
@@ -40,6 +41,9 @@ fn open<T: Serialize + DeserializeOwned>(frame: &[u8]) {
     let body = &bytes::Bytes::copy_from_slice(body);
     // A connection decodes without copying, which must come to the same.
     assert_eq!(frame::deserialize_shared::<T>(body).is_ok(), frame::deserialize::<T>(body).is_ok());
+    assert!(frame::read_message::<T>(body).is_ok() || frame::deserialize::<T>(body).is_err());
+    let one_by_one = frame::read_messages::<T>(body).and_then(|items| items.collect::<Result<Vec<_>, _>>());
+    assert_eq!(one_by_one.is_ok(), frame::read_message::<Vec<T>>(body).is_ok());
     let Ok(value) = Header::parse(header, MAX_BODY_BYTES).and_then(|header| header.open::<T>(body)) else {
         return;
     };

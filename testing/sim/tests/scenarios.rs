@@ -448,9 +448,13 @@ fn a_keeper_that_returns_is_waited_for_though_it_starts_slowly_and_no_rows_are_c
         world.inject(Fault::Leave(backup));
         wait(world, |world| !world.is_running(backup));
         let links = vec![(Server(backup), Server(primary))];
+        // With a quick disk it might catch up before the cut.
+        world.inject(Fault::SlowDisk(backup, seconds(0.05)));
         world.inject(Fault::Start(Server(backup)));
         wait(world, |world| world.holders(0).len() == 3);
         world.run_for(seconds(0.02));
+        assert_eq!(world.holders(0).len(), 3);
+        world.inject(Fault::SlowDisk(backup, seconds(0.0)));
         world.inject(Fault::Cut(links.clone()));
         let copied = |world: &World| world.replica(primary, 0).unwrap().stats().bytes_copied;
         let before = copied(world);

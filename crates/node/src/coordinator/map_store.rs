@@ -1,7 +1,7 @@
 //! The map as the register holds it: its format, its creation, and the guard against going back in time.
 //!
 //! ```text
-//! "embank map 2\n" | CRC-32C of the body: u32 | body (postcard)
+//! "embank map 2\n" | CRC-32C of the body: u32 | body (protobuf)
 //! ```
 
 use std::sync::Arc;

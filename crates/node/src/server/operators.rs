@@ -7,7 +7,7 @@ use embank_link::{Error, Link};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, Shard};
 use embank_wire::control::{ServerAnswer, ServerCall, TableStats};
-use embank_wire::frame::{MAX_BODY_BYTES, deserialize_shared};
+use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
 use embank_wire::{ClusterId, Refusal};
 use tokio::runtime::Handle;
@@ -18,7 +18,7 @@ use super::hosted::HostedReplica;
 pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<(), Error> {
     loop {
         let frame = server.buffers.receive(&mut link.receiver, MAX_BODY_BYTES).await?;
-        let call = deserialize_shared(&frame.body)?;
+        let call = read_message(&frame.body)?;
         // A load may wait for its shard for seconds, which must not keep workers' frames out of the pool.
         drop(frame);
         let outcome = match call {

@@ -87,7 +87,7 @@ impl<'a> Connection<'a> {
     /// Requests are decoded one at a time, since a tiny one takes twenty times as much in memory.
     async fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), Error> {
         let (began, mut count, mut has_push) = (Instant::now(), 0, false);
-        for request in frame::deserialize_each::<Request>(&frame.body)? {
+        for request in frame::read_messages::<Request>(&frame.body)? {
             let request = request?;
             count += 1;
             has_push |= matches!(request.body, RequestBody::Push(_));
