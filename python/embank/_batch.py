@@ -73,7 +73,7 @@ def as_ids(ids: ArrayLike) -> NDArray[np.uint64]:
     if array.dtype.kind not in "iu":
         raise TypeError(f"ids must be integers, not {array.dtype}; hash other keys to 64 bits first")
     wide = np.int64 if array.dtype.kind == "i" else np.uint64
-    return np.require(array, wide, ["C", "A"]).view(np.uint64)
+    return _plain(array, wide).view(np.uint64)
 
 
 def as_gradients(gradients: ArrayLike, shape: tuple[int, ...]) -> Values:
@@ -86,7 +86,7 @@ def as_gradients(gradients: ArrayLike, shape: tuple[int, ...]) -> Values:
     if array.dtype != np.float32:
         with np.errstate(over="ignore"):  # What overflows is refused later, as infinite.
             array = array.astype(np.float32)
-    return np.require(array, np.float32, ["C", "A"]).reshape(-1)
+    return _plain(array, np.float32).reshape(-1)
 
 
 def as_weights(weights: Any) -> Values:
@@ -96,7 +96,13 @@ def as_weights(weights: Any) -> Values:
         raise TypeError(f"weights must be floats, not {array.dtype}")
     if array.ndim != 2:
         raise ValueError(f"weights must have shape (rows, dim), not {array.shape}")
-    return np.require(array, np.float32, ["C", "A"])
+    return _plain(array, np.float32)
+
+
+def _plain(array: NDArray[Any], dtype: type[Any]) -> NDArray[Any]:
+    """Return `array` contiguous, aligned and of `dtype`. `np.require` is slow to say that it is."""
+    is_plain = array.dtype == dtype and array.flags.c_contiguous and array.flags.aligned
+    return array if is_plain else np.require(array, dtype, ["C", "A"])
 
 
 def _as_id(value: Any) -> int:

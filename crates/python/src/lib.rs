@@ -8,6 +8,7 @@ mod checkpoints;
 mod client;
 mod config;
 mod errors;
+mod pooling;
 mod table;
 
 use std::ffi::OsString;
@@ -41,6 +42,7 @@ mod _native {
         checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
         config::{check_lr, default_table, defaults},
+        pooling::sum_by_row,
         run_command,
         table::{Table, counters, flush, lookup, prefetch, read, update},
     };

@@ -11,7 +11,7 @@ from torch import Tensor
 
 from embank import Table
 from embank.torch._lookup import Ids, host_ids, to_device
-from embank.torch._pooling import pool
+from embank.torch._pooling import Rows, pool
 from embank.torch._table_module import TableModule, identity
 
 
@@ -95,8 +95,8 @@ class EmbeddingBagCollection(TableModule):
         bags = self._parse(features)
         pooled: dict[str, Tensor] = {}
         pulled = self._pull(self._join_ids(bags))
-        for names, (rows, indices) in zip(self._names_by_table, pulled, strict=True):
-            pooled.update(self._pool({name: bags[name] for name in names}, rows, indices))
+        for names, rows in zip(self._names_by_table, pulled, strict=True):
+            pooled.update(self._pool({name: bags[name] for name in names}, rows))
         return KeyedTensor({name: pooled[name] for name in self.modes})
 
     def extra_repr(self) -> str:
@@ -133,20 +133,20 @@ class EmbeddingBagCollection(TableModule):
             raise ValueError(f"the features differ in their number of samples: {samples}")
         return bags
 
-    def _pool(self, bags: dict[str, _Bags], rows: Tensor, indices: Tensor) -> dict[str, Tensor]:
+    def _pool(self, bags: dict[str, _Bags], rows: Rows) -> dict[str, Tensor]:
         """Pools all of one table's features with one kernel."""
         lengths = np.concatenate([feature.lengths for feature in bags.values()])
         weights = None
         if self.is_weighted:
             parts = [feature.weights for feature in bags.values() if feature.weights is not None]
-            weights = to_device(torch.cat(parts), rows.device)
-        sums = pool(rows, indices, lengths, mode="sum", weights=weights)
+            weights = to_device(torch.cat(parts), rows.anchor.device)
+        sums = pool(rows, lengths, mode="sum", weights=weights)
         samples = len(lengths) // len(bags)
         means = np.repeat([self.modes[name] == "mean" for name in bags], samples)
         if means.any():
             divisors = torch.from_numpy(np.where(means, np.maximum(lengths, 1), 1))
-            sums = sums / to_device(divisors, rows.device).unsqueeze(1)
-        by_feature = sums.to(self.anchor.dtype).view(len(bags), samples, rows.shape[1])
+            sums = sums / to_device(divisors, rows.anchor.device).unsqueeze(1)
+        by_feature = sums.to(self.anchor.dtype).view(len(bags), samples, sums.shape[1])
         return dict(zip(bags, by_feature.unbind(), strict=True))
 
 

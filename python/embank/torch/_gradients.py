@@ -11,12 +11,13 @@ from __future__ import annotations
 import math
 import warnings
 from collections.abc import Sequence
-from typing import Any, cast
+from functools import cache
+from typing import Any
 from weakref import WeakSet
 
 import numpy as np
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from embank import Batch
@@ -27,6 +28,8 @@ _UNRELATED_STEPS_BEFORE_WARNING = 32
 
 # The anchor's gradient is minus this: too small to matter, but unlike zero it shows a later `zero_()`.
 _ANCHOR_GRADIENT = 2.0**-60
+
+_NOTHING = torch.empty(0, device="cpu")
 
 
 class RowGradient:
@@ -45,17 +48,19 @@ class RowGradient:
         return [] if self.batch is None or self.holder.grad is None else [(self.batch, self.holder.grad)]
 
     def add(self, batch: Batch, gradient: Tensor) -> None:
-        batch, gradient = merge([*self.get(), (batch, gradient)])
-        self.holder.grad = None
+        if self.batch is not None:
+            batch, gradient = merge([*self.get(), (batch, gradient)])
+            self.holder.grad = None
         # Only the holder's shape and device matter, so it borrows the gradient's memory.
         self.holder.data = gradient
         self.holder.grad = gradient
         self.batch = batch
 
     def clear(self) -> None:
-        self.holder.grad = None
-        self.holder.data = torch.empty(0)
-        self.batch = None
+        if self.batch is not None:
+            self.holder.grad = None
+            self.holder.data = _NOTHING
+            self.batch = None
 
 
 class PendingGradients:
@@ -84,7 +89,7 @@ class PendingGradients:
         if self._running_passes and not is_in_backward():
             self._drop()
 
-    def accumulate(self, module: nn.Module, index: int, batch: Batch, gradient: Tensor) -> None:
+    def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
         """Adds to the gradient for ``module.tables[index]``, during a backward pass."""
         backward_pass = torch._C._current_graph_task_id()
         if backward_pass not in self._running_passes:
@@ -161,10 +166,10 @@ class PendingGradients:
         self._anchor, self._is_new, self._is_due = None, False, False
         _WAITING.discard(self)
 
-    def _finish(self, module: nn.Module, backward_pass: int) -> None:
+    def _finish(self, module: Any, backward_pass: int) -> None:
         self._running_passes.discard(backward_pass)
-        _steps.after_backward(cast(Any, module).tables[0].client, self._is_dropped)
-        anchor = module.get_parameter("anchor")
+        _steps.after_backward(module.tables[0].client, self._is_dropped)
+        anchor = module.anchor
         # It has no gradient while FSDP accumulates without synchronising.
         if not self._running_passes and anchor.grad is not None:
             self._anchor, self._versions = _AnchorGradient(anchor, anchor.grad), self._holder_versions()
@@ -179,13 +184,15 @@ class PendingGradients:
 class _AnchorGradient:
     """The anchor's gradient as a backward pass left it.
 
-    Its value is read only if something has written to it since, because that waits for the GPU.
+    On a GPU its value is read only if something has written to it since, because that has to wait.
     """
 
     def __init__(self, parameter: Tensor, gradient: Tensor) -> None:
         self.parameter = parameter
         self._tensor, self._version = gradient, gradient._version
-        self._value = gradient.detach().clone()
+        self._value = (
+            gradient.item() if type(gradient) is Tensor and gradient.is_cpu else gradient.detach().clone()
+        )
 
     def was_cleared(self) -> bool:
         if self.parameter.grad is None:
@@ -206,16 +213,7 @@ class _AnchorGradient:
         # FSDP shards the anchor, so only one rank could see a change, and the ranks must not disagree.
         if now is None or is_untouched or type(now) is not Tensor:
             return 1.0, 1.0
-        return self._value.item(), now.item()
-
-
-def track(rows: Tensor, module: nn.Module, index: int, batch: Batch, keep_alive: object) -> Tensor:
-    """Returns ``rows`` such that their gradient will be added to ``module``'s for its table ``index``.
-
-    ``keep_alive`` lives as long as the result's autograd graph.
-    """
-    tracked: Tensor = _Track.apply(module.anchor, rows, (module, index, batch, keep_alive))
-    return tracked
+        return float(self._value), now.item()
 
 
 def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
@@ -236,28 +234,23 @@ def is_in_backward() -> bool:
     return bool(torch._C._current_graph_task_id() != -1)
 
 
-class _Track(torch.autograd.Function):
-    @staticmethod
-    def forward(ctx: Any, anchor: Tensor, rows: Tensor, source: tuple[Any, ...]) -> Tensor:
-        ctx.source, ctx.dtype = source, anchor.dtype
-        return rows.detach()
-
-    @staticmethod
-    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None, None]:
-        module, index, batch, _ = ctx.source
-        gradient = gradient.detach()
-        if will_accumulate(ctx.next_functions[0][0]):
-            module._gradients.accumulate(module, index, batch, gradient.contiguous())
-        return anchor_gradient(gradient, ctx.dtype), None, None
-
-
 def anchor_gradient(of_rows: Tensor, dtype: torch.dtype) -> Tensor:
     """Next to nothing, or NaN after an overflow.
 
     DDP averages it with the dense gradients, so every rank's ``GradScaler`` sees an overflow that only
     this rank's rows had. Otherwise the ranks' scales would part, and their dense weights with them.
     """
-    return of_rows.sum().mul_(0).sub_(max(_ANCHOR_GRADIENT, torch.finfo(dtype).tiny)).reshape(1)
+    return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).reshape(1)
+
+
+def finite_anchor_gradient(dtype: torch.dtype) -> Tensor:
+    """:func:`anchor_gradient` on the CPU, if there was no overflow."""
+    return torch.from_numpy(np.array([-_next_to_nothing(dtype)], np.float32))
+
+
+@cache
+def _next_to_nothing(dtype: torch.dtype) -> float:
+    return max(_ANCHOR_GRADIENT, torch.finfo(dtype).tiny)
 
 
 def will_accumulate(anchor_node: Any) -> bool:

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import dataclasses
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -18,13 +17,13 @@ import torch
 from torch import Tensor, nn
 
 from embank.torch._gradients import is_in_backward
-from embank.torch._lookup import ID_TYPES, Ids, fetch
+from embank.torch._lookup import ID_TYPES, Ids, Key, fetch, ids_of, key_of
 from embank.torch._table_module import TableModule
 
 Path = tuple[Any, ...]
 """The keys that lead from a batch to one of its parts."""
 
-Request = tuple[TableModule, list[Ids]]
+Request = tuple[TableModule, Key]
 """A module, and its ids for each of its tables."""
 
 # Runs of columns are searched for only in a tensor that is narrow enough to hold one column for each field.
@@ -41,16 +40,17 @@ class _Recipe:
     offset: Ids | None = None
 
     def ids(self, parts: _Parts) -> list[Ids] | None:
-        with suppress(LookupError, TypeError, ValueError):  # This batch is of another form.
+        try:
             if not self.module._takes_tensor:
                 return self.module._ids_by_table(parts.all[self.path])
             found = parts.array(self.path)[self.index]
             return [(found if self.offset is None else found + self.offset).reshape(-1)]
-        return None
+        except (LookupError, TypeError, ValueError):  # This batch is of another form.
+            return None
 
     def gives(self, parts: _Parts, wanted: list[Ids]) -> bool:
         ids = self.ids(parts)
-        return ids is not None and all(map(np.array_equal, ids, wanted))
+        return ids is not None and key_of(ids) == key_of(wanted)
 
 
 class Guesser:
@@ -62,7 +62,7 @@ class Guesser:
         self._seen: list[Request] = []
         self._misses = 0
 
-    def guess(self, batch: Any) -> list[Request]:
+    def guess(self, batch: Any) -> list[tuple[TableModule, list[Ids]]]:
         parts = _Parts(batch)
         return [(it.module, ids) for it in self._recipes if (ids := it.ids(parts)) is not None]
 
@@ -76,13 +76,13 @@ class Guesser:
         for module in self._modules:
             module._calls.watchers.pop(id(self), None)
         seen, self._seen = self._seen, []
-        if not seen or (len(seen) == len(guessed) and all(map(_is_same, seen, guessed))):
+        if not seen or seen == guessed:
             return
         self._misses += 1
         # Ids that the model computes are never found, so search less and less often.
         if self._misses.bit_count() == 1:
             parts = _Parts(batch)
-            self._recipes = [recipe for request in seen if (recipe := self._search(parts, *request))]
+            self._recipes = [found for it, key in seen if (found := self._search(parts, it, ids_of(key)))]
 
     def _search(self, parts: _Parts, module: TableModule, ids: list[Ids]) -> _Recipe | None:
         known = [recipe for recipe in self._recipes if recipe.module is module]
@@ -131,13 +131,13 @@ class FetchTogether:
         # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
         if is_in_backward() or all(module._calls.ready for module in self._modules):
             return
-        self._guessed = self._guesser.guess((args, kwargs))
+        self._guessed = [(module, key_of(ids)) for module, ids in self._guesser.guess((args, kwargs))]
         self._guesser.start_watching()
         served = {module for module in self._modules if module._calls.ready}
         for training in True, False:
             calls = [
-                (module, module._begin_call(ids))
-                for module, ids in self._guessed
+                (module, module._begin_call(key))
+                for module, key in self._guessed
                 if module not in served and module._is_training_call() == training
             ]
             if calls:
@@ -149,7 +149,8 @@ class FetchTogether:
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self, args: Any, kwargs: Any) -> None:
         for module in self._modules:
-            module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
+            if module._calls.ready:
+                module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
         guessed, self._guessed = self._guessed, None
         if guessed is not None:
             self._guesser.stop_watching((args, kwargs), guessed)
@@ -204,7 +205,3 @@ def _slices(shape: tuple[int, ...], size: int) -> Iterator[tuple[Any, ...]]:
         width, rest = divmod(size * shape[1], total)
         if not rest and shape[1] <= _MAX_COLUMNS:
             yield from (np.s_[:, first : first + width] for first in range(shape[1] - width + 1))
-
-
-def _is_same(one: Request, other: Request) -> bool:
-    return one[0] is other[0] and all(map(np.array_equal, one[1], other[1]))

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 import torch
@@ -11,13 +11,15 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from embank import Batch, Client, Table
+from embank._batch import Values
 from embank.torch import _steps
 
 Ids = NDArray[np.int64]
+Key = list[bytes]
+"""A call is recognised by its flat ids for each table. They are copied: a loader may reuse its buffer."""
 ID_TYPES = torch.int32, torch.int64, torch.uint64
 
 
-@dataclass(eq=False)
 class Lookup:
     """What one call of a module needs from one table.
 
@@ -25,46 +27,62 @@ class Lookup:
     will use it, so a prefetch cannot race with it and a remembered call takes no GPU memory.
     """
 
-    table: Table
-    ids: Ids
-    """As given, flattened. A prefetched or repeated call is recognised by these."""
-    batch: Batch
-    """The ids without padding, deduplicated."""
-    indices: Ids
-    """For each id, its index in ``rows``. Padding points one past the last."""
-    rows: Tensor = field(init=False)
-    """Set by :func:`fetch`."""
+    __slots__ = ("_pinned", "batch", "has_padding", "indices", "rows", "table")
 
-    @classmethod
-    def of(cls, table: Table, ids: Ids, padding_idx: int | None) -> Lookup:
+    def __init__(self, table: Table, ids: Ids, padding_idx: int | None) -> None:
+        self.table, self.has_padding = table, padding_idx is not None
+        self.batch: Batch
+        """The ids without padding, deduplicated."""
+        self.indices: Ids
+        """For each id, its index in ``rows``."""
+        self.rows: Values
+        """Set by :func:`fetch`. The padding's row comes after the batch's, and is zero."""
+        self._pinned: Tensor | None = None
         if padding_idx is None:
-            batch = Batch(ids)
-            indices = batch.inverse
+            self.batch = Batch(ids)
+            self.indices = self.batch.inverse
         else:
             real = ids.view(np.uint64) != padding_idx % 2**64
-            batch = Batch(ids[real])
-            indices = np.full(len(ids), len(batch), dtype=np.int64)
-            indices[real] = batch.inverse
-        return cls(table, ids.copy(), batch, indices)  # A loader may fill the same buffer again.
+            self.batch = Batch(ids[real])
+            self.indices = np.full(len(ids), len(self.batch), dtype=np.int64)
+            self.indices[real] = self.batch.inverse
+
+    def tensor(self) -> Tensor:
+        """``rows`` as a tensor."""
+        return torch.from_numpy(self.rows) if self._pinned is None else self._pinned
+
+    def allocate(self, pinned: bool) -> Values:
+        """Makes ``rows``, and returns the part that is to be fetched."""
+        shape = len(self.batch) + self.has_padding, self.table.dim
+        if pinned:
+            self._pinned = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=True)
+        self.rows = np.empty(shape, np.float32) if self._pinned is None else self._pinned.numpy()
+        if not self.has_padding:
+            return self.rows
+        self.rows[-1] = 0
+        return self.rows[:-1]
 
 
 @dataclass(eq=False)
 class Call:
     """One call of a module: a lookup in each of its tables."""
 
+    key: Key
     lookups: list[Lookup]
 
-    def is_for(self, ids_by_table: Sequence[Ids]) -> bool:
-        return all(np.array_equal(it.ids, ids) for it, ids in zip(self.lookups, ids_by_table, strict=True))
+
+def key_of(ids_by_table: Sequence[Ids]) -> Key:
+    return [ids.tobytes() for ids in ids_by_table]
+
+
+def ids_of(key: Key) -> list[Ids]:
+    return [np.frombuffer(ids, np.int64) for ids in key]
 
 
 def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:
     """Fills in the rows of all the lookups, in one exchange with each server."""
     _steps.before_fetch(client, for_training)
-    for it in lookups:
-        shape = len(it.batch), it.table.dim
-        it.rows = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=pinned)
-    wanted, out = [(it.table, it.batch) for it in lookups], [it.rows.numpy() for it in lookups]
+    wanted, out = [(it.table, it.batch) for it in lookups], [it.allocate(pinned) for it in lookups]
     if for_training:
         client.lookup_many(wanted, out=out)
     else:
@@ -78,7 +96,7 @@ def host_ids(input: Tensor) -> Ids:
     if not isinstance(input, Tensor) or input.dtype not in ID_TYPES:
         given = input.dtype if isinstance(input, Tensor) else type(input).__name__
         raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")
-    return input.cpu().numpy().reshape(-1).astype(np.int64, copy=False)
+    return input.numpy(force=True).reshape(-1).astype(np.int64, copy=False)
 
 
 def to_device(tensor: Tensor, device: torch.device) -> Tensor:

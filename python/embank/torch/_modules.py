@@ -63,6 +63,10 @@ class _OneTable(TableModule):
     def _ids_by_table(self, input: Tensor) -> list[Ids]:
         return [host_ids(input)]
 
+    def _in_own_dtype(self, output: Tensor) -> Tensor:
+        dtype = self.anchor.dtype
+        return output if output.dtype == dtype else output.to(dtype)
+
 
 class Embedding(_OneTable):
     """``nn.Embedding`` over a table: any 64-bit integer is an id, and there is no row count.
@@ -99,7 +103,7 @@ class Embedding(_OneTable):
             output = traceable_lookup(self, input)[0].view(*input.shape, self.embedding_dim)
         else:
             output = self._eager_forward(input)
-        output = output.to(self.anchor.dtype)
+        output = self._in_own_dtype(output)
         if self._pads_with_zeros or self.padding_idx is None:
             return output
         is_padding = to_device(input.eq(self.padding_idx), output.device).unsqueeze(-1)
@@ -107,8 +111,8 @@ class Embedding(_OneTable):
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor) -> Tensor:
-        [(rows, indices)] = self._pull(self._ids_by_table(input))
-        return expand(rows, indices.view(input.shape))
+        [rows] = self._pull([host_ids(input)])
+        return expand(rows, input.shape)
 
 
 class EmbeddingBag(_OneTable):
@@ -165,17 +169,16 @@ class EmbeddingBag(_OneTable):
                 raise RuntimeError(f"per_sample_weights must have the module's dtype, {self.anchor.dtype}")
             weights = to_device(weights, self.anchor.device).reshape(-1)
         forward = self._traceable_forward if torch.compiler.is_compiling() else self._eager_forward
-        return forward(input, offsets, weights).to(self.anchor.dtype)
+        return self._in_own_dtype(forward(input, offsets, weights))
 
     def extra_repr(self) -> str:
         return f"{super().extra_repr()}, mode={self.mode!r}"
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _eager_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
-        ids, lengths = self._ids_by_table(input), bag_lengths(input, offsets, self.include_last_offset)
-        [(rows, indices)] = self._pull(ids)
-        padding = None if self.padding_idx is None else len(rows) - 1
-        return pool(rows, indices, lengths, mode=self.mode, weights=weights, padding=padding)
+        ids, lengths = host_ids(input), bag_lengths(input, offsets, self.include_last_offset)
+        [rows] = self._pull([ids])
+        return pool(rows, lengths, mode=self.mode, weights=weights)
 
     def _traceable_forward(self, input: Tensor, offsets: Tensor | None, weights: Tensor | None) -> Tensor:
         rows, is_padding = traceable_lookup(self, input, (offsets, self.include_last_offset))

@@ -12,7 +12,7 @@ import torch
 from torch import Tensor
 
 from embank.torch._gradients import anchor_gradient, will_accumulate
-from embank.torch._lookup import host_ids, to_device
+from embank.torch._lookup import host_ids, key_of, to_device
 from embank.torch._pooling import bag_lengths
 from embank.torch._table_module import MODULES, TableModule
 
@@ -49,11 +49,12 @@ def _lookup(
 ) -> tuple[Tensor, Tensor, Tensor]:
     if include_last_offset is not None:
         bag_lengths(ids, offsets, include_last_offset)
-    [lookup] = MODULES[key]._call_for([host_ids(ids)], training, has_graph=False).lookups
-    rows = torch.nn.functional.pad(lookup.rows.to(anchor.device, non_blocking=anchor.is_cuda), (0, 0, 0, 1))
+    flat = host_ids(ids)
+    [lookup] = MODULES[key]._call_for(key_of([flat]), training, has_graph=False).lookups
+    rows = lookup.tensor().to(anchor.device, non_blocking=anchor.is_cuda)
     indices = to_device(torch.from_numpy(lookup.indices), anchor.device)
     # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
-    return rows.index_select(0, indices), indices == len(lookup.batch), torch.from_numpy(lookup.ids.copy())
+    return rows.index_select(0, indices), indices == len(lookup.batch), torch.from_numpy(flat.copy())
 
 
 @_lookup.register_fake
@@ -69,7 +70,7 @@ def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: in
 @torch.library.custom_op("embank::lookup_backward", mutates_args=(), **_OPTIONS)
 def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype) -> Tensor:
     """Returns the anchor's gradient, which is also what keeps the compiler from dropping the call."""
-    module, flat = MODULES[key], [host_ids(ids)]
+    module, flat = MODULES[key], key_of([host_ids(ids)])
     inputs = (node for node, _ in torch._C._current_autograd_node().next_functions)
     if all(will_accumulate(node) for node in inputs if getattr(node, "variable", None) is module.anchor):
         [lookup] = (module._calls.find_earlier(flat) or module._deduplicate(flat)).lookups

@@ -1,96 +1,148 @@
-"""From a batch's distinct rows to a module's output, with cheap backward passes.
+"""From a batch's distinct rows to a module's output, and from its gradient back to the rows.
 
-PyTorch's own are made for a whole table. Here every row is in use and there are only thousands,
-and that allows faster ones (`journal/pytorch-step.md` has the figures). Everything is computed in
-float32, because a popular row's gradient is a sum of thousands of terms.
+On the CPU that is one autograd node for each call, whose backward pass is native code. A model may have
+hundreds of tables, and each further operation would cost more than their arithmetic (see
+`journal/pytorch-step.md`). All is computed in float32, since a popular row's gradient has thousands of terms.
 """
 
 from __future__ import annotations
 
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
 
-from embank.torch._lookup import Ids, host_ids, to_device
+from embank import _native
+from embank.torch._gradients import anchor_gradient, finite_anchor_gradient, will_accumulate
+from embank.torch._lookup import Call, Ids, Lookup, host_ids, to_device
 
 
-def expand(rows: Tensor, indices: Tensor) -> Tensor:
-    """``functional.embedding``, whose backward pass is slower than ``index_select``'s."""
-    return rows.index_select(0, indices.view(-1)).view(*indices.shape, rows.shape[1])
+class Rows(NamedTuple):
+    """The rows that a ``call`` of a module has from one of its tables, by that table's ``number``.
+
+    The call lives as long as any autograd graph that is made from them.
+    """
+
+    module: Any
+    anchor: Tensor
+    call: Call
+    number: int
+
+    @property
+    def lookup(self) -> Lookup:
+        return self.call.lookups[self.number]
 
 
-def bag_lengths(input: Tensor, offsets: Tensor | None, include_last_offset: bool) -> Ids:
-    """How many ids each bag has. The offsets are checked on the host, as PyTorch's CUDA kernels do not."""
-    if input.dim() == 2 and offsets is None:
-        return np.full(len(input), input.shape[1])
-    if input.dim() != 1 or offsets is None or offsets.dim() != 1:
+def expand(rows: Rows, shape: tuple[int, ...]) -> Tensor:
+    """``functional.embedding`` of the call's ids, which have this ``shape``."""
+    if not rows.anchor.is_cpu:
+        values, indices = _on_device(rows)
+        return values.index_select(0, indices).view(*shape, values.shape[1])
+    values_here, indices_here = rows.lookup.rows, rows.lookup.indices
+    return _on_cpu(rows, lambda: torch.from_numpy(values_here.take(indices_here.reshape(shape), axis=0)))
+
+
+def bag_lengths(input: Tensor, offsets: Tensor | None, include_last_offset: bool) -> Ids | None:
+    """How many ids each bag has, or ``None`` if each has one.
+
+    The offsets are checked on the host, as PyTorch's CUDA kernels do not.
+    """
+    shape = input.shape
+    if len(shape) == 2 and offsets is None:
+        return None if shape[1] == 1 else np.full(shape[0], shape[1])
+    if len(shape) != 1 or offsets is None or offsets.dim() != 1:
         raise ValueError("the input must be 2-D without offsets, or 1-D with 1-D offsets")
     starts = host_ids(offsets)
-    lengths = np.diff(starts, append=len(input))
-    if lengths.sum() != len(input) or lengths.min(initial=0) < 0:
-        raise ValueError(f"the offsets must rise from 0 to at most the input's length, {len(input)}")
+    if starts.tobytes() == np.arange(shape[0] + include_last_offset).tobytes():
+        return None  # Most fields of a click model have one id in every bag.
+    lengths = np.diff(starts, append=shape[0])
+    if lengths.sum() != shape[0] or lengths.min(initial=0) < 0:
+        raise ValueError(f"the offsets must rise from 0 to at most the input's length, {shape[0]}")
     # PyTorch lets this pass, and its kernels then disagree on what the last bag holds.
     if include_last_offset and lengths[-1:].tolist() != [0]:
-        raise ValueError(f"the last offset must be the input's length, {len(input)}")
+        raise ValueError(f"the last offset must be the input's length, {shape[0]}")
     return lengths[:-1] if include_last_offset else lengths
 
 
-def pool(
-    rows: Tensor,
-    indices: Tensor,
-    lengths: Ids,
-    *,
-    mode: str,
-    weights: Tensor | None,
-    padding: int | None = None,
-) -> Tensor:
-    """``functional.embedding_bag`` of flat ``indices`` and ``weights``, in bags of ``lengths``."""
-    if weights is None and len(lengths) == len(indices) and lengths.all():
-        return expand(rows, indices)  # Most fields of a click model have one id in every bag.
+def pool(rows: Rows, lengths: Ids | None, *, mode: str, weights: Tensor | None) -> Tensor:
+    """``functional.embedding_bag`` of the call's ids and their flat ``weights``, in bags of ``lengths``."""
+    lookup = rows.lookup
+    count = len(lookup.indices)
+    if weights is None and (lengths is None or (len(lengths) == count and lengths.all())):
+        return expand(rows, (count,))
+    lengths = np.ones(count, np.int64) if lengths is None else lengths
     weights = None if weights is None else weights.float()
-    transpose = rows.is_cpu and mode != "max" and not (weights is not None and weights.requires_grad)
-    pooled = functional.embedding_bag(
-        indices,
-        rows.detach() if transpose else rows,
-        to_device(torch.from_numpy(np.cumsum(lengths) - lengths), rows.device),
-        mode=mode,
-        per_sample_weights=weights,
-        padding_idx=padding,
-    )
-    if not (transpose and rows.requires_grad):
-        return pooled
-    bags = np.repeat(np.arange(len(lengths)), lengths)
-    flat = indices.numpy()
-    if mode == "mean":
-        sizes = lengths if padding is None else np.bincount(bags[flat != padding], minlength=len(lengths))
-        weights = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bags])
-    result: Tensor = _Transposed.apply(rows, pooled, flat, bags, weights)
-    return result
+    padding = len(lookup.batch) if lookup.has_padding else None
+    offsets = to_device(torch.from_numpy(np.cumsum(lengths) - lengths), rows.anchor.device)
 
-
-class _Transposed(torch.autograd.Function):
-    """A row's gradient is itself a bag: of the gradients of the bags that the row is in."""
-
-    @staticmethod
-    def forward(ctx: Any, rows: Tensor, pooled: Tensor, indices: Any, bags: Any, weights: Any) -> Tensor:
-        ctx.rows, ctx.indices, ctx.bags = len(rows), indices, bags
-        ctx.save_for_backward(weights)
-        return pooled.detach()
-
-    @staticmethod
-    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
-        [weights] = ctx.saved_tensors
-        # NumPy sorts 16-bit keys by radix, ten times faster than PyTorch sorts these.
-        order = np.argsort(ctx.indices.astype(np.min_scalar_type(ctx.rows)), kind="stable")
-        counts = np.bincount(ctx.indices, minlength=ctx.rows)
-        of_rows = functional.embedding_bag(
-            torch.from_numpy(ctx.bags[order]),
-            gradient.contiguous(),
-            torch.from_numpy(np.cumsum(counts) - counts),
-            mode="sum",
-            per_sample_weights=None if weights is None else weights[order],
+    def bags(values: Tensor, indices: Tensor) -> Tensor:
+        return functional.embedding_bag(
+            indices, values, offsets, mode=mode, per_sample_weights=weights, padding_idx=padding
         )
-        return of_rows, None, None, None, None
+
+    if not rows.anchor.is_cpu or mode == "max" or (weights is not None and weights.requires_grad):
+        return bags(*_on_device(rows))
+    scales = weights
+    if mode == "mean":
+        bag_of_id = np.repeat(np.arange(len(lengths)), lengths)
+        real = bag_of_id if padding is None else bag_of_id[lookup.indices != padding]
+        sizes = np.bincount(real, minlength=len(lengths))
+        scales = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bag_of_id])
+    return _on_cpu(rows, lambda: bags(lookup.tensor(), torch.from_numpy(lookup.indices)), lengths, scales)
+
+
+def _on_cpu(
+    rows: Rows, compute: Callable[[], Tensor], lengths: Ids | None = None, scales: Tensor | None = None
+) -> Tensor:
+    """Returns ``compute()``, which sums bags of these ``lengths`` with each id's row times its scale."""
+    output: Tensor = _Sums.apply(rows.anchor, (rows, compute, lengths, scales))
+    return output
+
+
+def _on_device(rows: Rows) -> tuple[Tensor, Tensor]:
+    """The rows as a tensor whose gradient reaches their module, and each id's index in it."""
+    return _Values.apply(rows.anchor, rows), to_device(
+        torch.from_numpy(rows.lookup.indices), rows.anchor.device
+    )
+
+
+class _Sums(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: Any, _anchor: Tensor, arguments: tuple[Any, ...]) -> Tensor:
+        ctx.rows, compute, ctx.lengths, scales = arguments
+        if scales is not None:
+            ctx.save_for_backward(scales)
+        output: Tensor = compute()
+        return output
+
+    @staticmethod
+    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None]:
+        module, anchor, call, number = ctx.rows
+        lookup, saved = call.lookups[number], ctx.saved_tensors
+        of_bags = gradient.numpy(force=True).reshape(-1, gradient.shape[-1])
+        scales = saved[0].contiguous().numpy() if saved else None
+        sums, is_finite = _native.sum_by_row(len(lookup.batch), of_bags, lookup.indices, ctx.lengths, scales)
+        of_rows = torch.from_numpy(sums)
+        if will_accumulate(ctx.next_functions[0][0]):
+            module._gradients.accumulate(module, number, lookup.batch, of_rows)
+        dtype = anchor.dtype
+        return finite_anchor_gradient(dtype) if is_finite else anchor_gradient(of_rows, dtype), None
+
+
+class _Values(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: Any, anchor: Tensor, rows: Rows) -> Tensor:
+        ctx.rows = rows
+        return rows.lookup.tensor().to(anchor.device, non_blocking=anchor.is_cuda).detach()
+
+    @staticmethod
+    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None]:
+        module, anchor, call, number = ctx.rows
+        batch = call.lookups[number].batch
+        of_rows = gradient.detach()[: len(batch)].contiguous()
+        if will_accumulate(ctx.next_functions[0][0]):
+            module._gradients.accumulate(module, number, batch, of_rows)
+        return anchor_gradient(of_rows, anchor.dtype), None

@@ -7,11 +7,10 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-import numpy as np
 from torch import nn
 
 from embank.torch._guess import Guesser, Request
-from embank.torch._lookup import Ids
+from embank.torch._lookup import Ids, key_of
 from embank.torch._table_module import MAX_PREFETCH_DEPTH, TableModule, table_modules
 
 T = TypeVar("T")
@@ -73,17 +72,14 @@ class Prefetching(Generic[T]):
     def _prefetch(self, batch: T) -> _Ahead[T]:
         given = [(it, it._ids_by_table(select(batch))) for it, select in self._inputs.items() if it.training]
         requests = [(module, ids) for module, ids in given or self._guesser.guess(batch) if module.training]
-        calls = [module._expect(ids) for module, ids in requests]
+        calls = [module._expect(key_of(ids)) for module, ids in requests]
         if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
             wanted[0][0].client.prefetch_many(wanted)
-        copies = [
-            (it, [lookup.ids for lookup in call.lookups])
-            for (it, _), call in zip(requests, calls, strict=True)
-        ]
+        copies = [(it, call.key) for (it, _), call in zip(requests, calls, strict=True)]
         return _Ahead(batch, copies, requests[0][1][0] if requests else None)
 
     def _use(self, ahead: _Ahead[T]) -> Iterator[T]:
-        if ahead.first_ids is not None and not np.array_equal(ahead.first_ids, ahead.requests[0][1][0]):
+        if ahead.first_ids is not None and ahead.first_ids.tobytes() != ahead.requests[0][1][0]:
             raise RuntimeError(
                 "the loader has overwritten a batch with a later one before it was used. To look "
                 "ahead, prefetch needs a loader that yields new tensors, or clones of its buffers."

@@ -8,21 +8,22 @@ from collections import deque
 from collections.abc import Sequence
 from itertools import count
 from typing import Any
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, ref
 
 import torch
 from torch import Tensor, nn
 
 from embank import Batch, Table
 from embank.torch import _fingerprint
-from embank.torch._gradients import PendingGradients, is_in_backward, track
-from embank.torch._lookup import Call, Ids, Lookup, fetch, to_device
+from embank.torch._gradients import PendingGradients, is_in_backward
+from embank.torch._lookup import Call, Ids, Key, Lookup, fetch, ids_of, key_of
+from embank.torch._pooling import Rows
 
 MAX_PREFETCH_DEPTH = 8
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
-_CALL_NUMBERS, _KEYS = count(), count()
+_KEYS = count()
 
 MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 """Every module by its ``_key``, since an operator's arguments can be numbers but not objects."""
@@ -70,7 +71,7 @@ class TableModule(nn.Module):
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            call = self._expect(self._ids_by_table(input))
+            call = self._expect(key_of(self._ids_by_table(input)))
             self.tables[0].client.prefetch_many([(it.table, it.batch) for it in call.lookups])
 
     def reset_parameters(self) -> None:
@@ -100,6 +101,8 @@ class TableModule(nn.Module):
         super()._load_from_state_dict(state_dict, prefix, *args)
 
     def __getattr__(self, name: str) -> Any:
+        if name in (parameters := self.__dict__.get("_parameters", ())):
+            return parameters[name]
         if name == "weight":
             raise AttributeError(
                 f"{type(self).__name__} has no weight: its rows are on the cluster. Read them "
@@ -137,60 +140,44 @@ class TableModule(nn.Module):
         """The flat ids that ``forward(input)`` looks up in each of ``self.tables``."""
         raise NotImplementedError
 
-    def _pull(self, ids: list[Ids]) -> list[tuple[Tensor, Tensor]]:
-        """For each table, its distinct rows in float32 and each id's index in them, on the device.
+    def _pull(self, ids: list[Ids]) -> list[Rows]:
+        """The rows of these ids, for each table."""
+        anchor, with_grad = self.anchor, torch.is_grad_enabled()
+        call = self._call_for(key_of(ids), self.training and with_grad, with_grad and anchor.requires_grad)
+        return [Rows(self, anchor, call, number) for number in range(len(ids))]
 
-        With a ``padding_idx``, the last row is the padding's and is zero.
-        """
-        has_graph = torch.is_grad_enabled() and self.anchor.requires_grad
-        call = self._call_for(ids, self._is_training_call(), has_graph)
-        return [self._on_device(call, index) for index in range(len(self.tables))]
-
-    def _call_for(self, ids: list[Ids], training: bool, has_graph: bool) -> Call:
+    def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
         if self._pickled_with:
             self._check_unpickled()
         self._gradients.before_forward()
+        calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
-        call = self._calls.find_earlier(ids) if is_in_backward() else None
+        call = calls.find_earlier(key) if is_in_backward() else None
         if call is None:
-            call = self._calls.take_ready(ids, training)
+            call = calls.take_ready(key, training)
             if call is None:
-                call = self._begin_call(ids)
+                call = self._begin_call(key)
                 fetch(self.tables[0].client, call.lookups, for_training=training, pinned=self.anchor.is_cuda)
-            self._calls.remember(call, self.training, has_graph)
-            for seen in list(self._calls.watchers.values()):
-                seen.append((self, [it.ids for it in call.lookups]))
+            calls.remember(call, self.training, has_graph)
+            for seen in list(calls.watchers.values()):
+                seen.append((self, call.key))
         return call
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()
 
-    def _begin_call(self, ids: list[Ids]) -> Call:
-        return self._calls.take_expected(ids) or self._deduplicate(ids)
+    def _begin_call(self, key: Key) -> Call:
+        return self._calls.take_expected(key) or self._deduplicate(key)
 
-    def _expect(self, ids: list[Ids]) -> Call:
-        self._calls.expected.append(self._deduplicate(ids))
-        return self._calls.expected[-1]
+    def _expect(self, key: Key) -> Call:
+        self._calls.expected.append(call := self._deduplicate(key))
+        return call
 
-    def _deduplicate(self, ids_by_table: list[Ids]) -> Call:
-        pairs = zip(self.tables, ids_by_table, strict=True)
-        return Call(
-            [
-                Lookup.of(table, ids, self.padding_idx if self._pads_with_zeros else None)
-                for table, ids in pairs
-            ]
-        )
-
-    def _on_device(self, call: Call, index: int) -> tuple[Tensor, Tensor]:
-        lookup, anchor = call.lookups[index], self.anchor
-        rows = track(
-            lookup.rows.to(anchor.device, non_blocking=anchor.is_cuda), self, index, lookup.batch, call
-        )
-        if self.padding_idx is not None and self._pads_with_zeros:
-            rows = nn.functional.pad(rows, (0, 0, 0, 1))
-        return rows, to_device(torch.from_numpy(lookup.indices), anchor.device)
+    def _deduplicate(self, key: Key) -> Call:
+        padding = self.padding_idx if self._pads_with_zeros else None
+        return Call(key, [Lookup(it, ids, padding) for it, ids in zip(self.tables, ids_of(key), strict=True)])
 
     def _fingerprints(self) -> list[_fingerprint.Fingerprint]:
         pairs = zip(self.tables, self._calls.recent, strict=True)
@@ -223,35 +210,36 @@ class _Calls:
         """Lists that each call is added to, for those who are learning to guess them."""
         self.recent: list[Batch | None] = [None] * tables
         """For each table, ids that are in use, for its fingerprint."""
-        self._earlier: WeakValueDictionary[int, Call] = WeakValueDictionary()
+        self._earlier: list[ref[Call]] = []
         self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
 
-    def take_expected(self, ids: list[Ids]) -> Call | None:
-        found = next((call for call in self.expected if call.is_for(ids)), None)
-        if found is not None:
-            # Anything older belongs to a batch that the training loop skipped.
-            while self.expected.popleft() is not found:
-                pass
-        return found
+    def take_expected(self, key: Key) -> Call | None:
+        for call in self.expected:
+            if call.key == key:
+                # Anything older belongs to a batch that the training loop skipped.
+                while self.expected.popleft() is not call:
+                    pass
+                return call
+        return None
 
-    def take_ready(self, ids: list[Ids], for_training: bool) -> Call | None:
-        for _, training, call in self.ready:
-            if training == for_training and call.is_for(ids):
-                self.ready = [it for it in self.ready if it[2] is not call]
+    def take_ready(self, key: Key, for_training: bool) -> Call | None:
+        for position, (_, training, call) in enumerate(self.ready):
+            if training == for_training and call.key == key:
+                del self.ready[position]
                 return call
         return None
 
     def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
         """A call is remembered for as long as its autograd graph lives."""
-        self._earlier[next(_CALL_NUMBERS)] = call
+        self._earlier = [*(it for it in self._earlier if it()), ref(call)]
         if is_training and not has_graph:
             self._without_graph.append(call)
         for index, lookup in enumerate(call.lookups):
             if len(lookup.batch) and (is_training or self.recent[index] is None):
                 self.recent[index] = lookup.batch
 
-    def find_earlier(self, ids: list[Ids]) -> Call | None:
-        return next((call for call in reversed(list(self._earlier.values())) if call.is_for(ids)), None)
+    def find_earlier(self, key: Key) -> Call | None:
+        return next((call for it in reversed(self._earlier) if (call := it()) and call.key == key), None)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Calls, (len(self.recent),)
