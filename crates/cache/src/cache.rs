@@ -20,7 +20,7 @@ use crate::stats::{PushCause, Stats};
 use crate::steps::{Step, Steps};
 use crate::traffic::Traffic;
 use crate::values::Values;
-use crate::write::WritePath;
+use crate::write::{After, WritePath};
 
 /// One worker's state for one table.
 ///
@@ -304,16 +304,17 @@ impl Cache {
             pushes.retire();
         }
         let readings_sent = &mut self.shards[shard.0 as usize].readings_sent;
-        let report = || CacheReport {
+        let mut report = || CacheReport {
             reading: readings_sent.advance_to(self.meter.readings()),
             ..self.core.policy.report()
         };
-        let mut request = pushes.poll(now, report, &mut self.core.stats);
-        let mut deadlines = [self.retry_at, pushes.deadline(), None];
-        if request.is_none() && self.read_failure.is_none() {
-            request = reads.poll(now, pushes, &mut self.core.stats).map(RequestBody::Read);
-            deadlines[2] = reads.deadline();
-        }
+        let (can_read, stats) = (self.read_failure.is_none(), &mut self.core.stats);
+        let request = [After::HotPushes, After::AllPushes].into_iter().find_map(|after| {
+            let push = pushes.poll(now, after, &mut report, stats);
+            let is_hot = after == After::HotPushes;
+            push.or_else(|| can_read.then(|| reads.poll(now, is_hot, pushes, stats))?.map(RequestBody::Read))
+        });
+        let deadlines = [self.retry_at, pushes.deadline(), reads.deadline().filter(|_| can_read)];
         self.retry_at = deadlines.into_iter().flatten().min();
         request
     }
@@ -333,8 +334,8 @@ impl Cache {
         let (core, pushes, ids) = (&mut self.core, self.writes.stream(shard), read.rows.ids());
         let found = rows.rows.iter(read.rows.format(), &core.spec);
         let taken = match read.purpose {
-            Purpose::Copies { ref slots, after_own_pushes } => {
-                if after_own_pushes {
+            Purpose::Copies { ref slots, after } => {
+                if after != After::Nothing {
                     read::drop_miscounted(core, slots, &read.rows);
                 }
                 read::refresh(core, pushes, shard, slots, found, as_of)

@@ -10,6 +10,7 @@ use embank_wire::{Error, Time};
 use crate::cache::Cache;
 use crate::directory::AHEAD;
 use crate::steps::{self, CallId, Step};
+use crate::write::After;
 
 /// A lookup under way. It pins its rows until it is ready or given to [`Cache::cancel_lookup`].
 #[must_use]
@@ -30,7 +31,7 @@ impl Cache {
         let is_too_early = self.core.policy.is_too_early_to_prefetch();
         let mut step = self.begin_step(batch);
         if !is_too_early {
-            self.reads.request_stale(&mut self.core, &mut step, false);
+            self.reads.request_stale(&mut self.core, &mut step, &self.writes, After::Nothing);
         }
         self.steps.prefetched.push_back(step);
         self.release_abandoned();
@@ -47,10 +48,11 @@ impl Cache {
             steps::take(&mut self.steps.prefetched, batch).unwrap_or_else(|| self.begin_step(batch));
         let is_too_early = self.core.policy.is_too_early_to_prefetch();
         if step.is_requested && !is_too_early {
-            self.reads.request_late(&mut self.core, &mut step);
+            self.reads.request_late(&mut self.core, &mut step, &self.writes);
         } else {
-            let after_own_pushes = self.steps.had_late_rows || is_too_early;
-            self.reads.request_stale(&mut self.core, &mut step, after_own_pushes);
+            let after =
+                if self.steps.had_late_rows || is_too_early { After::AllPushes } else { After::Nothing };
+            self.reads.request_stale(&mut self.core, &mut step, &self.writes, after);
         }
         let lookup = Lookup { step: step.id, began };
         self.steps.pending.push(step);
@@ -77,7 +79,7 @@ impl Cache {
         let waited = self.tick(now) - lookup.began;
         let mut step = self.steps.take_pending(lookup.step).expect("a lookup is not polled once it is ready");
         assert_eq!(values.len(), step.slots.len() * self.core.spec.dim, "values for each distinct row");
-        let is_ready = self.reads.is_servable(&mut self.core, &mut step, lookup.began);
+        let is_ready = self.reads.is_servable(&mut self.core, &mut step, &self.writes, lookup.began);
         planted!(Bug::DefaultRowOnTimeout, let is_ready = is_ready || waited.as_millis() > 300);
         if !is_ready {
             self.steps.pending.push(step);

@@ -9,7 +9,7 @@ use embank_wire::{Error, Lost, Outage, Time};
 use crate::cache::Cache;
 use crate::entry::Flags;
 use crate::steps::{self, Step};
-use crate::write::FlushStage;
+use crate::write::{Accepted, FlushStage};
 
 /// The loss that an update's gradients came from, for the meter of what staleness costs.
 #[derive(Clone, Copy, Debug)]
@@ -91,7 +91,9 @@ impl Cache {
         self.meter.end_step(&self.core, loss.map(|it| (it.loss, it.job_cost)));
         let cost = self.staleness_cost();
         self.meter.judge_step(&mut self.core, cost);
-        self.writes.accept(&mut self.core, now, &step.slots, batch, gradients, lr);
+        let is_prefetching = self.steps.prefetched.front().is_some_and(|next| next.is_requested);
+        let accepted = Accepted { slots: &step.slots, batch, gradients, lr };
+        self.writes.accept(&mut self.core, now, accepted, is_prefetching && self.steps.had_late_rows);
     }
 
     /// All the loss that this cache's stale copies have added to its steps, as far as the meter has measured.

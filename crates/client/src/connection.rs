@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, Security, Sender};
-use embank_wire::{MAX_ROWS_BYTES, Request, RequestBody, Role};
+use embank_wire::{MAX_ROWS_BYTES, Request, Role};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -168,12 +168,7 @@ impl Task {
 fn take_frame<'a>(requests: &mut &'a [Request]) -> &'a [Request] {
     let mut bytes = 0;
     let fitting = requests.iter().take_while(|request| {
-        bytes += REQUEST_BYTES
-            + match &request.body {
-                RequestBody::Push(push) => push.rows.bytes(),
-                RequestBody::Read(read) => read.rows.bytes(),
-                RequestBody::Open(_) | RequestBody::Close(_) => 0,
-            };
+        bytes += REQUEST_BYTES + request.body.row_bytes();
         bytes <= MAX_ROWS_BYTES
     });
     requests.split_off(..fitting.count().max(1)).expect("no more than there are")

@@ -65,6 +65,17 @@ pub enum RequestBody {
     Read(Read),
 }
 
+impl RequestBody {
+    /// The size of its block of rows, if it has one.
+    pub fn row_bytes(&self) -> usize {
+        match self {
+            Self::Push(push) => push.rows.bytes(),
+            Self::Read(read) => read.rows.bytes(),
+            Self::Open(_) | Self::Close(_) => 0,
+        }
+    }
+}
+
 /// Gradients that a shard applies together or not at all. The log holds them in this form.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Push {

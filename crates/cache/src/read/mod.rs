@@ -20,6 +20,7 @@ use crate::core::Core;
 use crate::directory::{AHEAD, Slot};
 use crate::entry::{CacheEntry, Flags};
 use crate::steps::Step;
+use crate::write::{After, WritePath};
 
 /// The reads that are on their way to each shard.
 pub(crate) struct ReadPath {
@@ -32,7 +33,7 @@ struct Wants {
     shards: Vec<Want>,
     /// Whether a row that is held is sent only if the copy is no longer good.
     is_conditional: bool,
-    after_own_pushes: bool,
+    after: After,
 }
 
 #[derive(Default)]
@@ -81,9 +82,9 @@ impl ReadPath {
     }
 
     /// Asks for every row that is missing, or whose copy may have outlived its budget.
-    pub fn request_stale(&mut self, core: &mut Core, step: &mut Step, after_own_pushes: bool) {
+    pub fn request_stale(&mut self, core: &mut Core, step: &mut Step, writes: &WritePath, after: After) {
         let is_caching = core.is_caching();
-        let mut wants = Wants { after_own_pushes, ..self.wants(is_caching) };
+        let mut wants = Wants { after, ..self.wants(is_caching) };
         (step.hits, step.is_requested) = (0, true);
         for (i, &slot) in step.slots.iter().enumerate() {
             core.directory.prefetch_entry(step.slots.get(i + 2 * AHEAD));
@@ -113,16 +114,17 @@ impl ReadPath {
             *reason += 1;
             want.slots.push(slot);
         }
-        self.request(core, step, wants);
+        self.request(core, step, writes, wants);
     }
 
     /// Asks again for the prefetched rows that cannot bear having been read a step ago.
-    pub fn request_late(&mut self, core: &mut Core, step: &mut Step) {
+    pub fn request_late(&mut self, core: &mut Core, step: &mut Step, writes: &WritePath) {
         if core.policy.is_alone() {
             return;
         }
         // A read that overtook the worker's last push would be early again by a whole round.
-        let mut wants = Wants { after_own_pushes: core.policy.caches() > 1, ..self.wants(core.is_caching()) };
+        let after = if core.policy.caches() > 1 { After::HotPushes } else { After::Nothing };
+        let mut wants = Wants { after, ..self.wants(core.is_caching()) };
         let mut is_needed = false;
         for (i, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
             core.directory.prefetch_entry(step.slots.get(i + 2 * AHEAD));
@@ -136,11 +138,11 @@ impl ReadPath {
             return;
         }
         core.stats.misses_late += wants.shards.iter().map(|want| want.slots.len() as u64).sum::<u64>();
-        self.request(core, step, wants);
+        self.request(core, step, writes, wants);
     }
 
     /// Whether the step of a lookup that `began` then may be served. If not, all that it lacks is on its way.
-    pub fn is_servable(&mut self, core: &mut Core, step: &mut Step, began: Time) -> bool {
+    pub fn is_servable(&mut self, core: &mut Core, step: &mut Step, writes: &WritePath, began: Time) -> bool {
         while let Some(&(shard, ticket)) = step.awaited.last() {
             if !self.stream(shard).is_done_with(ticket) {
                 return false;
@@ -166,7 +168,7 @@ impl ReadPath {
                 want.slots.push(slot);
             }
         }
-        wants.map(|wants| self.request(core, step, wants)).is_none()
+        wants.map(|wants| self.request(core, step, writes, wants)).is_none()
     }
 
     /// Ends a step: cancels its reads, and unpins its rows.
@@ -186,11 +188,11 @@ impl ReadPath {
 
     fn wants(&self, is_conditional: bool) -> Wants {
         let shards = self.streams.iter().map(|_| Want::default()).collect();
-        Wants { shards, is_conditional, after_own_pushes: false }
+        Wants { shards, is_conditional, after: After::Nothing }
     }
 
-    fn request(&mut self, core: &mut Core, step: &mut Step, wants: Wants) {
-        let Wants { shards, is_conditional, after_own_pushes } = wants;
+    fn request(&mut self, core: &mut Core, step: &mut Step, writes: &WritePath, wants: Wants) {
+        let Wants { shards, is_conditional, after } = wants;
         let (format, max_rows) = (core.config.wire, WantedRows::max_rows(core.config.wire, &core.spec));
         for (shard, Want { slots, need }) in core.shard_ids().zip(shards) {
             let is_feed_wanted =
@@ -203,7 +205,9 @@ impl ReadPath {
                     let is_used_once = is_used_once(core, &core.directory[slot]);
                     let entry = &mut core.directory[slot];
                     let is_usable = if with_state { entry.has_exact_state() } else { entry.has_copy() };
-                    let surely_applied = if after_own_pushes { entry.in_flight } else { 0 };
+                    let is_awaited =
+                        entry.in_flight > 0 && writes.stream(shard).includes(after, entry.last_pushed);
+                    let surely_applied = if is_awaited { entry.in_flight } else { 0 };
                     let own_updates = entry.acknowledged.saturating_add(surely_applied);
                     let held = (is_conditional && is_usable)
                         .then_some(HeldCopy { version: entry.version, own_updates });
@@ -212,7 +216,7 @@ impl ReadPath {
                     entry.flags |=
                         Flags::REQUESTED | if with_state { Flags::STATE_REQUESTED } else { Flags::empty() };
                 }
-                let purpose = Purpose::Copies { slots: slots.to_vec(), after_own_pushes };
+                let purpose = Purpose::Copies { slots: slots.to_vec(), after };
                 self.send(core, shard, PendingRead { call: step.id, purpose, rows: rows.finish(format) });
             }
             if !slots.is_empty() || need > Need::Feed {

@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_wire::{LogIndex, Read, RequestId, Rows, Sequence, Time, WantedRows};
+use embank_wire::{LogIndex, Read, RequestId, Rows, Time, WantedRows};
 
 use crate::backoff::Backoff;
 use crate::directory::{Directory, Slot};
 use crate::entry::{CacheEntry, CopyState, Flags};
 use crate::stats::Stats;
 use crate::steps::{CallId, Ticket};
-use crate::write::{Incarnation, PushStream};
+use crate::write::{After, Incarnation, PushStream};
 
 /// A read, until it is answered.
 pub(crate) struct PendingRead {
@@ -24,7 +24,7 @@ pub(crate) struct PendingRead {
 
 pub(crate) enum Purpose {
     /// To refresh the copies in these slots, which the read pins.
-    Copies { slots: Vec<Slot>, after_own_pushes: bool },
+    Copies { slots: Vec<Slot>, after: After },
     /// To fill these places of an exact read.
     Exact { positions: Vec<u32> },
     /// For the meter's probes of one step, which began before the row numbered `next_row` was pushed.
@@ -131,21 +131,28 @@ impl ReadStream {
             || (entry.has_copy() && entry.checked_at >= horizon)
     }
 
-    /// The next read to send.
-    pub fn poll(&mut self, now: Time, writer: &PushStream, stats: &mut Stats) -> Option<Read> {
+    /// The next read to send, of those that wait for hot pushes if `is_hot`.
+    ///
+    /// A prefetch that follows a late read waits for the same pushes, so that its rows come second.
+    pub fn poll(&mut self, now: Time, is_hot: bool, writer: &PushStream, stats: &mut Stats) -> Option<Read> {
         if self.backoff.gives_up(now) {
             self.pending.iter_mut().for_each(|pending| pending.attempt = None);
         }
         if !self.backoff.may_send(now) {
             return None;
         }
+        let mut inherited = After::Nothing;
         let (pending, after) = self.pending.iter_mut().find_map(|pending| {
             let after = match pending.read.purpose {
-                _ if pending.attempt.is_some() => None,
-                Purpose::Copies { after_own_pushes: true, .. } => writer.last_sent(),
-                _ => Some(Sequence(0)),
+                Purpose::Copies { after: After::Nothing, .. } => inherited,
+                Purpose::Copies { after, .. } => after,
+                Purpose::Exact { .. } | Purpose::Probes { .. } => After::Nothing,
             };
-            Some((pending, after?))
+            if after == After::HotPushes {
+                inherited = after;
+            }
+            let is_due = pending.attempt.is_none() && (!is_hot || after == After::HotPushes);
+            Some((pending, writer.last_sent(after).filter(|_| is_due)?))
         })?;
         self.last_request = self.last_request.next();
         let (id, heard) = (self.last_request, self.heard);

@@ -17,11 +17,23 @@ use embank_wire::{Error, Lost, Time};
 use self::draft::PushDraft;
 use self::flush_timer::FlushTimer;
 use self::stream::Outcome;
-pub(crate) use self::stream::{Incarnation, PushStream};
+pub(crate) use self::stream::{After, Incarnation, PushStream};
 use crate::core::Core;
 use crate::directory::{AHEAD, Slot};
 use crate::entry::{CopyState, Flags};
 use crate::stats::PushCause;
+
+/// With fewer rows than this for each shard, a step's hot rows do not get a push of their own.
+const ROWS_WORTH_TWO_PUSHES: usize = 32;
+
+/// One step's gradients: a row of them for each of the batch's distinct rows, which are in `slots`.
+#[derive(Clone, Copy)]
+pub(crate) struct Accepted<'a> {
+    pub slots: &'a [Slot],
+    pub batch: &'a Batch,
+    pub gradients: &'a [f32],
+    pub lr: f32,
+}
 
 /// The updates that each shard has yet to acknowledge.
 pub(crate) struct WritePath {
@@ -110,54 +122,33 @@ impl WritePath {
     }
 
     /// Takes a step on each of the batch's rows, which [`Self::can_accept`] has allowed, and unpins them.
-    pub fn accept(
-        &mut self,
-        core: &mut Core,
-        now: Time,
-        slots: &[Slot],
-        batch: &Batch,
-        gradients: &[f32],
-        lr: f32,
-    ) {
+    ///
+    /// If a late read will follow, the rows that it may ask for get a push of their own, ahead of the others.
+    /// The next step then waits only for that one, and the link stays busy with the rest meanwhile.
+    pub fn accept(&mut self, core: &mut Core, now: Time, step: Accepted<'_>, late_read_follows: bool) {
+        let Accepted { slots, batch, gradients, lr } = step;
         self.lr = lr;
         if core.config.wire == Format::Compact {
             core.typical_gradient = TypicalGradient::of(batch, gradients, core.spec.dim);
         }
         // Before the buffers fill, so that what they get now has a whole turn of the timer.
         self.queue_aged(core, now);
-        let expected_rows = slots.len() / self.shards.len();
-        let mut drafts: Vec<Option<PushDraft>> = self.shards.iter().map(|_| None).collect();
-        for (i, (&slot, gradient)) in slots.iter().zip(gradients.chunks_exact(core.spec.dim)).enumerate() {
-            core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));
-            if let Some(&later) = slots.get(i + AHEAD)
-                && let entry = &core.directory[later]
-                && entry.is_cached()
-            {
-                prefetch(core.values.copy(later));
-                if entry.buffered > 0 || entry.terms().hold > 1 || core.policy.is_alone() {
-                    prefetch(core.values.buffer(later));
-                }
+        let mut rest = Vec::from_iter(0..slots.len());
+        if late_read_follows {
+            let is_small = slots.len() < ROWS_WORTH_TWO_PUSHES * self.shards.len();
+            let hot = Vec::from_iter(rest.extract_if(.., |&mut i| {
+                core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));
+                let entry = &core.directory[slots[i]];
+                is_small || core.policy.is_read_late(entry.terms(), entry.version, batch.counts()[i])
+            }));
+            for (shard, draft) in self.step_rows(core, now, step, &hot) {
+                let stream = self.stream_mut(shard);
+                draft.send(core, now, shard, stream);
+                stream.mark_hot();
             }
-            let shard = core.shard_of(core.directory[slot].id).0 as usize;
-            let stream = &mut self.shards[shard].stream;
-            let draft = drafts[shard].get_or_insert_with(|| PushDraft::new(core, lr, expected_rows));
-            if draft.is_full() {
-                std::mem::replace(draft, PushDraft::new(core, lr, 0)).send(
-                    core,
-                    now,
-                    ShardId(shard as u32),
-                    stream,
-                );
-            }
-            let (updates, samples) = (batch.updates(i), batch.counts()[i]);
-            core.stats.updates_accepted += u64::from(updates);
-            step_row(core, stream, draft, slot, RowUpdate::plain(gradient, lr), updates, samples);
-            core.directory.unpin(slot);
         }
-        for (shard, draft) in core.shard_ids().zip(drafts) {
-            if let Some(draft) = draft {
-                self.fill_and_send(core, now, shard, draft);
-            }
+        for (shard, draft) in self.step_rows(core, now, step, &rest) {
+            self.fill_and_send(core, now, shard, draft);
         }
     }
 
@@ -254,6 +245,48 @@ impl WritePath {
             core.directory.set_dirty(slot, false);
         }
         self.count_outcome(core, updates, Outcome::Refused(reason.clone()));
+    }
+
+    /// Takes the step on the given `rows` of its batch. Returns each shard's last push, which is not sent yet.
+    fn step_rows(
+        &mut self,
+        core: &mut Core,
+        now: Time,
+        step: Accepted<'_>,
+        rows: &[usize],
+    ) -> Vec<(ShardId, PushDraft)> {
+        let Accepted { slots, batch, gradients, lr } = step;
+        let expected_rows = rows.len() / self.shards.len();
+        let mut drafts: Vec<Option<PushDraft>> = self.shards.iter().map(|_| None).collect();
+        for (n, &i) in rows.iter().enumerate() {
+            let (slot, gradient) = (slots[i], &gradients[i * core.spec.dim..][..core.spec.dim]);
+            core.directory.prefetch_entry(rows.get(n + 2 * AHEAD).map(|&i| &slots[i]));
+            if let Some(later) = rows.get(n + AHEAD).map(|&i| slots[i])
+                && let entry = &core.directory[later]
+                && entry.is_cached()
+            {
+                prefetch(core.values.copy(later));
+                if entry.buffered > 0 || entry.terms().hold > 1 || core.policy.is_alone() {
+                    prefetch(core.values.buffer(later));
+                }
+            }
+            let shard = core.shard_of(core.directory[slot].id).0 as usize;
+            let stream = &mut self.shards[shard].stream;
+            let draft = drafts[shard].get_or_insert_with(|| PushDraft::new(core, lr, expected_rows));
+            if draft.is_full() {
+                std::mem::replace(draft, PushDraft::new(core, lr, 0)).send(
+                    core,
+                    now,
+                    ShardId(shard as u32),
+                    stream,
+                );
+            }
+            let (updates, samples) = (batch.updates(i), batch.counts()[i]);
+            core.stats.updates_accepted += u64::from(updates);
+            step_row(core, stream, draft, slot, RowUpdate::plain(gradient, lr), updates, samples);
+            core.directory.unpin(slot);
+        }
+        core.shard_ids().zip(drafts).filter_map(|(shard, draft)| Some((shard, draft?))).collect()
     }
 
     /// Queues the buffers of every `parts`th slot, from slot `part`.

@@ -41,6 +41,15 @@ pub(crate) enum Outcome {
     Unknown(Error),
 }
 
+/// Which of the cache's own pushes a shard applies before it answers a read.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum After {
+    Nothing,
+    /// Those up to the last one with hot rows. The cold rows of that step are sent behind the read.
+    HotPushes,
+    AllPushes,
+}
+
 /// Which writer a read was made under, if any.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Incarnation {
@@ -64,6 +73,8 @@ pub(crate) struct PushStream {
     rows: usize,
     /// How many pushes have had their outcome.
     settled: u64,
+    /// How many of `pushes` reach up to the last one that has hot rows.
+    hot: usize,
     outcomes: VecDeque<(Vec<RowRef>, Outcome)>,
     /// An earlier writer that the shard may still take for open, and so for a second cache. Nothing waits
     /// for it to be closed, but the request is repeated with any others that may have been lost.
@@ -116,10 +127,26 @@ impl PushStream {
         then.ended == self.ended && knows_what_it_holds && applied >= self.acknowledged
     }
 
-    /// The sequence number of the last push, once all are sent.
-    pub fn last_sent(&self) -> Option<Sequence> {
-        let last = if self.pushes.is_empty() { 0 } else { self.acknowledged.0 + self.sent as u64 };
-        (self.sent == self.pushes.len()).then_some(Sequence(last))
+    /// The sequence number that a read names to be answered `after` those pushes, once they are sent.
+    pub fn last_sent(&self, after: After) -> Option<Sequence> {
+        let count = self.count(after);
+        (self.sent >= count).then_some(Sequence(if count == 0 {
+            0
+        } else {
+            self.acknowledged.0 + count as u64
+        }))
+    }
+
+    /// Whether a read that is answered `after` those pushes has the row numbered `number` in it.
+    #[inline]
+    pub fn includes(&self, after: After, number: u32) -> bool {
+        let first_left_out = self.pushes.get(self.count(after)).map_or(self.next_row, |push| push.first_row);
+        first_left_out.wrapping_sub(number).cast_signed() > 0
+    }
+
+    /// Notes that the pushes so far hold hot rows, and so go ahead of the next late read.
+    pub fn mark_hot(&mut self) {
+        self.hot = self.pushes.len();
     }
 
     /// Rows in unacknowledged pushes.
@@ -188,10 +215,11 @@ impl PushStream {
         self.outcomes.pop_front()
     }
 
-    /// The next request to send.
+    /// The next request to send, if it is among those that a read `after` them would wait for.
     pub fn poll(
         &mut self,
         now: Time,
+        after: After,
         new_report: impl FnOnce() -> CacheReport,
         stats: &mut Stats,
     ) -> Option<RequestBody> {
@@ -207,12 +235,13 @@ impl PushStream {
         {
             return Some(RequestBody::Close(id));
         }
+        let limit = self.count(after);
         let ask = match &mut self.state {
             WriterState::Absent if !self.pushes.is_empty() => {
                 self.state = WriterState::Opening;
                 RequestBody::Open(RequestId(self.ended))
             }
-            WriterState::Open(id) if self.window.can_accept(self.sent) => {
+            WriterState::Open(id) if self.sent < limit && self.window.can_accept(self.sent) => {
                 let Unacknowledged { report, rows, .. } = self.pushes.get_mut(self.sent)?;
                 stats.retries += u64::from(self.sent < self.ever_sent);
                 self.sent += 1;
@@ -330,6 +359,15 @@ impl PushStream {
         self.backoff.deadline()
     }
 
+    #[inline]
+    fn count(&self, after: After) -> usize {
+        match after {
+            After::Nothing => 0,
+            After::HotPushes => self.hot,
+            After::AllPushes => self.pushes.len(),
+        }
+    }
+
     fn made_progress(&mut self, now: Time) {
         self.last_answer = now;
         let is_awaiting = self.sent > 0 || matches!(self.state, WriterState::Closing { .. });
@@ -354,6 +392,7 @@ impl PushStream {
             self.outcomes.push_back((push.row_refs, outcome.clone()));
         }
         self.settled += count as u64;
+        self.hot = self.hot.saturating_sub(count);
         self.sent = self.sent.saturating_sub(count);
         self.ever_sent = self.ever_sent.saturating_sub(count);
     }
