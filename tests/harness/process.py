@@ -64,7 +64,7 @@ def _port_locks() -> int:
 
 
 def free_port() -> int:
-    """A port that neither the kernel nor another test is given, so that it stays free while its node is down."""
+    """A port that neither the kernel nor another test is given, so it stays free while its node is down."""
     while True:
         port = random.SystemRandom().randrange(12_000, 32_000)
         with socket.socket() as probe, contextlib.suppress(OSError):

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_cache::{Cache, CacheConfig};
+use embank_cache::{Cache, CacheConfig, Scope};
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
 use embank_shard::{LogEntry, Shard};
 use embank_staleness::Staleness;
@@ -81,7 +81,7 @@ fn measure(name: &str, config: CacheConfig) {
 }
 
 fn exchange(now: Time, cache: &mut Cache, shards: &mut [Shard], spent: &mut Duration) {
-    while let Some((id, request)) = timed(spent, || cache.poll_request(now)) {
+    for (id, request) in timed(spent, || cache.poll_requests(now, Scope::All)) {
         let (shard, table) = (&mut shards[id.0 as usize], TableId(1));
         let subject = request.subject();
         let mut write = |entry| {

@@ -20,11 +20,11 @@ use crate::stats::{PushCause, Stats};
 use crate::steps::{Step, Steps};
 use crate::traffic::Traffic;
 use crate::values::Values;
-use crate::write::{After, WritePath};
+use crate::write::{After, PushStream, WritePath};
 
 /// One worker's state for one table.
 ///
-/// Shards start out connected. After every call, send what [`Self::poll_request`] yields, and then
+/// Shards start out connected. After every call, send what [`Self::poll_requests`] yields, and then
 /// arrange for [`Self::handle_timer`] to be called at [`Self::next_timer`].
 pub struct Cache {
     pub(crate) core: Core,
@@ -46,6 +46,17 @@ pub struct Cache {
     /// Why the cache is of no more use, or of none for reading.
     failure: Option<Error>,
     read_failure: Option<Error>,
+}
+
+/// Which of a cache's requests to send now. Each scope takes in those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The reads that calls are waiting for, and the pushes that those wait for.
+    Urgent,
+    /// Prefetches and the meter's probes too.
+    Reads,
+    /// The pushes of cold rows too.
+    All,
 }
 
 /// What the cache and one shard have told each other.
@@ -115,16 +126,29 @@ impl Cache {
         self.steps.trainers = trainers;
     }
 
-    /// The next request to send. Requests for one shard must be sent in the order yielded.
-    pub fn poll_request(&mut self, now: Time) -> Option<(ShardId, RequestBody)> {
-        while let Some(&shard) = self.core.ready_shards.first() {
-            if let Some(request) = self.poll_shard(now, shard) {
-                self.core.stats.requests += 1;
-                return Some((shard, request));
+    /// The requests that are due, as far as `scope` takes them in. Those for one shard must be sent in this order.
+    pub fn poll_requests(&mut self, now: Time, scope: Scope) -> Vec<(ShardId, RequestBody)> {
+        let (mut requests, mut next) = (Vec::new(), ShardId(0));
+        while let Some(&shard) = self.core.ready_shards.range(next..).next() {
+            requests.extend(std::iter::from_fn(|| Some((shard, self.poll_shard(now, shard, scope)?))));
+            if scope == Scope::All {
+                self.core.ready_shards.remove(&shard);
             }
-            self.core.ready_shards.pop_first();
+            next = ShardId(shard.0 + 1);
         }
-        None
+        self.core.stats.requests += requests.len() as u64;
+        requests
+    }
+
+    /// For each late read that a reachable shard has yet to answer, whether it has been sent.
+    pub fn late_reads(&self) -> impl Iterator<Item = bool> {
+        let reachable = self.core.shard_ids().filter(|it| !self.shards[it.0 as usize].is_disconnected);
+        reachable.flat_map(|shard| self.reads.stream(shard).late_reads())
+    }
+
+    /// How many rows [`Scope::All`] would push, and a late read would not wait for.
+    pub fn cold_rows(&self) -> usize {
+        self.writes.streams().map(PushStream::cold_rows).sum()
     }
 
     /// Takes an answer from a shard's primary. Answers may be late, repeated or out of order.
@@ -293,26 +317,28 @@ impl Cache {
         }
     }
 
-    fn poll_shard(&mut self, now: Time, shard: ShardId) -> Option<RequestBody> {
+    fn poll_shard(&mut self, now: Time, shard: ShardId, scope: Scope) -> Option<RequestBody> {
         if self.shards[shard.0 as usize].is_disconnected || self.failure.is_some() {
             return None;
         }
         let now = self.tick(now);
-        self.writes.push_due(&mut self.core, now, shard);
+        if scope == Scope::All {
+            self.writes.push_due(&mut self.core, now, shard);
+        }
         let (reads, pushes) = (self.reads.stream_mut(shard), self.writes.stream_mut(shard));
         if self.is_closing {
             pushes.retire();
         }
         let readings_sent = &mut self.shards[shard.0 as usize].readings_sent;
-        let mut report = || CacheReport {
+        let report = || CacheReport {
             reading: readings_sent.advance_to(self.meter.readings()),
             ..self.core.policy.report()
         };
         let (can_read, stats) = (self.read_failure.is_none(), &mut self.core.stats);
-        let request = [After::HotPushes, After::AllPushes].into_iter().find_map(|after| {
-            let push = pushes.poll(now, after, &mut report, stats);
-            let is_hot = after == After::HotPushes;
-            push.or_else(|| can_read.then(|| reads.poll(now, is_hot, pushes, stats))?.map(RequestBody::Read))
+        let after = if scope == Scope::All { After::AllPushes } else { reads.pushes_awaited() };
+        let push = pushes.poll(now, after, report, stats);
+        let request = push.or_else(|| {
+            can_read.then(|| reads.poll(now, scope == Scope::Urgent, pushes, stats))?.map(RequestBody::Read)
         });
         let deadlines = [self.retry_at, pushes.deadline(), reads.deadline().filter(|_| can_read)];
         self.retry_at = deadlines.into_iter().flatten().min();

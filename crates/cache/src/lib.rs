@@ -2,7 +2,7 @@
 //! conversation with each shard. `docs/coherence.md` explains the protocol.
 //!
 //! [`Cache`] does no I/O and reads no clock. Its owner makes the calls, sends what
-//! [`Cache::poll_request`] yields, hands back the replies, and polls a pending call again after each
+//! [`Cache::poll_requests`] yields, hands back the replies, and polls a pending call again after each
 //! of them. Giving up on a call that stays pending is the owner's business.
 //!
 //! Every row in use has an entry, whether or not it is worth keeping afterwards. So there is one
@@ -33,7 +33,7 @@ mod update;
 mod values;
 mod write;
 
-pub use cache::Cache;
+pub use cache::{Cache, Scope};
 pub use config::CacheConfig;
 pub use embank_wire::Histogram;
 pub use embank_wire::{Error, Lost};

@@ -54,6 +54,7 @@ impl Cache {
                 if self.steps.had_late_rows || is_too_early { After::AllPushes } else { After::Nothing };
             self.reads.request_stale(&mut self.core, &mut step, &self.writes, after);
         }
+        self.reads.hurry(&mut self.core, &step);
         let lookup = Lookup { step: step.id, began };
         self.steps.pending.push(step);
         lookup
@@ -106,6 +107,8 @@ impl Cache {
         let call = self.steps.next_call();
         for (shard, read) in self.exact_reads.begin(&self.core, call, batch.distinct()) {
             self.reads.send(&mut self.core, shard, read);
+            let stream = self.reads.stream_mut(shard);
+            stream.hurry(stream.last_ticket());
         }
         ExactRead(call)
     }

@@ -21,6 +21,10 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// More than a request takes without its rows.
 const REQUEST_BYTES: usize = 128;
+/// A server acts on a frame only once it has all of it. So more rows than this go in short frames, and the first
+/// are answered or replicated while the last are still on their way.
+const ONE_FRAME_BYTES: usize = 256 << 10;
+const SHORT_FRAME_BYTES: usize = 64 << 10;
 
 embank_cache::counters! {
     /// What has crossed a client's connections to servers.
@@ -76,7 +80,7 @@ impl Connection {
 }
 
 impl Outbox {
-    /// Sends `requests` in one frame, if they fit. If the connection has failed, an event will say so.
+    /// Sends `requests`, in one frame unless they are large. If the connection has failed, an event will say so.
     pub fn send(&self, requests: Vec<Request>) {
         let _ = self.queue.send(requests);
     }
@@ -117,9 +121,11 @@ impl Task {
         mut outbox: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
         while let Some(requests) = outbox.recv().await {
+            let bytes = requests.iter().map(|request| request.body.row_bytes()).sum::<usize>();
+            let frame_bytes = if bytes > ONE_FRAME_BYTES { SHORT_FRAME_BYTES } else { MAX_ROWS_BYTES };
             let mut rest = &requests[..];
             while !rest.is_empty() {
-                sender.queue(take_frame(&mut rest))?;
+                sender.queue(take_frame(&mut rest, frame_bytes))?;
                 self.count_sent(sender.queued_bytes());
                 sender.flush().await?;
             }
@@ -164,12 +170,12 @@ impl Task {
     }
 }
 
-/// Takes from the front as many requests as surely fit in a frame, and at least one.
-fn take_frame<'a>(requests: &mut &'a [Request]) -> &'a [Request] {
+/// Takes from the front as many requests as surely fit in `frame_bytes`, and at least one.
+fn take_frame<'a>(requests: &mut &'a [Request], frame_bytes: usize) -> &'a [Request] {
     let mut bytes = 0;
     let fitting = requests.iter().take_while(|request| {
         bytes += REQUEST_BYTES + request.body.row_bytes();
-        bytes <= MAX_ROWS_BYTES
+        bytes <= frame_bytes
     });
     requests.split_off(..fitting.count().max(1)).expect("no more than there are")
 }

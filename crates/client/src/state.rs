@@ -13,8 +13,6 @@ use crate::event::ConnectionId;
 
 /// A timeout's message names this many shards at most.
 const MAX_SHARDS_NAMED: usize = 3;
-/// Fewer bytes than this delay a late read by less than a second frame would cost.
-const BYTES_WORTH_A_FRAME: usize = 16 << 10;
 
 /// How a shard can be reached.
 #[derive(Clone)]
@@ -100,7 +98,7 @@ impl ClientState {
         self.host.poll_closed() && self.closing_writers.is_empty()
     }
 
-    /// Sends all that the host asks, in one or two frames for each server.
+    /// Sends all that the host asks, in one list for each server.
     pub fn send(&mut self, now: Time) {
         let mut frames = BTreeMap::<ConnectionId, (&Outbox, Vec<Request>)>::new();
         self.host.poll_requests(now, |target, history, body| {
@@ -113,9 +111,7 @@ impl ClientState {
             let (_, requests) = frames.entry(outbox.id).or_insert((outbox, Vec::new()));
             requests.push(Request { target, cluster: self.cluster, history, body });
         });
-        for (outbox, requests) in frames.into_values() {
-            late_reads_first(requests).for_each(|requests| outbox.send(requests));
-        }
+        frames.into_values().for_each(|(outbox, requests)| outbox.send(requests));
     }
 
     pub fn queue_reply(&mut self, via: ConnectionId, reply: Reply) {
@@ -148,23 +144,6 @@ impl ClientState {
         }
         Outage { shards: awaited.into_iter().collect(), detail: text + ". `embank status` may say more" }
     }
-}
-
-/// Puts the reads that wait for pushes, with those pushes, in a frame ahead of the rest, if that is large.
-///
-/// A server acts on a frame only once it has all of it. Each target's requests keep their order.
-fn late_reads_first(mut requests: Vec<Request>) -> impl Iterator<Item = Vec<Request>> {
-    let mut waiting = BTreeSet::new();
-    let mut is_first = Vec::from_iter(requests.iter().rev().map(|request| {
-        if matches!(&request.body, RequestBody::Read(read) if read.after.0 > 0) {
-            waiting.insert(request.target);
-        }
-        waiting.contains(&request.target)
-    }));
-    let rest = requests.iter().rev().zip(&is_first).filter(|(_, is_first)| !**is_first);
-    let is_large = rest.map(|(request, _)| request.body.row_bytes()).sum::<usize>() >= BYTES_WORTH_A_FRAME;
-    let first = requests.extract_if(.., |_| is_large && is_first.pop() == Some(true)).collect();
-    [first, requests].into_iter().filter(|requests: &Vec<_>| !requests.is_empty())
 }
 
 impl ShardLink {

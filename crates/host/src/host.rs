@@ -66,7 +66,7 @@ impl Host {
         // Rather more, since the host's clock may run slow.
         config.cache.max_read_delay -= early * 9 / 8;
         Self {
-            tables: Tables::new(shards, config.cache.bytes, threads),
+            tables: Tables::new(shards, &config.cache, threads),
             lockstep: Lockstep::new(config.step_timeout),
             gathering: BTreeSet::new(),
             held_until: None,

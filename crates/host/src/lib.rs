@@ -18,6 +18,7 @@ mod lockstep;
 mod lookups;
 mod partitions;
 mod reading;
+mod right_of_way;
 mod table;
 mod tables;
 mod threads;

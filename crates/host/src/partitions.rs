@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Cache, CacheConfig, Combine, Stats};
+use embank_cache::{Cache, CacheConfig, Combine, Scope, Stats};
 use embank_rows::{Batch, Invalid, ShardId, mix};
 use embank_wire::{ReplyBody, RequestBody, TableInfo, Time};
 
@@ -96,9 +96,14 @@ impl Partitions {
     }
 
     /// Hands each request to `send`, with the number of the cache that makes it.
-    pub fn poll_requests(&mut self, now: Time, mut send: impl FnMut(u32, ShardId, RequestBody)) {
+    pub fn poll_requests(
+        &mut self,
+        now: Time,
+        scope: Scope,
+        mut send: impl FnMut(u32, ShardId, RequestBody),
+    ) {
         for (number, cache) in (self.first..).zip(self.caches()) {
-            while let Some((shard, request)) = cache.poll_request(now) {
+            for (shard, request) in cache.poll_requests(now, scope) {
                 send(number, shard, request);
             }
         }

@@ -7,11 +7,12 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::share_bytes;
+use embank_cache::{CacheConfig, share_bytes};
 use embank_rows::ShardId;
 use embank_wire::{Error, History, Reply, ReplyBody, RequestBody, Target, Time};
 
 use crate::partitions::{NUMBERS_A_TABLE, Partitions, Recipe};
+use crate::right_of_way::RightOfWay;
 use crate::table::Table;
 use crate::threads::{Spread, Threads};
 use crate::{Handle, TrainerId};
@@ -31,13 +32,14 @@ pub(crate) struct Tables {
     answered: (BTreeSet<Handle>, usize),
     timers: BTreeSet<(Time, Handle)>,
     timer_of: BTreeMap<Handle, Time>,
+    right_of_way: RightOfWay,
     /// The memory for all of them, and when it is next divided if any is in use.
     bytes: u64,
     share_at: Time,
 }
 
 impl Tables {
-    pub fn new(shards: u32, bytes: u64, threads: Arc<Threads>) -> Self {
+    pub fn new(shards: u32, config: &CacheConfig, threads: Arc<Threads>) -> Self {
         let (all, touched, answered, timers, timer_of) = Default::default();
         Self {
             all,
@@ -47,7 +49,8 @@ impl Tables {
             answered,
             timers,
             timer_of,
-            bytes,
+            right_of_way: RightOfWay::new(config.flush_interval),
+            bytes: config.bytes,
             share_at: Time(0),
         }
     }
@@ -170,13 +173,22 @@ impl Tables {
             );
         }
         self.touched.extend(self.timers.iter().take_while(|it| it.0 <= now).map(|it| it.1));
+        for &scope in self.right_of_way.scopes(now, &self.all, &mut self.touched) {
+            for handle in &self.touched {
+                let Table { partitions, history, .. } = &mut self.all[handle.0 as usize];
+                let table = partitions.recipe.table.id;
+                partitions.caches().for_each(|cache| cache.handle_timer(now));
+                partitions.poll_requests(now, scope, |number, shard, request| {
+                    send(
+                        Target { shard, table, handle: handle.0 * NUMBERS_A_TABLE + number },
+                        *history,
+                        request,
+                    );
+                });
+            }
+        }
         for handle in std::mem::take(&mut self.touched) {
-            let Table { partitions, history, .. } = &mut self.all[handle.0 as usize];
-            let table = partitions.recipe.table.id;
-            partitions.caches().for_each(|cache| cache.handle_timer(now));
-            partitions.poll_requests(now, |number, shard, request| {
-                send(Target { shard, table, handle: handle.0 * NUMBERS_A_TABLE + number }, *history, request);
-            });
+            let partitions = &mut self.all[handle.0 as usize].partitions;
             if let Some(timer) = self.timer_of.remove(&handle) {
                 self.timers.remove(&(timer, handle));
             }
@@ -188,7 +200,7 @@ impl Tables {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        self.timers.first().map(|&(timer, _)| timer)
+        self.timers.first().map(|&(timer, _)| timer).into_iter().chain(self.right_of_way.deadline()).min()
     }
 }
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Cache, CacheConfig};
+use embank_cache::{Scope, Cache, CacheConfig};
 use embank_fuzz::{catalog, values};
 use embank_rows::{Batch, RowId, ShardId};
 use embank_wire::{ReplyBody, Time};
@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut now = Time(0);
     let mut lookup = cache.begin_lookup(now, &batch);
     for (milliseconds, answer) in values::<(u8, ReplyBody)>(data) {
-        while cache.poll_request(now).is_some() {}
+        cache.poll_requests(now, Scope::All);
         now = now + Duration::from_millis(milliseconds.into());
         cache.handle_reply(now, ShardId(0), answer);
         cache.handle_timer(now);

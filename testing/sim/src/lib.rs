@@ -55,6 +55,11 @@ pub fn run_with_compact_wire(seed: u64, trace: bool) -> Result<Counters, String>
     run_plan(Plan { trace, ..Plan::draw_compact(seed) }, nemesis::attack)
 }
 
+/// The same as [`run_with_shared_caches`], with late reads that go ahead of the cold rows' pushes.
+pub fn run_with_late_reads(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_plan(Plan { trace, ..Plan::draw_late_reads(seed) }, nemesis::attack)
+}
+
 fn run_attack(seed: u64, trace: bool, attack: fn(&mut World)) -> Result<Counters, String> {
     run_plan(Plan { trace, ..Plan::draw(seed) }, attack)
 }

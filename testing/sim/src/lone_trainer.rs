@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use embank_cache::{Cache, Error, ExactRead, Flush, Lookup, StepLoss};
+use embank_cache::{Cache, Error, ExactRead, Flush, Lookup, Scope, StepLoss};
 use embank_rows::{Batch, ShardId, Version, mix};
 use embank_wire::{Refusal, Reply, RequestBody, Time};
 use rand::Rng;
@@ -66,7 +66,7 @@ impl Training for LoneTrainer {
         env: &mut Env,
     ) -> Vec<(ShardId, u32, RequestBody)> {
         while self.take_step(now, worker, env) {}
-        let requests = Vec::from_iter(std::iter::from_fn(|| self.cache.poll_request(now)));
+        let requests = self.cache.poll_requests(now, Scope::All);
         self.cache.check_invariants();
         requests.into_iter().map(|(shard, request)| (shard, 0, request)).collect()
     }

@@ -34,6 +34,9 @@ struct Args {
     /// Train a table through the compact wire.
     #[arg(long, conflicts_with_all = ["old_map", "little_memory", "shared_caches"])]
     compact: bool,
+    /// Share caches, and send late reads ahead of the cold rows' pushes.
+    #[arg(long, conflicts_with_all = ["old_map", "little_memory", "shared_caches", "compact"])]
+    late_reads: bool,
 }
 
 fn main() -> ExitCode {
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         (_, true) => embank_sim::run_with_little_memory,
         _ if args.shared_caches => embank_sim::run_with_shared_caches,
         _ if args.compact => embank_sim::run_with_compact_wire,
+        _ if args.late_reads => embank_sim::run_with_late_reads,
         _ => embank_sim::run,
     };
     let next = AtomicU64::new(seeds.start);

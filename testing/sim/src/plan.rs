@@ -170,6 +170,16 @@ impl Plan {
         plan
     }
 
+    /// A random plan with shared caches, in which young rows are read late and the others' pushes give way.
+    pub fn draw_late_reads(seed: u64) -> Self {
+        let (mut plan, rng) = (Self::draw(seed), &mut SmallRng::seed_from_u64(seed));
+        (plan.shares_caches, plan.staleness.adaptive) = (true, true);
+        let tuning = &mut plan.staleness.tuning;
+        (tuning.rounds_without_prefetch, tuning.cold_push_rows, tuning.late_read_occurrences) = (0, 0, 0.0);
+        tuning.adagrad_late_read_factor = pick(rng, &[0.1, 0.5, 2.0]);
+        plan
+    }
+
     /// How many servers there are, spares included.
     pub fn servers(&self) -> usize {
         self.settings.initial_servers as usize + self.spare_servers

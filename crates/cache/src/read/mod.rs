@@ -168,7 +168,18 @@ impl ReadPath {
                 want.slots.push(slot);
             }
         }
-        wants.map(|wants| self.request(core, step, writes, wants)).is_none()
+        let Some(wants) = wants else { return true };
+        self.request(core, step, writes, wants);
+        self.hurry(core, step);
+        false
+    }
+
+    /// Notes that a lookup is waiting for the step's reads.
+    pub fn hurry(&mut self, core: &mut Core, step: &Step) {
+        for &(shard, ticket) in &step.awaited {
+            self.stream_mut(shard).hurry(ticket);
+            core.ready_shards.insert(shard);
+        }
     }
 
     /// Ends a step: cancels its reads, and unpins its rows.

@@ -31,6 +31,12 @@ pub(crate) enum Purpose {
     Probes { step: u64, next_row: u32 },
 }
 
+impl Purpose {
+    fn after(&self) -> After {
+        if let Self::Copies { after, .. } = self { *after } else { After::Nothing }
+    }
+}
+
 /// How every read of a table is made.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadOptions {
@@ -47,6 +53,8 @@ pub(crate) struct ReadStream {
     /// In order of ticket.
     pending: VecDeque<Pending>,
     last_ticket: Ticket,
+    /// The last read that a call has waited for.
+    awaited: Ticket,
     last_request: RequestId,
     backoff: Backoff,
     /// The position of the newest answer taken.
@@ -131,28 +139,40 @@ impl ReadStream {
             || (entry.has_copy() && entry.checked_at >= horizon)
     }
 
-    /// The next read to send, of those that wait for hot pushes if `is_hot`.
-    ///
-    /// A prefetch that follows a late read waits for the same pushes, so that its rows come second.
-    pub fn poll(&mut self, now: Time, is_hot: bool, writer: &PushStream, stats: &mut Stats) -> Option<Read> {
+    /// Notes that a call is waiting for this read, and so for all before it.
+    pub fn hurry(&mut self, ticket: Ticket) {
+        self.awaited = self.awaited.max(ticket);
+    }
+
+    /// Which pushes have to go for the reads to be answered.
+    pub fn pushes_awaited(&self) -> After {
+        let needs_all = |it: &Pending| it.attempt.is_none() && it.read.purpose.after() == After::AllPushes;
+        if self.pending.iter().any(needs_all) { After::AllPushes } else { After::HotPushes }
+    }
+
+    /// For each late read that has not been answered, whether it was ever sent.
+    pub fn late_reads(&self) -> impl Iterator<Item = bool> {
+        self.pending.iter().filter(|it| it.read.purpose.after() == After::HotPushes).map(|it| it.was_sent)
+    }
+
+    /// The next read to send. A prefetch that no call is waiting for yet is not urgent.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        only_urgent: bool,
+        writer: &PushStream,
+        stats: &mut Stats,
+    ) -> Option<Read> {
         if self.backoff.gives_up(now) {
             self.pending.iter_mut().for_each(|pending| pending.attempt = None);
         }
         if !self.backoff.may_send(now) {
             return None;
         }
-        let mut inherited = After::Nothing;
         let (pending, after) = self.pending.iter_mut().find_map(|pending| {
-            let after = match pending.read.purpose {
-                Purpose::Copies { after: After::Nothing, .. } => inherited,
-                Purpose::Copies { after, .. } => after,
-                Purpose::Exact { .. } | Purpose::Probes { .. } => After::Nothing,
-            };
-            if after == After::HotPushes {
-                inherited = after;
-            }
-            let is_due = pending.attempt.is_none() && (!is_hot || after == After::HotPushes);
-            Some((pending, writer.last_sent(after).filter(|_| is_due)?))
+            let is_due = pending.attempt.is_none() && (!only_urgent || pending.ticket <= self.awaited);
+            let after = writer.last_sent(pending.read.purpose.after()).filter(|_| is_due)?;
+            Some((pending, after))
         })?;
         self.last_request = self.last_request.next();
         let (id, heard) = (self.last_request, self.heard);

@@ -23,9 +23,6 @@ use crate::directory::{AHEAD, Slot};
 use crate::entry::{CopyState, Flags};
 use crate::stats::PushCause;
 
-/// With fewer rows than this for each shard, a step's hot rows do not get a push of their own.
-const ROWS_WORTH_TWO_PUSHES: usize = 32;
-
 /// One step's gradients: a row of them for each of the batch's distinct rows, which are in `slots`.
 #[derive(Clone, Copy)]
 pub(crate) struct Accepted<'a> {
@@ -135,7 +132,8 @@ impl WritePath {
         self.queue_aged(core, now);
         let mut rest = Vec::from_iter(0..slots.len());
         if late_read_follows {
-            let is_small = slots.len() < ROWS_WORTH_TWO_PUSHES * self.shards.len();
+            let is_small =
+                slots.len() / self.shards.len() < core.policy.staleness().tuning.cold_push_rows as usize;
             let hot = Vec::from_iter(rest.extract_if(.., |&mut i| {
                 core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));
                 let entry = &core.directory[slots[i]];

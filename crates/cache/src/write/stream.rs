@@ -166,6 +166,11 @@ impl PushStream {
         self.pushes.iter().map(|push| push.rows.bytes() + size_of_val(push.row_refs.as_slice())).sum()
     }
 
+    /// Rows in the pushes that are not sent yet, and that no late read waits for.
+    pub fn cold_rows(&self) -> usize {
+        self.pushes.range(self.sent.max(self.hot)..).map(|push| push.row_refs.len()).sum()
+    }
+
     /// How many pushes have had their outcome, and how many were ever made.
     pub fn progress(&self) -> (u64, u64) {
         (self.settled, self.settled + self.pushes.len() as u64)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_cache::{Cache, CacheConfig, Error};
+use embank_cache::{Cache, CacheConfig, Error, Scope};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_staleness::{Staleness, Tuning};
 use embank_wire::{Refusal, RequestBody};
@@ -121,6 +121,34 @@ fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
     rig.settle();
     rig.step(1, &rows);
     assert_eq!(rig.lookup(0, &rows).versions, [Version(2), Version(1)]);
+}
+
+#[test]
+fn a_late_read_waits_only_for_the_hot_rows_push_and_the_rest_can_follow_it() {
+    let mut rig = Rig::new(ADAGRAD, reading_late(), &[CacheConfig::default(); 2]);
+    let rows = |step: u64| batch([1; 8].into_iter().chain(1000 * step..1000 * step + 500));
+    for step in 1..=3 {
+        rig.step(1, &rows(step + 10));
+        rig.step(0, &rows(step));
+    }
+    rig.workers[0].prefetch(rig.now, &rows(5)).unwrap();
+    rig.lookup(0, &rows(4));
+    rig.settle();
+
+    let (cache, now) = (&mut rig.workers[0], rig.now);
+    assert!(cache.poll_update(now, &rows(4), &[1.0; 501 * DIM], None).is_ready());
+    let _lookup = cache.begin_lookup(now, &rows(5));
+    cache.prefetch(now, &rows(6)).unwrap();
+    let [urgent, reads, rest] =
+        [Scope::Urgent, Scope::Reads, Scope::All].map(|it| cache.poll_requests(now, it));
+    let [(_, RequestBody::Push(hot)), (_, RequestBody::Read(late))] = &urgent[..] else {
+        panic!("{urgent:?}")
+    };
+    assert_eq!((hot.rows.ids().len(), late.rows.ids().len(), late.after), (1, 1, hot.sequence));
+    assert!(matches!(reads[..], [(_, RequestBody::Read(_)), (_, RequestBody::Read(_))]));
+    let pushed =
+        rest.iter().map(|(_, it)| if let RequestBody::Push(push) = it { push.rows.ids().len() } else { 0 });
+    assert_eq!(pushed.sum::<usize>(), 500);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Cache, CacheConfig, Error};
+use embank_cache::{Cache, CacheConfig, Error, Scope};
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
 use embank_staleness::Staleness;
@@ -212,7 +212,7 @@ impl Rig {
     /// Moves the workers' requests into the network.
     pub fn collect(&mut self) {
         for (worker, cache) in self.workers.iter_mut().enumerate() {
-            while let Some((shard, request)) = cache.poll_request(self.now) {
+            for (shard, request) in cache.poll_requests(self.now, Scope::All) {
                 self.sent.push(request.clone());
                 self.network.push_back(Packet { worker, shard, message: Message::Request(request) });
             }
