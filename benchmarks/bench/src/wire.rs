@@ -3,9 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use embank_rows::{Format, Precision};
+use embank_rows::{Format, decode_int8, encode_int8};
 use half::f16;
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
 /// The value of `--wire`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,10 +29,11 @@ impl Wire {
         }
     }
 
-    /// Appends a row to `out`. `noise` decides any random rounding.
+    /// Appends a row to `out`, for the peer, which has no `compact`. `noise` decides any random rounding.
     pub fn encode(self, floats: &[f32], noise: u64, out: &mut Vec<u8>) {
         match self {
-            Self::Embank(format) => format.encode(floats, Precision::FINEST, noise, out),
+            Self::F32 => out.extend_from_slice(floats.as_bytes()),
+            Self::Embank(_) => encode_int8(floats, noise, out),
             Self::F16 => out.extend(floats.iter().flat_map(|&float| f16::from_f32(float).to_le_bytes())),
         }
     }
@@ -39,7 +41,8 @@ impl Wire {
     /// Reads one row of [`Self::row_bytes`] into `floats`.
     pub fn decode(self, row: &[u8], floats: &mut [f32]) {
         match self {
-            Self::Embank(format) => format.decode(row, 0, floats),
+            Self::F32 => floats.as_mut_bytes().copy_from_slice(row),
+            Self::Embank(_) => decode_int8(row, floats),
             Self::F16 => {
                 for (float, &bytes) in floats.iter_mut().zip(row.as_chunks().0) {
                     *float = f16::from_le_bytes(bytes).to_f32();

@@ -88,7 +88,7 @@ impl Oscillation {
         let rounding = match self.wire {
             Format::F32 => 0.0,
             Format::Int8 => (largest_magnitude(values) / 127.0).powi(2) / 3.0 * values.len() as f32,
-            // A row that is not cached comes at 4 bits, with an error of about 1% of its square.
+            // A row that is not cached has an error of about 1% of its square.
             Format::Compact => 0.02 * mean_square(values) * values.len() as f32,
         };
         let walk = (entry.version.0 - row.version.0) as f32 * row.step_squared + rounding;

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use crate::compact::{self, Precision};
+use crate::compact;
 use crate::invalid::Invalid;
 use crate::simd::{largest_magnitude, random_bits, unit, vectorised};
 
@@ -22,7 +22,7 @@ pub enum Format {
     F32,
     /// A two-byte scale, then a byte for each float, rounded up or down at random without bias.
     Int8,
-    /// Rotated at random, then 1 to 8 bits for each float as a [`Precision`] says, without bias.
+    /// Predicted from its block, and rounded without bias to as few bits as a [`crate::Precision`] allows.
     Compact,
 }
 
@@ -30,61 +30,17 @@ impl Format {
     /// The most bytes that a row of `dim` floats takes. Only a compact row can take fewer.
     #[inline]
     pub fn row_bytes(self, dim: usize) -> usize {
-        match self {
+        match self.at_width(dim) {
             Self::F32 => 4 * dim,
             Self::Int8 => 2 + dim,
-            Self::Compact => compact::max_bytes(dim),
+            Self::Compact => compact::max_row_bytes(dim),
         }
     }
 
-    /// Takes a row of `dim` floats from the front of `rows`, unless it is cut short or malformed.
+    /// The format that rows of `dim` floats really get.
     #[inline]
-    pub fn take_row<'a>(self, rows: &mut &'a [u8], dim: usize) -> Option<&'a [u8]> {
-        let bytes =
-            if self == Self::Compact { compact::encoded_bytes(rows, dim)? } else { self.row_bytes(dim) };
-        rows.split_off(..bytes)
-    }
-
-    /// Appends finite `floats` to `out`. `noise` decides the rounding: give each row new random bits.
-    #[inline]
-    pub fn encode(self, floats: &[f32], precision: Precision, noise: u64, out: &mut Vec<u8>) {
-        match self {
-            Self::F32 => out.extend_from_slice(floats.as_bytes()),
-            Self::Int8 => {
-                // Rounded up, with room to spare, so that the largest float stays below 127 steps.
-                let least = (largest_magnitude(floats) / 126.99).max(f32::MIN_POSITIVE);
-                let scale = ((least.to_bits() + 0xffff) >> 16) as u16;
-                out.extend_from_slice(&scale.to_le_bytes());
-                let inverse = widen(scale).recip();
-                let start = out.len();
-                out.resize(start + floats.len(), 0);
-                vectorised!({
-                    // Copies, because the loop is not vectorised if its bytes might overwrite the originals.
-                    let (noise, inverse) = (noise, inverse);
-                    for (lane, (byte, x)) in out[start..].iter_mut().zip(floats).enumerate() {
-                        let nudge = unit(random_bits(noise, lane)) - 0.5;
-                        *byte = (x * inverse + nudge + ROUNDER).to_bits() as u8;
-                    }
-                });
-            }
-            Self::Compact => compact::encode(floats, precision, noise, out),
-        }
-    }
-
-    /// Reads one whole row into `floats`. A compact row needs the `noise` that it was encoded with.
-    #[inline]
-    pub fn decode(self, row: &[u8], noise: u64, floats: &mut [f32]) {
-        match self {
-            Self::Compact => compact::decode(row, noise, floats),
-            Self::F32 => floats.as_mut_bytes().copy_from_slice(row),
-            Self::Int8 => {
-                assert_eq!(row.len(), self.row_bytes(floats.len()));
-                let scale = scale_of(row);
-                vectorised!({
-                    floats.iter_mut().zip(&row[2..]).for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale)
-                });
-            }
-        }
+    pub(crate) fn at_width(self, dim: usize) -> Self {
+        if self == Self::Compact && dim > compact::MAX_WIDTH { Self::Int8 } else { self }
     }
 
     /// Bytes in so many `floats` of optimizer state.
@@ -125,15 +81,15 @@ impl Format {
         floats == 0 || states.chunks_exact(width).all(|float| upper_half(float).is_finite())
     }
 
-    /// A single sum of squares is always exact: two more bytes are not worth a rounding.
+    /// Beside a row of `int8`, two bytes are not worth rounding a single sum of squares.
     #[inline]
     fn is_lossy(self, state_floats: usize) -> bool {
-        self != Self::F32 && state_floats > 1
+        self == Self::Compact || (self == Self::Int8 && state_floats > 1)
     }
 
     /// Whether every float in whole `rows` of `dim` is sure to be finite and within `limit`.
     pub fn is_within(self, rows: &[u8], dim: usize, limit: f32) -> bool {
-        match self {
+        match self.at_width(dim) {
             Self::F32 => vectorised!({
                 let magnitudes = rows.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x).abs().to_bits());
                 magnitudes.fold(0, u32::max) <= limit.to_bits()
@@ -142,6 +98,36 @@ impl Format {
             Self::Compact => compact::MAX_DECODED <= limit,
         }
     }
+}
+
+/// Appends a row of finite `floats` to `out` as [`Format::Int8`]. Give each row new random bits as its `noise`.
+#[inline]
+pub fn encode_int8(floats: &[f32], noise: u64, out: &mut Vec<u8>) {
+    // Rounded up, with room to spare, so that the largest float stays below 127 steps.
+    let least = (largest_magnitude(floats) / 126.99).max(f32::MIN_POSITIVE);
+    let scale = ((least.to_bits() + 0xffff) >> 16) as u16;
+    out.extend_from_slice(&scale.to_le_bytes());
+    let inverse = widen(scale).recip();
+    let start = out.len();
+    out.resize(start + floats.len(), 0);
+    vectorised!({
+        // Copies, because the loop is not vectorised if its bytes might overwrite the originals.
+        let (noise, inverse) = (noise, inverse);
+        for (lane, (byte, x)) in out[start..].iter_mut().zip(floats).enumerate() {
+            let nudge = unit(random_bits(noise, lane)) - 0.5;
+            *byte = (x * inverse + nudge + ROUNDER).to_bits() as u8;
+        }
+    });
+}
+
+/// Reads one whole `row` of [`Format::Int8`].
+#[inline]
+pub fn decode_int8(row: &[u8], floats: &mut [f32]) {
+    assert_eq!(row.len(), Format::Int8.row_bytes(floats.len()));
+    let scale = scale_of(row);
+    vectorised!({
+        floats.iter_mut().zip(&row[2..]).for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale)
+    });
 }
 
 const _: () = assert!(cfg!(target_endian = "little"), "floats are copied to the wire as they lie in memory");
@@ -184,12 +170,12 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::mix;
+    use crate::{Basis, BlockBuilder, Precision, mix};
 
     fn round_trip(format: Format, floats: &[f32], noise: u64) -> Vec<f32> {
-        let (mut row, mut decoded) = (Vec::new(), vec![f32::NAN; floats.len()]);
-        format.encode(floats, Precision::FINEST, noise, &mut row);
-        format.decode(&row, noise, &mut decoded);
+        let mut builder = BlockBuilder::new(format, floats.len(), 1, &Basis::default());
+        let (at, mut decoded) = (builder.add(floats, Precision::FINEST, noise), vec![f32::NAN; floats.len()]);
+        builder.block().decode(at, &mut decoded);
         decoded
     }
 

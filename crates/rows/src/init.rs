@@ -54,14 +54,25 @@ impl Init {
     /// Writes the first values of row `id`.
     #[inline]
     pub fn fill(&self, id: RowId, values: &mut [f32]) {
+        self.combine(id, values, |_, first| first);
+    }
+
+    /// Adds the first values of row `id` to `values`.
+    #[inline]
+    pub fn add_to(&self, id: RowId, values: &mut [f32]) {
+        self.combine(id, values, |value, first| value + first);
+    }
+
+    #[inline(always)]
+    fn combine(&self, id: RowId, values: &mut [f32], with: impl Fn(f32, f32) -> f32) {
         match *self {
-            Self::Zeros => values.fill(0.0),
+            Self::Zeros => values.iter_mut().for_each(|value| *value = with(*value, 0.0)),
             Self::Uniform { low, high, seed } => {
-                draw(id.salted(seed), values, |bits| low + (high - low) * unit(bits));
+                draw(id.salted(seed), values, with, |bits| low + (high - low) * unit(bits));
             }
             Self::Normal { mean, std, seed } => {
                 let quantiles = QUANTILES.as_slice();
-                draw(id.salted(seed), values, |bits| {
+                draw(id.salted(seed), values, with, |bits| {
                     let i = (bits >> (32 - QUANTILE_BITS)) as usize;
                     let (from, to) = (quantiles[i], quantiles[i + 1]);
                     mean + std * (from + (to - from) * unit(bits << QUANTILE_BITS))
@@ -85,9 +96,12 @@ impl Init {
 }
 
 #[inline(always)]
-fn draw(key: u64, values: &mut [f32], shape: impl Fn(u32) -> f32) {
+fn draw(key: u64, values: &mut [f32], with: impl Fn(f32, f32) -> f32, shape: impl Fn(u32) -> f32) {
     vectorised!({
-        values.iter_mut().enumerate().for_each(|(lane, value)| *value = shape(random_bits(key, lane)))
+        values
+            .iter_mut()
+            .enumerate()
+            .for_each(|(lane, value)| *value = with(*value, shape(random_bits(key, lane))))
     })
 }
 

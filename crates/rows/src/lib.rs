@@ -6,6 +6,7 @@
 //! A *row* is `dim` values followed by its optimizer's state: [`TableSpec::row_floats`] in all.
 
 mod batch;
+mod block;
 mod compact;
 mod format;
 mod ids;
@@ -17,8 +18,9 @@ mod simd;
 mod table;
 
 pub use batch::Batch;
-pub use compact::Precision;
-pub use format::Format;
+pub use block::{Block, BlockBuilder, BlockRows, RowAt};
+pub use compact::{Basis, Precision};
+pub use format::{Format, decode_int8, encode_int8};
 pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;

@@ -26,8 +26,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// `sum += scale * addend`.
 #[inline]
 pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
-    debug_assert_eq!(sum.len(), addend.len());
-    vectorised!({ sum.iter_mut().zip(addend).for_each(|(sum, addend)| *sum += scale * addend) })
+    vectorised!({ add_scaled(sum, addend, scale) })
 }
 
 /// The largest absolute value: NaN if there is one, and 0 for no floats.
@@ -69,6 +68,27 @@ pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32) -> f32 {
         sums.iter_mut().zip(group).for_each(|(sum, &x)| *sum += term(x));
     }
     sums.iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>() / floats.len() as f32
+}
+
+/// The sum of the floats' products, in an order that is the same on every processor. Call it in [`vectorised`] code.
+#[inline(always)]
+pub(crate) fn dot(a: &[f32], b: &[f32]) -> f32 {
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<{ 2 * LANES }>(), b.as_chunks::<{ 2 * LANES }>());
+    let mut sums = [0.0; 2 * LANES];
+    for (a, b) in a.iter().zip(b) {
+        sums = std::array::from_fn(|i| sums[i] + a[i] * b[i]);
+    }
+    // Without this, the compiler works on vectors as narrow as the last of the additions below.
+    let sums = std::hint::black_box(sums);
+    let sums: [f32; 4] = std::array::from_fn(|i| (sums[i] + sums[i + 8]) + (sums[i + 4] + sums[i + 12]));
+    a_rest.iter().zip(b_rest).fold((sums[0] + sums[2]) + (sums[1] + sums[3]), |sum, (a, b)| sum + a * b)
+}
+
+/// [`accumulate`], for code that is [`vectorised`] already.
+#[inline(always)]
+pub(crate) fn add_scaled(sum: &mut [f32], addend: &[f32], scale: f32) {
+    debug_assert_eq!(sum.len(), addend.len());
+    sum.iter_mut().zip(addend).for_each(|(sum, addend)| *sum += scale * addend);
 }
 
 /// The `lane`th of a stream of random bits named by `key`.

@@ -157,7 +157,7 @@ impl ShardTable {
     pub fn read(&self, wanted: &WantedRows, noise: u64) -> FoundRows {
         let budgets = self.budgets();
         let probe = self.rows.probe(wanted.ids());
-        let mut found = FoundRowsBuilder::new(wanted.format(), self.spec.dim, wanted.ids().len());
+        let mut found = FoundRowsBuilder::new(wanted.format(), &self.spec, wanted.ids().len());
         for (i, WantedRow { id, held, with_state, is_used_once }) in wanted.iter().enumerate() {
             let Some(slot) = self.rows.find(&probe, i, id) else {
                 found.unwritten();
@@ -175,7 +175,7 @@ impl ShardTable {
                 };
                 let precision = pull_precision(&self.staleness.tuning, &self.spec, is_used_once);
                 found.row(
-                    version,
+                    (id, version),
                     budgets.terms(version, usage),
                     values,
                     state,

@@ -1,29 +1,37 @@
-//! How many bits the compact wire gives a row: its part in the trade between model quality and traffic.
+//! How large an error the compact wire gives a row: its part in the trade between model quality and traffic.
 
-use embank_rows::{Batch, Optimizer, Precision, RowUpdate, TableSpec, Version, mean_square};
+use embank_rows::{Basis, Batch, Optimizer, Precision, RowUpdate, TableSpec, Version, mean_square};
 
 use crate::tuning::Tuning;
 
 /// A step's typical gradient is judged from about this many of its rows.
 const SAMPLED_ROWS: usize = 512;
-/// Narrower rows always get 8 bits: their ids cost more than their floats, and a rotation cannot help them.
+/// Narrower rows are always sent finely: their ids cost more than their floats.
 const MIN_COARSE_DIM: usize = 8;
-/// At one bit the error would be twice the gradient's square, so skipping does better.
-const BITS_OF_SKIPPABLE: u32 = 2;
+/// Fitting directions to a row costs as much as encoding it several times, so at most one row in this many is used.
+const BASIS_STRIDE: usize = 8;
 /// A row counts as ordinary if its updates' mean square has been at least this share of the typical one.
 const ORDINARY_SHARE: f32 = 0.25;
 
 /// The precision of a pulled row. SGD's steps never shrink, and with coarse rows its loss wandered.
 #[inline]
 pub fn pull_precision(tuning: &Tuning, spec: &TableSpec, is_used_once: bool) -> Precision {
-    let is_coarse = is_used_once && spec.dim >= MIN_COARSE_DIM && !spec.optimizer.is_linear();
-    if is_coarse { Precision::Bits(tuning.compact_pull_bits) } else { Precision::FINEST }
+    match () {
+        () if spec.dim < MIN_COARSE_DIM || spec.optimizer.is_linear() => Precision::FINEST,
+        () if is_used_once => Precision::relative(tuning.compact_passing_error),
+        () => Precision::relative(tuning.compact_kept_error),
+    }
 }
 
-/// The root mean square of the floats in a gradient that came from one sample. With 0, it is unknown, and
-/// every gradient gets 8 bits.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct TypicalGradient(f32);
+/// What a step's gradients are like.
+#[derive(Clone, Debug, Default)]
+pub struct TypicalGradient {
+    /// The root mean square of the floats in a gradient that came from one sample. With 0, it is unknown, and
+    /// every gradient is sent finely.
+    size: f32,
+    /// The directions that they mostly lie in.
+    pub basis: Basis,
+}
 
 impl TypicalGradient {
     /// Measures one step's `gradients`. No earlier step counts, so a change in the loss's scale does no harm.
@@ -33,14 +41,16 @@ impl TypicalGradient {
         let singles = sampled.filter(|(_, samples)| **samples == 1);
         let (sum, count) =
             singles.fold((0.0, 0.0), |(sum, count), (row, _)| (sum + mean_square(row), count + 1.0));
-        let typical: f32 = (sum / count).sqrt();
-        Self(if typical.is_finite() { typical } else { 0.0 })
+        let size: f32 = (sum / count).sqrt();
+        let stride = batch.counts().len().div_ceil(Basis::SAMPLE_ROWS).max(BASIS_STRIDE);
+        let basis = Basis::fit(gradients.chunks_exact(dim).step_by(stride), dim);
+        Self { size: if size.is_finite() { size } else { 0.0 }, basis }
     }
 
     /// The precision of an `update` to a row, of which the cache last saw this `version` and optimizer `state`.
     #[inline]
     pub fn push_precision(
-        self,
+        &self,
         tuning: &Tuning,
         spec: &TableSpec,
         update: &RowUpdate<'_>,
@@ -53,12 +63,12 @@ impl TypicalGradient {
             Optimizer::Sgd { .. } => true,
             // It scales a row's small gradients up again, but cannot make up for those that never came.
             Optimizer::RowwiseAdagrad { .. } => {
-                state[0] >= ORDINARY_SHARE * self.0 * self.0 * (version.0 as f32 + 1.0)
+                state[0] >= ORDINARY_SHARE * self.size * self.size * (version.0 as f32 + 1.0)
             }
             // The same holds for each column.
             Optimizer::Adagrad { .. } | Optimizer::Adam { .. } => false,
         } && update.steps == 1;
-        let least_bits = if may_skip { BITS_OF_SKIPPABLE } else { tuning.compact_least_bits };
-        Precision::Variable { unit: tuning.compact_unit * self.0, least_bits, may_skip }
+        let relative = if may_skip { f32::INFINITY } else { tuning.compact_max_error };
+        Precision { absolute: tuning.compact_push_error * self.size, relative }
     }
 }

@@ -157,13 +157,15 @@ tuning! {
     /// The reading must also be so many times `max_cost`, around which the steering wanders.
     harmful_cost_factor: f32 = 3.0,
 
-    /// The compact wire measures a gradient in units of this share of a typical one-sample gradient, and gives it
-    /// a bit more for each doubling. `journal/compact-wire.md` has the runs behind this and the next two.
-    compact_unit: f32 = 0.15,
-    /// The fewest bits a float of a gradient that may not be skipped. One that may gets two.
-    compact_least_bits: u32 = 3,
-    /// The bits a float of a row that is pulled for one batch only.
-    compact_pull_bits: u32 = 4,
+    /// The compact wire gives a gradient an error of this share of a typical one-sample gradient, as root mean
+    /// squares. `journal/compact-wire.md` has the runs behind this and the next three.
+    compact_push_error: f32 = 0.15,
+    /// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
+    compact_max_error: f32 = 0.2,
+    /// The error of a row that is pulled for one batch only, as a share of its own size.
+    compact_passing_error: f32 = 0.09,
+    /// The same for a row that the cache keeps.
+    compact_kept_error: f32 = 0.03,
 }
 
 impl Tuning {

@@ -1,13 +1,13 @@
 //! The rows of a read and of its answer, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Format, Precision, RowId, TableSpec, Version};
+use embank_rows::{Block, BlockBuilder, Format, Precision, RowId, TableSpec, Version};
 use embank_staleness::{CopyTerms, HeldCopy};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
+use crate::found_values::{FoundValues, ValuesBuilder};
 use crate::frame::Malformed;
-use crate::noise::BlockSeed;
 
 /// What a read says about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +40,8 @@ impl WantedRows {
     /// The most rows whose answer is sure to fit in one message.
     pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
         // A question's id and counts can be longer than an answer's version and terms.
-        MAX_ROWS_BYTES / (8 + 5 + 10 + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
+        (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES)
+            / (8 + 5 + 10 + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
     }
 
     /// How the values are to be encoded.
@@ -120,8 +121,8 @@ pub enum Found<'a> {
     Unwritten,
     /// The held copy may still be used, though the row is now at `version`.
     StillGood { version: Version, terms: CopyTerms },
-    /// The row. `values` and `noise` are for [`Format::decode`].
-    Row { version: Version, terms: CopyTerms, values: &'a [u8], noise: u64, state: FoundState<&'a [u8]> },
+    /// The row.
+    Row { version: Version, terms: CopyTerms, values: FoundValues<'a>, state: FoundState<&'a [u8]> },
 }
 
 /// What comes with a row of its optimizer state.
@@ -148,23 +149,24 @@ const HAS_VALUES: u64 = 1;
 const HAS_STATE: u64 = 2;
 const WATCHED: u64 = 4;
 const LATE: u64 = 8;
-const FOUND_FLAG_BITS: u32 = 4;
+const IS_CHANGE: u64 = 16;
+const FOUND_FLAG_BITS: u32 = 5;
 
 /// The answer to [`WantedRows`], in the same order and without the ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundRows {
-    seed: BlockSeed,
-    /// For each row its version; and unless that is 0, its terms and flags.
-    counts: Bytes,
-    /// For each row that is sent, its values and its state.
+    /// For each row its version; unless that is 0, its terms and flags; and if it is sent, its state.
     #[serde(with = "crate::zero_copy")]
-    floats: Bytes,
+    counts: Bytes,
+    /// Of the rows that are sent.
+    #[serde(with = "crate::zero_copy")]
+    values: Bytes,
 }
 
 impl FoundRows {
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.counts.len() + self.floats.len()
+        self.counts.len() + self.values.len()
     }
 
     /// Each row. Stops early where malformed, so count them against the rows wanted.
@@ -174,8 +176,9 @@ impl FoundRows {
         format: Format,
         spec: &TableSpec,
     ) -> impl Iterator<Item = Found<'_>> + Clone + use<'_> {
-        let (dim, state_bytes) = (spec.dim, format.state_bytes(spec.state_floats()));
-        let (mut counts, mut floats) = (&self.counts[..], &self.floats[..]);
+        let (block, state_bytes) =
+            (Block { format, bytes: &self.values }, format.state_bytes(spec.state_floats()));
+        let (mut counts, mut rows) = (&self.counts[..], block.rows(spec.dim));
         std::iter::from_fn(move || {
             let version = Version(columns::take(&mut counts)?);
             if version == Version(0) {
@@ -187,13 +190,12 @@ impl FoundRows {
             if flags & HAS_VALUES == 0 {
                 return Some(Found::StillGood { version, terms });
             }
-            let noise = self.seed.noise_at(self.floats.len() - floats.len());
-            let values = format.take_row(&mut floats, dim)?;
+            let values = FoundValues { block, at: rows.next()?, is_change: flags & IS_CHANGE != 0 };
             let state = match flags & HAS_STATE {
-                0 => FoundState::MeanSquare(f32::from_le_bytes(floats.split_off(..4)?.try_into().ok()?)),
-                _ => FoundState::Whole(floats.split_off(..state_bytes)?),
+                0 => FoundState::MeanSquare(f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?)),
+                _ => FoundState::Whole(counts.split_off(..state_bytes)?),
             };
-            Some(Found::Row { version, terms, values, noise, state })
+            Some(Found::Row { version, terms, values, state })
         })
     }
 }
@@ -202,21 +204,22 @@ impl FoundRows {
 #[derive(Debug)]
 pub struct FoundRowsBuilder {
     format: Format,
-    seed: BlockSeed,
+    rows_left: usize,
     counts: Vec<u8>,
-    floats: Vec<u8>,
+    values: ValuesBuilder,
 }
 
 impl FoundRowsBuilder {
     /// Sets aside room for `rows` rows, with one float of state each.
-    pub fn new(format: Format, dim: usize, rows: usize) -> Self {
-        let floats = Vec::with_capacity(rows * (format.row_bytes(dim) + format.state_bytes(1)));
-        Self { format, seed: BlockSeed::default(), counts: Vec::with_capacity(rows * 5), floats }
+    pub fn new(format: Format, spec: &TableSpec, rows: usize) -> Self {
+        let counts = Vec::with_capacity(rows * (5 + format.state_bytes(1)));
+        Self { format, rows_left: rows, counts, values: ValuesBuilder::new(format, spec, rows) }
     }
 
     /// Adds a [`Found::Unwritten`].
     #[inline]
     pub fn unwritten(&mut self) {
+        self.rows_left = self.rows_left.saturating_sub(1);
         self.counts.push(0);
     }
 
@@ -226,37 +229,39 @@ impl FoundRowsBuilder {
         self.written(version, terms, 0);
     }
 
-    /// Adds a [`Found::Row`]. `precision` and `noise` are as for [`Format::encode`].
+    /// Adds a [`Found::Row`]. `precision` and `noise` are as for [`BlockBuilder::add`].
     #[inline]
     pub fn row(
         &mut self,
-        version: Version,
+        (id, version): (RowId, Version),
         terms: CopyTerms,
         values: &[f32],
         state: FoundState<&[f32]>,
         precision: Precision,
         noise: u64,
     ) {
+        let is_change = self.values.add((id, version), values, precision, noise, self.rows_left);
+        let has_state = matches!(state, FoundState::Whole(_));
         self.written(
             version,
             terms,
-            HAS_VALUES | (HAS_STATE * u64::from(matches!(state, FoundState::Whole(_)))),
+            HAS_VALUES | (HAS_STATE * u64::from(has_state)) | (IS_CHANGE * u64::from(is_change)),
         );
-        self.seed.encode(self.format, values, precision, noise, &mut self.floats);
         match state {
-            FoundState::Whole(state) => self.format.encode_state(state, &mut self.floats),
-            FoundState::MeanSquare(squares) => self.floats.extend_from_slice(&squares.to_le_bytes()),
+            FoundState::Whole(state) => self.format.encode_state(state, &mut self.counts),
+            FoundState::MeanSquare(squares) => self.counts.extend_from_slice(&squares.to_le_bytes()),
         }
     }
 
     /// The rows, ready to send.
     pub fn finish(self) -> FoundRows {
-        FoundRows { seed: self.seed, counts: self.counts.into(), floats: self.floats.into() }
+        FoundRows { counts: self.counts.into(), values: self.values.finish().into() }
     }
 
     #[inline]
     fn written(&mut self, version: Version, terms: CopyTerms, flags: u64) {
         assert!(version > Version(0), "a stored row has had an update, or was imported as if by one");
+        self.rows_left = self.rows_left.saturating_sub(1);
         let flags = flags | (WATCHED * u64::from(terms.watched)) | (LATE * u64::from(terms.late));
         columns::put(&mut self.counts, version.0);
         columns::put(&mut self.counts, (u64::from(terms.hold) << FOUND_FLAG_BITS) | flags);
@@ -285,31 +290,26 @@ mod tests {
     fn only_the_floats_that_are_sent_take_room() {
         let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
         let (version, terms) = (Version(300), CopyTerms { hold: u16::MAX, watched: true, late: true });
-        let mut builder = FoundRowsBuilder::new(Format::F32, 1, 3);
+        let (spec, row) = (TableSpec { dim: 1, optimizer, init: Init::Zeros }, (RowId(7), version));
+        let mut builder = FoundRowsBuilder::new(Format::F32, &spec, 3);
         builder.unwritten();
-        builder.row(version, terms, &[1.0], FoundState::Whole(&[2.5]), Precision::FINEST, 0);
-        builder.row(version, terms, &[3.0], FoundState::MeanSquare(0.5), Precision::FINEST, 0);
+        builder.row(row, terms, &[1.0], FoundState::Whole(&[2.5]), Precision::FINEST, 0);
+        builder.row(row, terms, &[3.0], FoundState::MeanSquare(0.5), Precision::FINEST, 0);
         builder.still_good(version, terms);
         let found = builder.finish();
-        assert_eq!(found.floats.len(), 16);
+        let block = Block { format: Format::F32, bytes: &[1f32, 3.0].map(f32::to_le_bytes).concat() };
+        let values = |row| FoundValues { block, at: block.rows(1).nth(row).unwrap(), is_change: false };
         assert_eq!(
-            found.iter(Format::F32, &TableSpec { dim: 1, optimizer, init: Init::Zeros }).collect::<Vec<_>>(),
+            found.iter(Format::F32, &spec).collect::<Vec<_>>(),
             [
                 Found::Unwritten,
                 Found::Row {
                     version,
                     terms,
-                    values: &1f32.to_le_bytes(),
-                    noise: found.seed.noise_at(0),
+                    values: values(0),
                     state: FoundState::Whole(&2.5f32.to_le_bytes())
                 },
-                Found::Row {
-                    version,
-                    terms,
-                    values: &3f32.to_le_bytes(),
-                    noise: found.seed.noise_at(8),
-                    state: FoundState::MeanSquare(0.5)
-                },
+                Found::Row { version, terms, values: values(1), state: FoundState::MeanSquare(0.5) },
                 Found::StillGood { version, terms },
             ]
         );

@@ -1,16 +1,20 @@
 //! The rows of a push, in columns.
 
 use bytes::Bytes;
-use embank_rows::{Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowId, RowUpdate, TableSpec, Version};
+use embank_rows::{
+    Basis, Block, BlockBuilder, Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowAt, RowId, RowUpdate,
+    TableSpec, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::frame::Malformed;
-use crate::noise::BlockSeed;
 
-const HAS_LR: u64 = 1;
-const HAS_STATE: u64 = 2;
-const FLAG_BITS: u32 = 2;
+/// Most rows are one sample's plain gradient, and their counts are only twice the version that it was computed on.
+const IS_LONG: u64 = 1;
+const HAS_LR: u64 = 2;
+const HAS_STATE: u64 = 4;
+const FLAG_BITS: u32 = 3;
 /// The most that a row takes besides its floats: id, updates, samples, version, learning rate and steps.
 const MAX_HEADER_BYTES: usize = 8 + 5 + 5 + 10 + 4 + 3;
 
@@ -31,8 +35,8 @@ pub struct PushedRow {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct UpdateAt {
     lr: f32,
-    gradient_offset: u32,
     state_offset: u32,
+    gradient: RowAt,
     /// The local steps behind the state, or 0 if there is no state.
     steps: u16,
 }
@@ -43,7 +47,6 @@ pub struct PushedRows {
     format: Format,
     /// The learning rate of the rows that name none of their own.
     lr: f32,
-    seed: BlockSeed,
     ids: Bytes,
     counts: Bytes,
     #[serde(with = "crate::zero_copy")]
@@ -66,20 +69,22 @@ impl PushedRows {
     /// Each row, and where its update lies. Stops early where malformed.
     #[inline]
     pub fn iter(&self, spec: &TableSpec) -> impl Iterator<Item = (PushedRow, UpdateAt)> + use<'_> {
-        let (dim, state_bytes) = (spec.dim, self.format.state_bytes(spec.state_floats()));
-        let (mut counts, mut gradients, mut states_end) = (&self.counts[..], &self.gradients[..], 0);
+        let state_bytes = self.format.state_bytes(spec.state_floats());
+        let (mut counts, mut gradients, mut states_end) = (&self.counts[..], self.block().rows(spec.dim), 0);
         self.ids().map_while(move |id| {
+            let mut at = UpdateAt {
+                lr: self.lr,
+                state_offset: states_end as u32,
+                gradient: gradients.next()?,
+                steps: 0,
+            };
             let flags = columns::take(&mut counts)?;
+            if flags & IS_LONG == 0 {
+                return Some((PushedRow { id, updates: 1, samples: 1, read_at: Version(flags >> 1) }, at));
+            }
             let updates = (flags >> FLAG_BITS).try_into().ok().filter(|&updates| updates > 0)?;
             let samples = columns::take(&mut counts)?.try_into().ok()?;
             let read_at = Version(columns::take(&mut counts)?);
-            let mut at = UpdateAt {
-                lr: self.lr,
-                gradient_offset: (self.gradients.len() - gradients.len()) as u32,
-                state_offset: states_end as u32,
-                steps: 0,
-            };
-            self.format.take_row(&mut gradients, dim)?;
             if flags & HAS_LR != 0 {
                 at.lr = f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?);
             }
@@ -99,7 +104,7 @@ impl PushedRows {
     #[inline]
     pub fn decode<'a>(&self, at: UpdateAt, dim: usize, scratch: &'a mut [f32]) -> RowUpdate<'a> {
         let (gradient, state) = scratch.split_at_mut(dim);
-        decode_gradient(self.format, self.seed, &self.gradients, at, gradient);
+        self.block().decode(at.gradient, gradient);
         if at.steps == 0 {
             return RowUpdate::plain(gradient, at.lr);
         }
@@ -112,9 +117,7 @@ impl PushedRows {
     pub fn check(&self, spec: &TableSpec) -> Result<(), Malformed> {
         let (rows, state_bytes) = (self.ids().len(), self.format.state_bytes(spec.state_floats()));
         ensure(self.bytes() <= MAX_ROWS_BYTES, "the push is too large")?;
-        let mut rest = &self.gradients[..];
-        let are_whole = (0..rows).all(|_| self.format.take_row(&mut rest, spec.dim).is_some());
-        ensure(are_whole && rest.is_empty(), "gradients of the wrong width")?;
+        ensure(self.block().is_whole(rows, spec.dim), "gradients of the wrong width")?;
         let (mut whole, mut with_state, mut are_rates_sound) = (0, 0, true);
         for (_, at) in self.iter(spec) {
             (whole, with_state) = (whole + 1, with_state + usize::from(at.steps > 0));
@@ -129,37 +132,45 @@ impl PushedRows {
             "a gradient is too large or not finite",
         )
     }
+
+    #[inline]
+    fn block(&self) -> Block<'_> {
+        Block { format: self.format, bytes: &self.gradients }
+    }
 }
 
 /// Collects [`PushedRows`].
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct PushedRowsBuilder {
     format: Format,
     lr: f32,
-    seed: BlockSeed,
     ids: Vec<u8>,
     counts: Vec<u8>,
-    gradients: Vec<u8>,
+    gradients: BlockBuilder,
     states: Vec<u8>,
 }
 
 impl PushedRowsBuilder {
     /// Sets aside room for about `rows` rows. Those at the learning rate `lr` take four bytes less.
     pub fn new(format: Format, dim: usize, lr: f32, rows: usize) -> Self {
+        Self::with_basis(format, dim, lr, rows, &Basis::default())
+    }
+
+    /// The same, with the directions from which the compact format may predict the gradients.
+    pub fn with_basis(format: Format, dim: usize, lr: f32, rows: usize, basis: &Basis) -> Self {
         Self {
             format,
             lr,
-            seed: BlockSeed::default(),
             ids: Vec::with_capacity(rows * 8),
             counts: Vec::with_capacity(rows * 5),
-            gradients: Vec::with_capacity(rows * format.row_bytes(dim)),
+            gradients: BlockBuilder::new(format, dim, rows, basis),
             states: Vec::new(),
         }
     }
 
     /// The most rows that are sure to fit in one push.
     pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
-        MAX_ROWS_BYTES
+        (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES)
             / (MAX_HEADER_BYTES + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
     }
 
@@ -168,7 +179,7 @@ impl PushedRowsBuilder {
         self.add_update(row, RowUpdate::plain(gradient, self.lr), Precision::FINEST, noise);
     }
 
-    /// Adds a row. `precision` and `noise` are as for [`Format::encode`].
+    /// Adds a row. `precision` and `noise` are as for [`BlockBuilder::add`].
     #[inline]
     pub fn add_update(
         &mut self,
@@ -180,12 +191,16 @@ impl PushedRowsBuilder {
         let (has_lr, has_state) = (update.lr != self.lr, !update.state.is_empty());
         let at = UpdateAt {
             lr: update.lr,
-            gradient_offset: self.gradients.len() as u32,
             state_offset: self.states.len() as u32,
+            gradient: self.gradients.add(update.gradient, precision, noise),
             steps: if has_state { update.steps } else { 0 },
         };
         self.ids.extend_from_slice(&row.id.0.to_le_bytes());
-        let flags = (HAS_LR * u64::from(has_lr)) | (HAS_STATE * u64::from(has_state));
+        let flags = IS_LONG | (HAS_LR * u64::from(has_lr)) | (HAS_STATE * u64::from(has_state));
+        if (flags, row.updates, row.samples, row.read_at.0 >> 63) == (IS_LONG, 1, 1, 0) {
+            columns::put(&mut self.counts, row.read_at.0 << 1);
+            return at;
+        }
         for count in [(u64::from(row.updates) << FLAG_BITS) | flags, row.samples.into(), row.read_at.0] {
             columns::put(&mut self.counts, count);
         }
@@ -196,14 +211,13 @@ impl PushedRowsBuilder {
             columns::put(&mut self.counts, update.steps.into());
             self.format.encode_state(update.state, &mut self.states);
         }
-        self.seed.encode(self.format, update.gradient, precision, noise, &mut self.gradients);
         at
     }
 
     /// Writes the `gradient` of a row that was added, as its shard will decode it.
     #[inline]
     pub fn decode_gradient(&self, at: UpdateAt, gradient: &mut [f32]) {
-        decode_gradient(self.format, self.seed, &self.gradients, at, gradient);
+        self.gradients.block().decode(at.gradient, gradient);
     }
 
     /// How many rows were added.
@@ -213,24 +227,16 @@ impl PushedRowsBuilder {
 
     /// The rows, ready to send.
     pub fn finish(self) -> PushedRows {
-        let Self { format, lr, seed, ids, counts, gradients, states } = self;
+        let Self { format, lr, ids, counts, gradients, states } = self;
         PushedRows {
             format,
             lr,
-            seed,
             ids: ids.into(),
             counts: counts.into(),
-            gradients: gradients.into(),
+            gradients: gradients.finish().into(),
             states: states.into(),
         }
     }
-}
-
-#[inline]
-fn decode_gradient(format: Format, seed: BlockSeed, gradients: &[u8], at: UpdateAt, gradient: &mut [f32]) {
-    let offset = at.gradient_offset as usize;
-    let row = format.take_row(&mut &gradients[offset..], gradient.len()).expect("`at` lies in this push");
-    format.decode(row, seed.noise_at(offset), gradient);
 }
 
 #[cfg(test)]
@@ -273,9 +279,18 @@ mod tests {
     }
 
     #[test]
+    fn one_samples_gradient_needs_only_its_version() {
+        for (read_at, bytes) in [(0, 1), (63, 1), (64, 2), (u64::MAX >> 1, 10), (u64::MAX, 12)] {
+            let row = PushedRow { updates: 1, samples: 1, read_at: Version(read_at), ..ROW };
+            let rows = push(row, &[1.0], &[], 0.1);
+            assert_eq!((rows.iter(&spec(1)).next().unwrap().0, rows.counts.len()), (row, bytes));
+        }
+    }
+
+    #[test]
     fn compact_rows_of_any_length_decode_on_the_shard_as_their_sender_sees_them() {
         let (spec, mut builder) = (spec(16), PushedRowsBuilder::new(Format::Compact, 16, 0.1, 1));
-        let precision = Precision::Variable { unit: 0.01, least_bits: 2, may_skip: true };
+        let precision = Precision { absolute: 0.01, relative: 1.0 };
         let sent = [1.0, 0.0, 0.03, 1.0].map(|size| {
             let (at, mut seen) =
                 (builder.add_update(ROW, RowUpdate::plain(&[size; 16], 0.1), precision, 7), [0.0; 16]);
@@ -286,12 +301,11 @@ mod tests {
         assert_ne!(sent[0], sent[3], "each row has noise of its own");
         let rows = builder.finish();
         rows.check(&spec).unwrap();
-        assert_eq!(rows.gradients.len(), 16 + 1 + 6 + 16);
         let decoded = rows.iter(&spec).map(|(_, at)| rows.decode(at, 16, &mut [0.0; 32]).gradient.to_vec());
         assert_eq!(decoded.collect::<Vec<_>>(), sent);
 
-        let too_large = [&[0xff], &rows.gradients[1..]].concat();
-        for gradients in [&rows.gradients[..38], &[&rows.gradients[..], &[0]].concat(), &too_large] {
+        for gradients in [&rows.gradients[..rows.gradients.len() - 1], &[&rows.gradients[..], &[0]].concat()]
+        {
             assert!(
                 PushedRows { gradients: gradients.to_vec().into(), ..rows.clone() }.check(&spec).is_err()
             );

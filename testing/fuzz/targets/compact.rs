@@ -1,31 +1,31 @@
-//! Any bytes are refused as a compact row or decode to harmless floats, and any finite floats can be sent.
+//! Any bytes are refused as a compact block or decode to harmless floats, and any finite floats can be sent.
 #![no_main]
 
 use embank_fuzz::values;
-use embank_rows::{Format, MAX_PUSHED_GRADIENT, Precision, largest_magnitude};
+use embank_rows::{Basis, Block, BlockBuilder, Format, MAX_PUSHED_GRADIENT, Precision, largest_magnitude};
 
-fn decodes(mut bytes: &[u8], dim: usize, noise: u64) -> bool {
-    let Some(row) = Format::Compact.take_row(&mut bytes, dim) else { return false };
-    let mut floats = vec![f32::NAN; dim];
-    Format::Compact.decode(row, noise, &mut floats);
-    assert!(largest_magnitude(&floats) <= MAX_PUSHED_GRADIENT);
-    bytes.is_empty()
+fn decode_all(bytes: &[u8], dim: usize) {
+    let (block, mut floats) = (Block { format: Format::Compact, bytes }, vec![f32::NAN; dim]);
+    for at in block.rows(dim) {
+        block.decode(at, &mut floats);
+        assert!(largest_magnitude(&floats) <= MAX_PUSHED_GRADIENT);
+    }
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    for (dim, noise, bytes, unit, least_bits, may_skip) in values::<(u16, u64, Vec<u8>, f32, u8, bool)>(data)
-    {
-        decodes(&bytes, usize::from(dim % 1024) + 1, noise);
+    let Some((&dim, bytes)) = data.split_first_chunk() else { return };
+    let dim = usize::from(u16::from_le_bytes(dim) % 1024) + 1;
+    decode_all(bytes, dim);
 
-        let floats = bytes.as_chunks().0.iter().map(|&float| f32::from_le_bytes(float));
-        let floats: Vec<_> = floats.filter(|float| float.is_finite()).collect();
-        if !floats.is_empty() {
-            let (precision, mut row) =
-                (Precision::Variable { unit, least_bits: least_bits.into(), may_skip }, Vec::new());
-            Format::Compact.encode(&floats, precision, noise, &mut row);
-            assert!(
-                row.len() <= Format::Compact.row_bytes(floats.len()) && decodes(&row, floats.len(), noise)
-            );
-        }
-    }
+    let Some((noise, absolute, relative)) = values::<(u64, f32, f32)>(bytes).next() else { return };
+    let floats = bytes.as_chunks().0.iter().map(|&float| f32::from_le_bytes(float));
+    let floats: Vec<_> = floats.filter(|float| float.is_finite()).collect();
+    // Rows that overlap make a sample out of few floats.
+    let rows = || floats.windows(dim).take(Basis::SAMPLE_ROWS);
+    let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, &Basis::fit(rows(), dim));
+    let places: Vec<_> = rows().map(|row| builder.add(row, Precision { absolute, relative }, noise)).collect();
+    let block = builder.block();
+    assert!(block.is_whole(places.len(), dim) && block.rows(dim).eq(places));
+    assert!(block.bytes.len() <= BlockBuilder::MAX_HEADER_BYTES + rows().count() * Format::Compact.row_bytes(dim));
+    decode_all(block.bytes, dim);
 });

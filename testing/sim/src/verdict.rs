@@ -208,7 +208,7 @@ impl World {
         else {
             return (Version(0), cells);
         };
-        Format::F32.decode(line, 0, &mut cells);
+        line.decode(&table.spec.init, id, &mut cells);
         (version, cells)
     }
 

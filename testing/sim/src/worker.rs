@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Lost};
 use embank_placement::ClusterMap;
-use embank_rows::{Batch, Format, RowId, ShardId, mix};
+use embank_rows::{Batch, RowId, ShardId, mix};
 use embank_wire::{Found, Read, Reply, ReplyBody, Request, RequestBody, RequestId, TableInfo, Target, Time};
 use rand::Rng;
 
@@ -199,7 +199,7 @@ impl Worker {
                 && self.record.counts()
             {
                 let mut cells = vec![0.0; dim];
-                Format::F32.decode(line, 0, &mut cells);
+                line.decode(&self.record.table.spec.init, id, &mut cells);
                 env.oracle.check_cells(table, id, version, &cells, asked);
             }
         }

@@ -67,7 +67,7 @@ impl ExactReads {
             let row = &mut gathered.values[i as usize * dim..][..dim];
             match found {
                 Found::Unwritten => core.spec.init.fill(id, row),
-                Found::Row { values, noise, .. } => Format::F32.decode(values, noise, row),
+                Found::Row { values, .. } => values.decode(&core.spec.init, id, row),
                 Found::StillGood { .. } => break,
             }
             gathered.versions[i as usize] = found.version();

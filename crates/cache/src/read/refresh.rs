@@ -68,8 +68,8 @@ pub(crate) fn decode_row(
             spec.create(id, row);
             Some(true)
         }
-        Found::Row { values, noise, state, .. } => {
-            format.decode(values, noise, &mut row[..spec.dim]);
+        Found::Row { values, state, .. } => {
+            values.decode(&spec.init, id, &mut row[..spec.dim]);
             match state {
                 FoundState::Whole(state) => format.decode_state(state, &mut row[spec.dim..]),
                 FoundState::MeanSquare(squares) => {

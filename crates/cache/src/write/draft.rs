@@ -21,7 +21,13 @@ impl PushDraft {
     pub fn new(core: &Core, lr: f32, rows: usize) -> Self {
         let rows = rows + rows / 8;
         Self {
-            rows: PushedRowsBuilder::new(core.config.wire, core.spec.dim, lr, rows),
+            rows: PushedRowsBuilder::with_basis(
+                core.config.wire,
+                core.spec.dim,
+                lr,
+                rows,
+                &core.typical_gradient.basis,
+            ),
             row_refs: Vec::with_capacity(rows),
             max_rows: PushedRowsBuilder::max_rows(core.config.wire, &core.spec),
             rounded: if core.config.wire == Format::Compact { vec![0.0; core.spec.dim] } else { Vec::new() },

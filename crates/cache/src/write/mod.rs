@@ -168,8 +168,10 @@ impl WritePath {
 
     /// Pushes as many of a shard's due rows as may be in flight.
     pub fn push_due(&mut self, core: &mut Core, now: Time, shard: ShardId) {
-        if !self.shards[shard.0 as usize].due.is_empty() {
-            self.fill_and_send(core, now, shard, PushDraft::new(core, self.lr, 0));
+        let due = self.shards[shard.0 as usize].due.len();
+        if due > 0 {
+            let rows = due.min(self.window.saturating_sub(self.stream(shard).rows()));
+            self.fill_and_send(core, now, shard, PushDraft::new(core, self.lr, rows));
         }
     }
 

@@ -275,7 +275,7 @@ impl Rig {
         else {
             return (values, Version(0));
         };
-        Format::F32.decode(encoded, 0, &mut values);
+        encoded.decode(&self.table.spec.init, id, &mut values);
         (values, version)
     }
 

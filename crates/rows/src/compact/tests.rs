@@ -1,9 +1,14 @@
 use proptest::prelude::*;
 
+use super::decode::decode_portably;
 use super::*;
-use crate::{Init, MAX_DIM, RowId};
+use crate::simd::largest_magnitude;
+use crate::{Block, BlockBuilder, Format, Init, MAX_DIM, RowId, mix};
 
-const VARIABLE: Precision = Precision::Variable { unit: 1.0, least_bits: 2, may_skip: true };
+/// Gives every row an error of 1, and so skips most of those that are far smaller.
+const ABSOLUTE: Precision = Precision { absolute: 1.0, relative: f32::INFINITY };
+
+type Rows = Vec<Vec<f32>>;
 
 fn normal_row(dim: usize, std: f32, id: u64) -> Vec<f32> {
     let mut row = vec![0.0; dim];
@@ -11,102 +16,204 @@ fn normal_row(dim: usize, std: f32, id: u64) -> Vec<f32> {
     row
 }
 
-fn encoded(floats: &[f32], precision: Precision, noise: u64) -> Vec<u8> {
-    let mut row = Vec::new();
-    encode(floats, precision, noise, &mut row);
-    assert_eq!(encoded_bytes(&row, floats.len()), Some(row.len()));
-    row
+fn sum(a: &[f32], b: &[f32], scale: f32) -> Vec<f32> {
+    a.iter().zip(b).map(|(a, b)| a + scale * b).collect()
 }
 
-fn round_trip(floats: &[f32], precision: Precision, noise: u64) -> Vec<f32> {
-    let mut decoded = vec![f32::NAN; floats.len()];
-    decode(&encoded(floats, precision, noise), noise, &mut decoded);
-    decoded
+/// Rows like gradients: multiples of one direction, with a little of their own. Every fourth resembles the one before.
+fn related_rows(dim: usize, count: u64) -> Rows {
+    let (direction, mut rows) = (normal_row(dim, 1.0, u64::MAX), Rows::new());
+    for (id, scale) in (0..count).zip(normal_row(count as usize, 20.0, 0)) {
+        let (own, is_alike) = (normal_row(dim, 3.0, id), id % 4 == 3);
+        rows.push(if is_alike {
+            sum(&rows[id as usize - 1], &own, 0.2)
+        } else {
+            sum(&own, &direction, scale)
+        });
+    }
+    rows
 }
 
-fn squared_error(found: &[f32], sent: &[f32]) -> f64 {
-    found.iter().zip(sent).map(|(&found, &sent)| (f64::from(found) - f64::from(sent)).powi(2)).sum()
+fn fit(rows: &Rows) -> Basis {
+    Basis::fit(rows.iter().map(|row| &row[..]), rows[0].len())
+}
+
+/// The block's bytes, and its rows as a reader finds them.
+fn round_trip(rows: &[Vec<f32>], basis: &Basis, precision: Precision, noise: u64) -> (Vec<u8>, Rows) {
+    let dim = rows[0].len();
+    let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, basis);
+    let places: Vec<_> = rows.iter().map(|row| builder.add(row, precision, noise)).collect();
+    let block = builder.block();
+    assert!(block.is_whole(rows.len(), dim));
+    assert_eq!(block.rows(dim).collect::<Vec<_>>(), places);
+    let ends = places.iter().skip(1).map(|at| at.offset()).chain([block.bytes.len()]);
+    assert!(places.iter().zip(ends).all(|(at, end)| end - at.offset() <= Format::Compact.row_bytes(dim)));
+    (block.bytes.to_vec(), decode_all(block.bytes, dim))
+}
+
+fn decode_all(bytes: &[u8], dim: usize) -> Rows {
+    let block = Block { format: Format::Compact, bytes };
+    let decode = |at| {
+        let mut floats = vec![f32::NAN; dim];
+        block.decode(at, &mut floats);
+        assert!(largest_magnitude(&floats) <= MAX_DECODED);
+        floats
+    };
+    block.rows(dim).map(decode).collect()
+}
+
+/// As a root mean square.
+fn error(found: &[Vec<f32>], sent: &[Vec<f32>]) -> f64 {
+    let (found, sent) = (found.concat(), sent.concat());
+    let squares = found.iter().zip(&sent).map(|(&found, &sent)| (f64::from(found) - f64::from(sent)).powi(2));
+    (squares.sum::<f64>() / sent.len() as f64).sqrt()
 }
 
 #[test]
-fn every_width_takes_its_bits_and_no_more_and_each_bit_quarters_the_error() {
-    let mut mean = 0.0;
-    for dim in 1..=1024 {
-        let floats = normal_row(dim, 1.0, dim as u64);
-        let length = squared_error(&floats, &vec![0.0; dim]);
-        for bits in 1..=8 {
-            let (precision, noise) = (Precision::Bits(bits), mix(dim as u64));
-            assert_eq!(encoded(&floats, precision, noise).len(), 2 + (dim * bits as usize).div_ceil(8));
-            let error = squared_error(&round_trip(&floats, precision, noise), &floats) / length;
-            // This comes to a third of the largest rotated float's square, in units of their mean square.
-            let error_at_one_bit = error * f64::from((1 << bits) - 1).powi(2);
-            assert!(error_at_one_bit < 12.0, "{dim} floats, {bits} bits: {error}");
-            mean += error_at_one_bit / (8.0 * 1024.0);
+fn at_every_width_the_error_is_as_asked_and_halving_it_takes_a_bit_a_float() {
+    for dim in 1..=MAX_WIDTH {
+        let rows: Rows = (0..4000 / dim as u64 + 1).map(|id| normal_row(dim, 1.0, id)).collect();
+        for (absolute, bits) in [(0.24, 2.6), (0.12, 3.6), (0.03, 5.6)] {
+            let precision = Precision { absolute, relative: f32::INFINITY };
+            let (bytes, found) = round_trip(&rows, &Basis::default(), precision, mix(dim as u64));
+            let error = error(&found, &rows) / f64::from(absolute);
+            assert!((0.9..1.17).contains(&error), "{dim} floats, asked for {absolute}: {error} times that");
+            let most = FIXED_HEADER_BYTES as f32 + rows.len() as f32 * (2.5 + dim as f32 * bits / 8.0);
+            assert!(bytes.len() as f32 <= most, "{dim} floats: {} bytes", bytes.len());
         }
     }
-    assert!((3.0..3.8).contains(&mean), "{mean}, where normal floats would give 3.5");
 }
 
-/// Published codecs that round to the nearest level after such a rotation fail this test: the small columns
+#[test]
+fn at_every_width_directions_and_keys_keep_the_error_small() {
+    for dim in 1..=MAX_WIDTH {
+        let rows = related_rows(dim, 24);
+        let (_, found) = round_trip(&rows, &fit(&rows), ABSOLUTE, mix(dim as u64));
+        assert!(error(&found, &rows) < 1.6, "{dim} floats: {}", error(&found, &rows));
+    }
+}
+
+#[test]
+fn a_wider_row_is_sent_as_int8() {
+    for dim in [MAX_WIDTH + 1, MAX_DIM] {
+        let rows = vec![normal_row(dim, 1.0, 0); 16];
+        let (bytes, found) = round_trip(&rows, &fit(&rows), ABSOLUTE, 0);
+        assert!(bytes.len() == 16 * (2 + dim) && error(&found, &rows) < 0.02);
+    }
+}
+
+#[test]
+fn a_shared_direction_saves_bytes_and_noise_has_none() {
+    let rows = related_rows(64, 1000);
+    let bytes = |basis| round_trip(&rows, basis, ABSOLUTE, 0).0.len() / rows.len();
+    let (plain, predicted) = (bytes(&Basis::default()), bytes(&fit(&rows)));
+    assert!(plain >= 26 && predicted <= 17, "{plain}, {predicted}");
+    assert!(fit(&rows).worth_sending(3).is_empty());
+    for (dim, count) in [(8, 16), (16, 128), (64, 16), (64, 128), (1024, 16), (1024, 128)] {
+        let noise: Rows = (0..count).map(|id| normal_row(dim, 1.0, id)).collect();
+        assert!(fit(&noise).worth_sending(usize::MAX).is_empty(), "{count} rows of {dim}");
+    }
+}
+
+#[test]
+fn the_gradients_of_a_bag_take_a_byte_each_after_the_first() {
+    let bag = vec![normal_row(64, 10.0, 0); 50];
+    let (one, (all, found)) =
+        (round_trip(&bag[..1], &fit(&bag), ABSOLUTE, 0).0, round_trip(&bag, &fit(&bag), ABSOLUTE, 0));
+    assert_eq!(all.len(), one.len() + 49);
+    assert!(found.iter().all(|row| *row == found[0]));
+
+    let longer_than_a_key_reaches = vec![normal_row(2, 10.0, 0); 70_000];
+    assert!(
+        error(
+            &round_trip(&longer_than_a_key_reaches, &Basis::default(), ABSOLUTE, 0).1,
+            &longer_than_a_key_reaches
+        ) < 2.0
+    );
+}
+
+/// Published codecs that round to the nearest level after a fast rotation fail this test: the small columns
 /// arrive several times too large, or not at all.
 #[test]
 fn small_columns_beside_a_dominant_one_arrive_without_bias() {
-    const DRAWS: u32 = 40_000;
+    const DRAWS: u32 = 20_000;
     for dim in [1, 2, 3, 16, 17, 64, 100] {
-        for precision in [Precision::Bits(1), Precision::Bits(2), Precision::Bits(4), VARIABLE] {
-            let mut floats = normal_row(dim, 0.05 / (dim as f32).sqrt(), 7);
-            floats[dim / 3] = 1.0;
-            // The error in each column, and last along all the small columns together.
-            let mut moments = vec![(0.0, 0.0); dim + 1];
+        let with_dominant_column = |id, size| {
+            let mut row = normal_row(dim, 0.05 * size / (dim as f32).sqrt(), id);
+            row[dim / 3] = size;
+            row
+        };
+        // A key, a row that follows it, and one so small that it is mostly skipped.
+        let rows =
+            [with_dominant_column(7, 40.0), with_dominant_column(7, 40.1), with_dominant_column(8, 1.0)];
+        let fitting = fit(&(0..32).map(|id| with_dominant_column(id, 30.0)).collect());
+        let bases = [Basis::default(), fitting, fit(&related_rows(dim, 32))];
+        for (basis, precision) in bases.iter().flat_map(|it| [(it, ABSOLUTE), (it, Precision::relative(0.2))])
+        {
+            // For each row the error in each column, and last along all the small columns together.
+            let mut moments = vec![(0.0, 0.0); rows.len() * (dim + 1)];
             for draw in 0..DRAWS {
-                let decoded = round_trip(&floats, precision, mix(draw.into()));
-                let errors = decoded.iter().zip(&floats).map(|(found, sent)| f64::from(found - sent));
-                let small = errors.clone().zip(&floats).filter(|(_, sent)| **sent != 1.0);
-                let along_small = small.map(|(error, &sent)| error * f64::from(sent)).sum();
-                for ((sum, squares), error) in moments.iter_mut().zip(errors.chain([along_small])) {
-                    (*sum, *squares) = (*sum + error, *squares + error * error);
+                let (_, found) = round_trip(&rows, basis, precision, mix(draw.into()));
+                for ((found, sent), moments) in found.iter().zip(&rows).zip(moments.chunks_mut(dim + 1)) {
+                    let errors = found.iter().zip(sent).map(|(found, sent)| f64::from(found - sent));
+                    let small = errors.clone().zip(sent).enumerate().filter(|(column, _)| *column != dim / 3);
+                    let along_small = small.map(|(_, (error, &sent))| error * f64::from(sent)).sum();
+                    for ((sum, squares), error) in moments.iter_mut().zip(errors.chain([along_small])) {
+                        (*sum, *squares) = (*sum + error, *squares + error * error);
+                    }
                 }
             }
-            for (column, (sum, squares)) in moments.into_iter().enumerate() {
-                assert!(sum.abs() <= 4.5 * squares.sqrt(), "{precision:?}, column {column} of {dim}: {sum}");
+            for (i, (sum, squares)) in moments.into_iter().enumerate() {
+                assert!(sum.abs() <= 4.5 * squares.sqrt(), "{precision:?}, float {i} at width {dim}: {sum}");
             }
         }
     }
 }
 
 #[test]
-fn a_dominant_column_does_not_drown_the_others() {
-    let mut floats = normal_row(64, 0.01, 3);
-    floats[0] = 1.0;
-    // Without the rotation, levels that reach 1 would give each column an error of 0.04.
-    let error = squared_error(&round_trip(&floats, Precision::Bits(4), 9), &floats);
-    assert!((error / 64.0).sqrt() < 0.008, "{error}");
+fn the_errors_of_two_columns_are_not_correlated() {
+    let (rows, mut products) = ([normal_row(16, 5.0, 0)], [[0.0; 16]; 16]);
+    for draw in 0..10_000 {
+        let errors = sum(&round_trip(&rows, &Basis::default(), ABSOLUTE, mix(draw)).1[0], &rows[0], -1.0);
+        for (i, j) in (0..16).flat_map(|i| (0..i).map(move |j| (i, j))) {
+            products[i][j] += errors[i] * errors[j] / 10_000.0;
+        }
+    }
+    assert!(largest_magnitude(products.as_flattened()) < 0.05);
 }
 
 #[test]
-fn bits_follow_a_rows_size_and_a_small_row_is_mostly_skipped() {
-    let bytes = |size: f32, precision, draw| encoded(&[size; 64], precision, mix(draw)).len();
-    assert_eq!([2.0, 3.9, 4.0, 100.0, 1e9].map(|size| bytes(size, VARIABLE, 0)), [18, 18, 26, 58, 66]);
-    let sent = (0..10_000).filter(|&draw| bytes(0.2, VARIABLE, draw) > 1).count();
-    assert!((900..1100).contains(&sent), "{sent}");
-    assert_eq!(bytes(0.2, Precision::Variable { unit: 1.0, least_bits: 3, may_skip: false }, 0), 26);
-    assert_eq!(bytes(0.2, Precision::Variable { unit: 0.0, least_bits: 2, may_skip: true }, 0), 66);
-}
-
-#[test]
-fn zeros_stay_zeros_in_one_byte() {
-    for precision in [Precision::FINEST, VARIABLE] {
-        assert_eq!(encoded(&[0.0, -0.0, 0.0], precision, 1), [0]);
-        assert_eq!(round_trip(&[0.0, -0.0, 0.0], precision, 1), [0.0; 3]);
+fn one_huge_column_costs_the_others_nothing() {
+    for dim in [64, MAX_WIDTH] {
+        let mut rows = [normal_row(dim, 2.0, 3)];
+        rows[0][0] = 150.0 * (dim as f32).sqrt();
+        assert!(error(&round_trip(&rows, &Basis::default(), ABSOLUTE, 9).1, &rows) < 1.2);
     }
 }
 
 #[test]
-fn the_widest_row_of_the_largest_floats_fits_its_header() {
-    // With these signs the rotation gathers the whole row into one float.
-    let sign = |lane| if random_bits(5, lane) & 1 == 0 { f32::MAX } else { f32::MIN };
-    let floats: Vec<_> = (0..MAX_DIM).map(sign).collect();
-    assert!(largest_magnitude(&round_trip(&floats, Precision::Bits(1), 5)) <= MAX_DECODED);
+fn a_small_row_is_mostly_skipped_unless_its_precision_is_relative() {
+    let sent = |precision| {
+        let is_sent = |&draw: &u64| {
+            round_trip(&[vec![0.173; 64]], &Basis::default(), precision, mix(draw)).1[0][0] != 0.0
+        };
+        (0..10_000).filter(is_sent).count()
+    };
+    assert!((900..1100).contains(&sent(ABSOLUTE)), "{}", sent(ABSOLUTE));
+    assert_eq!(sent(Precision { relative: 0.2, ..ABSOLUTE }), 10_000);
+}
+
+#[test]
+fn zeros_stay_zeros_in_one_byte_and_are_no_key() {
+    let mut rows = related_rows(16, 32);
+    let basis = fit(&rows);
+    rows.splice(1.., [vec![-0.0; 16], rows[0].clone()]);
+    for precision in [Precision::FINEST, ABSOLUTE] {
+        let bytes = |count| round_trip(&rows[..count], &basis, precision, 1).0.len();
+        let (_, found) = round_trip(&rows, &basis, precision, 1);
+        assert_eq!((bytes(2), &found[1]), (bytes(1) + 1, &vec![0.0; 16]));
+        assert!(error(&found, &rows) < 1.5);
+    }
 }
 
 /// The digest pins the format: logs hold these bytes, and replicas on other processors must agree with it.
@@ -114,43 +221,50 @@ fn the_widest_row_of_the_largest_floats_fits_its_header() {
 fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
     let mut digest = 0;
     for dim in (1..=130).chain([256, 1000, 1024]) {
-        for precision in (1..=8).map(Precision::Bits).chain([VARIABLE]) {
-            let (floats, noise) = (normal_row(dim, 3.0, digest), mix(digest));
-            let (mut row, mut decoded) = (Vec::new(), vec![0.0; dim]);
-            encode_portably(&floats, precision, noise, &mut row);
-            decode_portably(&row, noise, &mut decoded);
-            assert_eq!(encoded(&floats, precision, noise), row);
-            let bits = |floats: &[f32]| floats.iter().map(|x| x.to_bits()).collect::<Vec<_>>();
-            assert_eq!(bits(&round_trip(&floats, precision, noise)), bits(&decoded));
-            let words = row.into_iter().map(u32::from).chain(bits(&decoded));
+        let rows = related_rows(dim, 20);
+        for precision in [Precision::FINEST, Precision::relative(0.09), ABSOLUTE] {
+            let (bytes, found) = round_trip(&rows, &fit(&rows), precision, digest);
+            let (mut encoder, mut portable) = (BlockEncoder::new(dim, 1000, &fit(&rows)), Vec::new());
+            for (row, found) in rows.iter().zip(&found) {
+                let (at, mut floats) =
+                    (encoder.add_portably(row, precision, digest, &mut portable), vec![0.0; dim]);
+                decode_portably(&portable, at, &mut floats);
+                assert!(floats.iter().zip(found).all(|(a, b)| a.to_bits() == b.to_bits()));
+            }
+            assert_eq!(portable, bytes);
+            let words = bytes.into_iter().map(u32::from).chain(found.concat().into_iter().map(f32::to_bits));
             digest = words.fold(digest, |digest, word| mix(digest ^ u64::from(word)));
         }
     }
-    assert_eq!(digest, 2_550_942_473_970_608_537);
+    assert_eq!(digest, 17_460_374_247_304_430_192);
 }
 
 proptest! {
     #[test]
     fn floats_at_the_ends_of_f32_decode_to_finite_ones(
         floats in prop::collection::vec(
-            prop::sample::select(vec![0.0, 1e-45, f32::MIN_POSITIVE, -1e-30, 1.0, 1e19, f32::MAX, f32::MIN]), 1..40,
+            prop::sample::select(vec![0.0, 1e-45, f32::MIN_POSITIVE, -1e-20, 1.0, 1e13, 1e19, f32::MAX, f32::MIN]), 1..40,
         ),
-        unit in prop::sample::select(vec![0.0, 1e-45, 1.0, 1e19, f32::INFINITY, f32::NAN]),
-        least_bits in 0..10u32,
+        scales in prop::collection::vec(prop::sample::select(vec![0.0, 1e-30, 1e-10, -1.0, 1.0]), 40),
+        [absolute, relative] in prop::array::uniform(
+            prop::sample::select(vec![0.0, 1e-45, -1.0, 1.0, 1e19, f32::INFINITY, f32::NAN]),
+        ),
         noise: u64,
     ) {
-        let decoded = round_trip(&floats, Precision::Variable { unit, least_bits, may_skip: true }, noise);
-        prop_assert!(largest_magnitude(&decoded) <= MAX_DECODED);
+        let rows: Rows = scales.iter().map(|scale| floats.iter().map(|x| x * scale).collect()).collect();
+        round_trip(&rows, &fit(&rows), Precision { absolute, relative }, noise);
     }
 
     #[test]
-    fn any_bytes_are_refused_or_decode_within_the_limit(
-        bytes in prop::collection::vec(any::<u8>(), 0..50), dim in 1..40usize, noise: u64,
+    fn a_damaged_block_decodes_within_the_limit(
+        dim in 1..70usize, damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..20),
     ) {
-        if let Some(row) = encoded_bytes(&bytes, dim).and_then(|length| bytes.get(..length)) {
-            let mut floats = vec![f32::NAN; dim];
-            decode(row, noise, &mut floats);
-            prop_assert!(largest_magnitude(&floats) <= MAX_DECODED);
+        let rows = related_rows(dim, 20);
+        let (mut bytes, _) = round_trip(&rows, &fit(&rows), ABSOLUTE, 0);
+        for (i, (at, byte)) in damage.into_iter().enumerate() {
+            let reach = if i % 2 == 0 { bytes.len() } else { 10 };
+            bytes[at.index(reach)] = byte;
+            decode_all(&bytes, dim);
         }
     }
 }

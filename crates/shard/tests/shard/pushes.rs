@@ -19,10 +19,12 @@ fn read(ids: &[u64], cursor: Option<LogIndex>) -> Read {
 /// A row's version and first value.
 fn row(logged: &Logged, id: u64) -> (u64, f32) {
     let rows = logged.shard.read(TABLE, &read(&[id], None)).unwrap().rows;
-    match rows.iter(Format::F32, &logged.shard.catalog().tables[0].spec).next().unwrap() {
-        Found::Row { version, values, .. } => (version.0, f32::from_le_bytes(*values.first_chunk().unwrap())),
-        _ => (0, 0.0),
+    let (spec, mut floats) = (logged.shard.catalog().tables[0].spec, [0.0; 2]);
+    let found = rows.iter(Format::F32, &spec).next().unwrap();
+    if let Found::Row { values, .. } = found {
+        values.decode(&spec.init, RowId(id), &mut floats);
     }
+    (found.version().0, floats[0])
 }
 
 #[test]

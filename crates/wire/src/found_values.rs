@@ -1,0 +1,123 @@
+//! The values in an answer to a read.
+//!
+//! The compact format predicts them in two ways. A young row is sent as its change since its first values, which the
+//! worker can compute. And the first rows of a large answer wait until the directions of all have been fitted to them.
+
+use embank_rows::{
+    Basis, Block, BlockBuilder, Format, Init, Precision, RowAt, RowId, TableSpec, Version, mean_square,
+};
+
+/// After this many updates, a row has left its first values too far behind for them to be worth computing.
+const YOUNG_VERSIONS: u64 = 4096;
+/// No directions pay in a smaller answer.
+const MIN_ROWS_FOR_BASIS: usize = 100;
+const SAMPLE_ROWS: usize = Basis::SAMPLE_ROWS / 2;
+
+/// One row's values, still encoded.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FoundValues<'a> {
+    pub(crate) block: Block<'a>,
+    pub(crate) at: RowAt,
+    pub(crate) is_change: bool,
+}
+
+impl FoundValues<'_> {
+    /// Writes the `values` of row `id`, in a table whose rows start from `init`.
+    #[inline]
+    pub fn decode(self, init: &Init, id: RowId, values: &mut [f32]) {
+        self.block.decode(self.at, values);
+        if self.is_change {
+            init.add_to(id, values);
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct ValuesBuilder {
+    init: Init,
+    /// Room for one row's change, if rows may be sent so.
+    change: Vec<f32>,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Sampling(Sample),
+    Encoding(BlockBuilder),
+}
+
+/// The rows that wait for the basis.
+#[derive(Debug)]
+struct Sample {
+    dim: usize,
+    rows_wanted: usize,
+    floats: Vec<f32>,
+    rounding: Vec<(Precision, u64)>,
+}
+
+impl ValuesBuilder {
+    pub fn new(format: Format, &TableSpec { dim, init, .. }: &TableSpec, rows_wanted: usize) -> Self {
+        let is_compact = format == Format::Compact;
+        let stage = if is_compact && rows_wanted >= MIN_ROWS_FOR_BASIS {
+            let (floats, rounding) = (Vec::with_capacity(SAMPLE_ROWS * dim), Vec::with_capacity(SAMPLE_ROWS));
+            Stage::Sampling(Sample { dim, rows_wanted, floats, rounding })
+        } else {
+            Stage::Encoding(BlockBuilder::new(format, dim, rows_wanted, &Basis::default()))
+        };
+        Self { init, change: vec![0.0; if is_compact && init != Init::Zeros { dim } else { 0 }], stage }
+    }
+
+    /// Adds the first of the `rows_left` to answer for. Returns whether it is sent as a change.
+    #[inline]
+    pub fn add(
+        &mut self,
+        (id, version): (RowId, Version),
+        values: &[f32],
+        precision: Precision,
+        noise: u64,
+        rows_left: usize,
+    ) -> bool {
+        let mut change = None;
+        if !self.change.is_empty() && version.0 < YOUNG_VERSIONS {
+            self.init.fill(id, &mut self.change);
+            self.change.iter_mut().zip(values).for_each(|(change, value)| *change = value - *change);
+            let squares = mean_square(values);
+            change = (mean_square(&self.change) < squares)
+                .then(|| (&self.change[..], precision.as_for(squares.sqrt())));
+        }
+        let (floats, precision) = change.unwrap_or((values, precision));
+        match &mut self.stage {
+            Stage::Encoding(block) => _ = block.add(floats, precision, noise),
+            Stage::Sampling(sample) => {
+                sample.floats.extend_from_slice(floats);
+                sample.rounding.push((precision, noise));
+                if sample.rounding.len() == SAMPLE_ROWS {
+                    let rows_seen = (sample.rows_wanted + 1 - rows_left).max(SAMPLE_ROWS);
+                    self.stage = Stage::Encoding(sample.encode(sample.rows_wanted * SAMPLE_ROWS / rows_seen));
+                }
+            }
+        }
+        change.is_some()
+    }
+
+    pub fn finish(self) -> Vec<u8> {
+        match self.stage {
+            Stage::Sampling(sample) => sample.encode(0).finish(),
+            Stage::Encoding(block) => block.finish(),
+        }
+    }
+}
+
+impl Sample {
+    /// Starts a block that will have about so many `rows` with these.
+    fn encode(&self, rows: usize) -> BlockBuilder {
+        let sample = self.floats.chunks_exact(self.dim);
+        let basis =
+            if rows < MIN_ROWS_FOR_BASIS { Basis::default() } else { Basis::fit(sample.clone(), self.dim) };
+        let mut block = BlockBuilder::new(Format::Compact, self.dim, rows, &basis);
+        sample
+            .zip(&self.rounding)
+            .for_each(|(floats, &(precision, noise))| _ = block.add(floats, precision, noise));
+        block
+    }
+}
