@@ -164,6 +164,7 @@ impl Cache {
             ReplyBody::Closed { writer, applied } => pushes.handle_closed(now, writer, applied),
             ReplyBody::Rows(rows) => self.handle_rows(now, shard, &rows),
             ReplyBody::Refused { subject, refusal } => self.handle_refusal(now, shard, subject, refusal),
+            ReplyBody::Remembers { .. } => {}
         }
         self.writes.settle(&mut self.core, shard);
         self.core.ready_shards.insert(shard);

@@ -1,12 +1,12 @@
 //! One connection to one server, from dialling to its first failure. The router then makes another.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, Security, Sender};
-use embank_wire::{MAX_ROWS_BYTES, Request, Role};
+use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -25,6 +25,8 @@ const REQUEST_BYTES: usize = 128;
 /// are answered or replicated while the last are still on their way.
 const ONE_FRAME_BYTES: usize = 256 << 10;
 const SHORT_FRAME_BYTES: usize = 64 << 10;
+/// How many ids all of a client's connections remember together, for their short names. That takes 24 MiB.
+const REMEMBERED_IDS: usize = 1 << 21;
 
 embank_cache::counters! {
     /// What has crossed a client's connections to servers.
@@ -63,12 +65,18 @@ pub(crate) struct Outbox {
 }
 
 impl Connection {
-    /// Dials `address` after `pause`, and reports what happens as [`Event`]s.
-    pub fn open(connector: &Arc<Connector>, address: &str, pause: Duration) -> Self {
+    /// Dials `address`, one of so many `servers`, after `pause`, and reports what happens as [`Event`]s.
+    pub fn open(connector: &Arc<Connector>, address: &str, servers: usize, pause: Duration) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(NEXT.fetch_add(1, Relaxed));
         let (queue, requests) = mpsc::unbounded_channel();
-        let task = Task { id, connector: connector.clone(), reply_due: Mutex::default() };
+        let task = Task {
+            id,
+            connector: connector.clone(),
+            reply_due: Mutex::default(),
+            servers,
+            ring_size: OnceLock::new(),
+        };
         let address = address.to_owned();
         let task = tokio::spawn(async move {
             sleep(pause).await;
@@ -97,6 +105,9 @@ struct Task {
     connector: Arc<Connector>,
     /// When the server must have sent something, if anything was sent since it last did.
     reply_due: Mutex<Option<Instant>>,
+    servers: usize,
+    /// Known once the server has said how many ids it will remember.
+    ring_size: OnceLock<RingSize>,
 }
 
 impl Task {
@@ -120,12 +131,18 @@ impl Task {
         mut sender: Sender,
         mut outbox: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
-        while let Some(requests) = outbox.recv().await {
+        let mut shortener = None;
+        while let Some(mut requests) = outbox.recv().await {
             let bytes = requests.iter().map(|request| request.body.row_bytes()).sum::<usize>();
             let frame_bytes = if bytes > ONE_FRAME_BYTES { SHORT_FRAME_BYTES } else { MAX_ROWS_BYTES };
-            let mut rest = &requests[..];
+            let mut rest = &mut requests[..];
             while !rest.is_empty() {
-                sender.queue(take_frame(&mut rest, frame_bytes))?;
+                let frame = take_frame(&mut rest, frame_bytes);
+                if let Some(&size) = self.ring_size.get() {
+                    let shortener = shortener.get_or_insert_with(|| IdShortener::new(size));
+                    frame.iter_mut().for_each(|request| shortener.shorten_request(&mut request.body));
+                }
+                sender.queue(frame)?;
                 self.count_sent(sender.queued_bytes());
                 sender.flush().await?;
             }
@@ -143,7 +160,7 @@ impl Task {
                 Ok(replies) => {
                     *self.reply_due.lock() = None;
                     self.connector.traffic.lock().frames_received += 1;
-                    self.report(Event::Replies(self.id, replies?)).await;
+                    self.report(Event::Replies(self.id, self.take_own(replies?))).await;
                 }
                 Err(silence)
                     if bytes == 0 && self.reply_due.lock().is_some_and(|due| due < Instant::now()) =>
@@ -153,6 +170,17 @@ impl Task {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Takes out the replies that are for the connection itself.
+    fn take_own(&self, mut replies: Vec<Reply>) -> Vec<Reply> {
+        replies.retain(|reply| {
+            let ReplyBody::Remembers { ids } = reply.body else { return true };
+            self.ring_size
+                .get_or_init(|| RingSize::at_most((ids as usize).min(REMEMBERED_IDS / self.servers.max(1))));
+            false
+        });
+        replies
     }
 
     fn count_sent(&self, bytes: usize) {
@@ -171,11 +199,12 @@ impl Task {
 }
 
 /// Takes from the front as many requests as surely fit in `frame_bytes`, and at least one.
-fn take_frame<'a>(requests: &mut &'a [Request], frame_bytes: usize) -> &'a [Request] {
+fn take_frame<'a>(requests: &mut &'a mut [Request], frame_bytes: usize) -> &'a mut [Request] {
     let mut bytes = 0;
     let fitting = requests.iter().take_while(|request| {
         bytes += REQUEST_BYTES + request.body.row_bytes();
         bytes <= frame_bytes
     });
-    requests.split_off(..fitting.count().max(1)).expect("no more than there are")
+    let count = fitting.count().max(1);
+    requests.split_off_mut(..count).expect("no more than there are")
 }

@@ -30,7 +30,7 @@ pub(crate) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: 
     let security = shared.options.security.clone();
     tokio::spawn(watch(shared.clone(), coordinators, routes.cluster, events.clone()));
     let connector = Arc::new(Connector { security, events, traffic: shared.traffic.clone() });
-    let mut router = Router { connector, routes: None, servers: BTreeMap::new() };
+    let mut router = Router { connector, routes: None, servers: BTreeMap::new(), server_count: 0 };
     let mut heard = vec![Event::Routes(routes)];
     let mut timer = std::pin::pin!(sleep(MAX_SLEEP));
     let mut timer_at = None;
@@ -52,6 +52,8 @@ struct Router {
     routes: Option<Routes>,
     /// The servers that are some shard's primary.
     servers: BTreeMap<ConnectionId, Server>,
+    /// How many those are once all are dialled.
+    server_count: usize,
 }
 
 struct Server {
@@ -114,6 +116,7 @@ impl Router {
     /// Hangs up on servers that the routes no longer name, and dials those that are new in them.
     fn follow(&mut self, routes: Routes) {
         let mut wanted: BTreeSet<&str> = shards(&routes).filter_map(|shard| routes.address(shard)).collect();
+        self.server_count = wanted.len();
         self.servers.retain(|_, server| wanted.remove(server.address.as_str()));
         for address in wanted {
             self.dial(address.to_owned(), 0, format!("{address}: no answer yet"));
@@ -122,7 +125,7 @@ impl Router {
     }
 
     fn dial(&mut self, address: String, failures: u32, why: String) {
-        let connection = Connection::open(&self.connector, &address, backoff(failures));
+        let connection = Connection::open(&self.connector, &address, self.server_count, backoff(failures));
         self.servers
             .insert(connection.outbox.id, Server { address, connection, failures, trouble: Some(why) });
     }

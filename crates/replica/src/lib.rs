@@ -26,6 +26,7 @@ mod queue;
 mod reads;
 mod saving;
 mod service;
+mod short_ids;
 mod state;
 mod writes;
 
@@ -44,6 +45,7 @@ use crate::message::Message;
 pub use crate::message::{Headroom, PeerMessage};
 use crate::primary::Primary;
 use crate::service::WorkerService;
+pub use crate::short_ids::{PeerExpander, PeerShortener};
 use crate::state::AppliedState;
 
 /// How many failure timeouts a sync may take before the disk counts as stalled.

@@ -67,6 +67,17 @@ pub(crate) struct Append {
     pub has_rows: bool,
     /// The result of a recent entry on the primary.
     pub digest: Option<(LogIndex, u64)>,
+    /// Empty but on a connection.
+    pub cut_ids: Vec<CutIds>,
+}
+
+/// The short names of the ids that were taken from this `offset` of one of an [`Append`]'s records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CutIds {
+    pub record: u32,
+    pub offset: u32,
+    #[serde(with = "embank_wire::zero_copy")]
+    pub short: Bytes,
 }
 
 /// Echoed by the backup, which thereby says that it was still in the epoch after this moment.

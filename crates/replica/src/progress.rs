@@ -196,7 +196,16 @@ impl Progress {
                 (self.reads_covered, self.due) = (core.reads, core.now + core.settings.heartbeat());
             }
             let (committed, has_rows, digest) = (core.log.committed, core.has_rows(), core.state.digest);
-            let append = Append { session: self.session, stamp, after, records, committed, has_rows, digest };
+            let append = Append {
+                session: self.session,
+                stamp,
+                after,
+                records,
+                committed,
+                has_rows,
+                digest,
+                cut_ids: Vec::new(),
+            };
             self.send(Message::Append(append), core);
         }
     }

@@ -16,6 +16,7 @@ mod histogram;
 mod protobuf;
 mod pulled;
 mod pushed;
+mod short_ids;
 pub mod status;
 mod time;
 pub mod transfer;
@@ -33,6 +34,7 @@ pub use histogram::Histogram;
 pub use protobuf::strict;
 pub use pulled::{Found, FoundRows, FoundRowsBuilder, FoundState, WantedRow, WantedRows, WantedRowsBuilder};
 pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt};
+pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use time::Time;
 pub use worker::{
     Feed, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Subject,

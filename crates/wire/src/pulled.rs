@@ -31,9 +31,11 @@ const WANTED_FLAG_BITS: u32 = 3;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WantedRows {
     format: Format,
-    ids: Bytes,
+    pub(crate) ids: Bytes,
     /// For each row its copy's own updates and flags; and with a copy, its version.
     counts: Bytes,
+    /// Stands for `ids` on a connection, and is empty everywhere else.
+    pub(crate) short_ids: Bytes,
 }
 
 impl WantedRows {
@@ -109,7 +111,7 @@ impl WantedRowsBuilder {
 
     /// The rows, to be answered in `format`.
     pub fn finish(self, format: Format) -> WantedRows {
-        WantedRows { format, ids: self.ids.into(), counts: self.counts.into() }
+        WantedRows { format, ids: self.ids.into(), counts: self.counts.into(), short_ids: Bytes::new() }
     }
 }
 

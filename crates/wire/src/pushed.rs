@@ -44,15 +44,19 @@ pub struct UpdateAt {
 /// Updates of rows, to be applied in order. Check them with [`Self::check`] before they reach a log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PushedRows {
-    format: Format,
+    pub(crate) format: Format,
     /// The learning rate of the rows that name none of their own.
     lr: f32,
-    ids: Bytes,
+    #[serde(with = "crate::zero_copy")]
+    pub(crate) ids: Bytes,
+    #[serde(with = "crate::zero_copy")]
     counts: Bytes,
     #[serde(with = "crate::zero_copy")]
     gradients: Bytes,
     /// For the rows that carry local steps.
     states: Bytes,
+    /// Stands for `ids` on a connection, and is empty everywhere else.
+    pub(crate) short_ids: Bytes,
 }
 
 impl PushedRows {
@@ -64,6 +68,11 @@ impl PushedRows {
     /// The ids alone, for counting and for probing an index ahead.
     pub fn ids(&self) -> impl ExactSizeIterator<Item = RowId> + Clone + '_ {
         columns::ids(&self.ids)
+    }
+
+    /// The ids as they lie in an encoded push, if it is compact.
+    pub fn compact_ids(&self) -> Option<&[u8]> {
+        (self.format == Format::Compact).then_some(&self.ids)
     }
 
     /// Each row, and where its update lies. Stops early where malformed.
@@ -123,7 +132,10 @@ impl PushedRows {
             (whole, with_state) = (whole + 1, with_state + usize::from(at.steps > 0));
             are_rates_sound &= (0.0..=MAX_LR).contains(&at.lr);
         }
-        ensure(self.ids.len() == rows * 8 && whole == rows, "the push is cut short")?;
+        ensure(
+            self.short_ids.is_empty() && self.ids.len() == rows * 8 && whole == rows,
+            "the push is cut short",
+        )?;
         ensure(self.states.len() == with_state * state_bytes, "optimizer state of the wrong width")?;
         ensure(are_rates_sound, "a learning rate is negative, too large or not finite")?;
         ensure(
@@ -235,6 +247,7 @@ impl PushedRowsBuilder {
             counts: counts.into(),
             gradients: gradients.finish().into(),
             states: states.into(),
+            short_ids: Bytes::new(),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Requests may be lost or repeated, and a worker repeats one until it is answered. Reads are answered
 //! at once; the answers to the others wait for the log, so they may be overtaken.
 
-use embank_rows::{RowId, ShardId, TableId, number};
+use embank_rows::{Format, RowId, ShardId, TableId, number};
 use embank_staleness::{CacheReport, ShardReport};
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +131,9 @@ pub enum ReplyBody {
     Rows(Rows),
     /// This request had no effect. An earlier copy of it may have.
     Refused { subject: Subject, refusal: Refusal },
+    /// For the connection itself, after its first compact request: it may use [short names](crate::IdShortener) for
+    /// up to so many `ids`.
+    Remembers { ids: u32 },
 }
 
 /// Rows, all read at one position of the log.
@@ -186,6 +189,15 @@ pub enum Subject {
 }
 
 impl RequestBody {
+    /// Whether it has rows in the compact format.
+    pub fn is_compact(&self) -> bool {
+        match self {
+            Self::Push(push) => push.rows.format == Format::Compact,
+            Self::Read(read) => read.rows.format() == Format::Compact,
+            Self::Open(_) | Self::Close(_) => false,
+        }
+    }
+
     /// How a refusal names this request.
     pub fn subject(&self) -> Subject {
         match self {

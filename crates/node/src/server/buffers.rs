@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ::bytes::Bytes;
 use embank_link::{Error, Receiver, Sender};
+use embank_wire::RingSize;
 use embank_wire::frame::MAX_BODY_BYTES;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -76,6 +77,14 @@ impl Buffers {
                 Err(_) => self.check_stall(sender.queued_bytes() == before)?,
             }
         }
+    }
+
+    /// The ring of ids that a connection may have, if it is one of so many `connections`.
+    ///
+    /// The nth oldest connection was one of at least n, so all the rings take less than a pool: 1 + 1/2 + ... stays
+    /// under 16 for far more connections than a server takes.
+    pub fn ring_size(&self, connections: usize) -> RingSize {
+        RingSize::at_most(self.pool_bytes / 16 / size_of::<u64>() / connections.max(1))
     }
 
     pub fn has_room_for_replies(&self) -> bool {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use embank_link::{Error, Link};
 use embank_placement::{ClusterMap, Incarnation};
-use embank_replica::PeerMessage;
+use embank_replica::{PeerExpander, PeerMessage, PeerShortener};
 use embank_rows::ShardId;
 use embank_wire::{Epoch, Malformed, Role, ServerId};
 use tokio::task::AbortHandle;
@@ -105,8 +105,10 @@ async fn send_until_broken(
 ) -> Result<(), Error> {
     let mut link = dial(address, &server.security).await?;
     link.sender.queue(hello)?;
+    let mut shortener = PeerShortener::default();
     loop {
-        while let Some((frame, _)) = messages.take_frame() {
+        while let Some((mut frame, _)) = messages.take_frame() {
+            frame.iter_mut().for_each(|message| shortener.shorten(message));
             link.sender.queue(&frame)?;
             drop(frame);
             server.metrics.peers.count_sent(link.sender.queued_bytes());
@@ -134,8 +136,10 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
         return Err(Error::Denied("the peer meant another server".into()));
     }
     let (mut awaited, mut bytes_counted) = (Epoch::default(), 0);
+    let mut expander = PeerExpander::default();
     loop {
-        let messages: Vec<PeerMessage> = link.receiver.receive().await?;
+        let mut messages: Vec<PeerMessage> = link.receiver.receive().await?;
+        messages.iter_mut().try_for_each(|message| expander.expand(message))?;
         let bytes = link.receiver.bytes_received();
         server.metrics.peers.count_received(bytes - std::mem::replace(&mut bytes_counted, bytes));
         if messages.iter().any(|message| message.shard != shard) {

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
 use embank_replica::ConnectionId;
-use embank_wire::{MAX_REQUEST_FRAME_BYTES, Refusal, Request, RequestBody, frame};
+use embank_wire::{
+    IdExpander, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, RequestBody, frame,
+};
 use tokio::time::timeout;
 
 use super::Server;
@@ -34,7 +36,9 @@ pub(super) async fn serve_connection(
         server.metrics.count_refused_connection();
         return Err(Error::Closed);
     };
-    let ended = Connection { server, id, sender, replies, last_push: None, owed: None }.serve(receiver).await;
+    let ended = Connection { server, id, sender, replies, last_push: None, owed: None, expander: None }
+        .serve(receiver)
+        .await;
     server.workers.close(id);
     ended
 }
@@ -47,6 +51,8 @@ struct Connection<'a> {
     last_push: Option<Instant>,
     /// How many replies the last frame is owed, and how long they may wait for each other.
     owed: Option<(usize, Duration)>,
+    /// Made at the first compact request.
+    expander: Option<IdExpander>,
 }
 
 impl<'a> Connection<'a> {
@@ -88,7 +94,8 @@ impl<'a> Connection<'a> {
     async fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), Error> {
         let (began, mut count, mut has_push) = (Instant::now(), 0, false);
         for request in frame::read_messages::<Request>(&frame.body)? {
-            let request = request?;
+            let mut request = request?;
+            self.expand_ids(&mut request)?;
             count += 1;
             has_push |= matches!(request.body, RequestBody::Push(_));
             self.handle(request);
@@ -100,6 +107,22 @@ impl<'a> Connection<'a> {
         let step = has_push.then(|| self.last_push.replace(began)).flatten().map(|before| began - before);
         self.owed = step.and_then(|step| self.batch_delay(step)).map(|delay| (count, delay));
         Ok(())
+    }
+
+    /// Puts a request's ids in place of their short names, which the worker uses once it has been told that it may.
+    fn expand_ids(&mut self, request: &mut Request) -> Result<(), Error> {
+        if !request.body.is_compact() {
+            return Ok(());
+        }
+        let expander = self.expander.get_or_insert_with(|| {
+            let size = self.server.buffers.ring_size(self.server.workers.count());
+            self.replies.post(Reply {
+                target: request.target,
+                body: ReplyBody::Remembers { ids: size.ids() as u32 },
+            });
+            IdExpander::new(size)
+        });
+        Ok(expander.expand_request(&mut request.body)?)
     }
 
     /// How long a step's rows may wait for its acknowledgements, to share a frame with them.

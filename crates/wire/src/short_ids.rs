@@ -1,0 +1,354 @@
+//! Short names for the ids that a connection has carried lately.
+//!
+//! Beside a compact row, its eight-byte id is large, and it travels in the read, in the push and again to the backup.
+//! So both ends of a connection keep the last ids in a ring of fixed size, and an id that is there is named by its place.
+//! A push lists its rows in about the order in which they were read, and then a name takes two bits.
+//!
+//! A connection delivers everything in order or breaks, so the two rings never differ. A new one starts with
+//! empty rings, and what is sent again on it has its ids in full. Nothing beyond the connection sees a short name.
+//!
+//! ```text
+//! log2 of the ring's size x 8, plus the bytes of the largest id less one | number of ids | two bits for each | their bytes
+//! ```
+
+use bytes::Bytes;
+use embank_rows::prefetch;
+
+use crate::columns::{self, MAX_ROWS_BYTES, ensure};
+use crate::frame::Malformed;
+use crate::worker::{Push, Read, RequestBody};
+
+/// The id is at the cursor, which moves past it.
+const NEXT: u8 = 0;
+/// It is so many places after the cursor as one byte says, or else at the place that follows [`JUMP`]. The cursor moves past it.
+const AHEAD: u8 = 1;
+/// Its place follows, and the cursor stays.
+const ELSEWHERE: u8 = 2;
+/// It follows in full.
+const NEW: u8 = 3;
+const JUMP: u8 = u8::MAX;
+
+/// An id that was sent twice is in the ring twice. The index knows only the later place, so these are searched first.
+const NEARBY: usize = 8;
+/// How many ids ahead the index, and then the ring, are prefetched.
+const PREFETCH_DISTANCE: usize = 8;
+
+const DAMAGED: Malformed = Malformed::Content("short names of ids that are cut short or too many");
+
+/// How many ids a ring holds: a power of two. Its sender needs 12 bytes for each, and its receiver 8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RingSize {
+    log2: u8,
+}
+
+impl RingSize {
+    /// Several steps of the largest batches. More would only miss the processor's caches.
+    const MAX_IDS: usize = 1 << 19;
+
+    /// The largest that holds at most so many `ids`, but at least one.
+    pub const fn at_most(ids: usize) -> Self {
+        Self { log2: (if ids < Self::MAX_IDS { ids | 1 } else { Self::MAX_IDS }).ilog2() as u8 }
+    }
+
+    /// How many ids it holds.
+    pub fn ids(self) -> usize {
+        1 << self.log2
+    }
+
+    fn place_bytes(self) -> usize {
+        usize::from(self.log2).div_ceil(8)
+    }
+}
+
+/// What both ends keep. It starts full of zeros.
+#[derive(Default)]
+struct Ring {
+    ids: Vec<u64>,
+    /// The place of the oldest id.
+    oldest: usize,
+}
+
+impl Ring {
+    #[inline]
+    fn wrap(&self, place: usize) -> usize {
+        place & (self.ids.len() - 1)
+    }
+
+    #[inline]
+    fn get(&self, place: usize) -> u64 {
+        self.ids[self.wrap(place)]
+    }
+
+    /// Returns the id's place.
+    #[inline]
+    fn add(&mut self, id: u64) -> usize {
+        let place = self.oldest;
+        (self.ids[place], self.oldest) = (id, self.wrap(place + 1));
+        place
+    }
+
+    /// How far after `place` the `id` is, if it is nearby.
+    #[inline]
+    fn distance_to(&self, id: u64, place: usize) -> Option<usize> {
+        (0..NEARBY).find(|distance| self.get(place + distance) == id)
+    }
+}
+
+/// Whether a column's ids enter the ring. Both ends must say the same.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Remember {
+    /// They may be named later.
+    Yes,
+    /// They are there already, or will not come again soon.
+    No,
+}
+
+/// The sending end.
+pub struct IdShortener {
+    size: RingSize,
+    ring: Ring,
+    /// By the hash of an id, the place of the last one that had that hash.
+    index: Vec<u32>,
+}
+
+impl IdShortener {
+    /// For a new connection.
+    pub fn new(size: RingSize) -> Self {
+        Self { size, ring: Ring { ids: vec![0; size.ids()], oldest: 0 }, index: vec![0; size.ids()] }
+    }
+
+    /// Shortens the ids of a compact request, which must then be sent on this connection, and after all before it.
+    pub fn shorten_request(&mut self, request: &mut RequestBody) {
+        if let Some((ids, short_ids, remember)) = id_columns(request).filter(|(ids, ..)| !ids.is_empty()) {
+            *short_ids = self.shorten(&std::mem::take(ids), remember).into();
+        }
+    }
+
+    /// The short form of a `column` of ids, which are eight bytes each.
+    pub fn shorten(&mut self, column: &[u8], remember: Remember) -> Vec<u8> {
+        let ids = column.as_chunks().0;
+        let id_at = |i: usize| ids.get(i).map_or(0, |&id| u64::from_le_bytes(id));
+        let id_bytes = (0..ids.len()).fold(1, |all, i| all | id_at(i)).ilog2() as usize / 8 + 1;
+        let mut short = Vec::with_capacity(16 + column.len() * 9 / 8);
+        short.push(self.size.log2 << 3 | (id_bytes - 1) as u8);
+        columns::put(&mut short, ids.len() as u64);
+        let (kinds_start, place_bytes, mut cursor) = (short.len(), self.size.place_bytes(), 0);
+        short.resize(kinds_start + ids.len().div_ceil(4), 0);
+
+        for i in 0..ids.len() {
+            if self.ring.get(cursor) == id_at(i) {
+                cursor += 1;
+                continue;
+            }
+            prefetch(&self.index[self.slot(id_at(i + 2 * PREFETCH_DISTANCE))..][..1]);
+            prefetch(&self.ring.ids[self.index[self.slot(id_at(i + PREFETCH_DISTANCE))] as usize..][..1]);
+            let place = self.find(id_at(i), cursor);
+            let kind = match place.map(|place| (place, self.ring.wrap(place.wrapping_sub(cursor)))) {
+                None => {
+                    put(&mut short, id_at(i), id_bytes);
+                    NEW
+                }
+                Some((place, distance)) if distance < JUMP.into() => {
+                    short.push(distance as u8);
+                    cursor = place + 1;
+                    AHEAD
+                }
+                Some((place, _)) if self.ring.distance_to(id_at(i + 1), place + 1).is_some() => {
+                    put(&mut short, (place as u64) << 8 | u64::from(JUMP), 1 + place_bytes);
+                    cursor = place + 1;
+                    AHEAD
+                }
+                Some((place, _)) => {
+                    put(&mut short, place as u64, place_bytes);
+                    ELSEWHERE
+                }
+            };
+            short[kinds_start + i / 4] |= kind << (2 * (i % 4));
+        }
+        for i in 0..if remember == Remember::Yes { ids.len() } else { 0 } {
+            let slot = self.slot(id_at(i));
+            self.index[slot] = self.ring.add(id_at(i)) as u32;
+        }
+        short
+    }
+
+    #[inline]
+    fn find(&self, id: u64, cursor: usize) -> Option<usize> {
+        let indexed = || Some(self.index[self.slot(id)] as usize).filter(|&place| self.ring.get(place) == id);
+        self.ring.distance_to(id, cursor).map(|distance| self.ring.wrap(cursor + distance)).or_else(indexed)
+    }
+
+    #[inline]
+    fn slot(&self, id: u64) -> usize {
+        self.ring.wrap(((id ^ id >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize)
+    }
+}
+
+/// The receiving end. Its ring is made when the first short names come, in the size that they give.
+pub struct IdExpander {
+    largest: RingSize,
+    ring: Ring,
+}
+
+impl IdExpander {
+    /// For a new connection, whose sender may use a ring up to the `largest`.
+    pub fn new(largest: RingSize) -> Self {
+        Self { largest, ring: Ring::default() }
+    }
+
+    /// Undoes [`IdShortener::shorten_request`]. It must see all of a connection's requests, in order.
+    pub fn expand_request(&mut self, request: &mut RequestBody) -> Result<(), Malformed> {
+        if let Some((ids, short_ids, remember)) =
+            id_columns(request).filter(|(_, short, _)| !short.is_empty())
+        {
+            let mut column = Vec::new();
+            self.expand(&std::mem::take(short_ids), remember, &mut column)?;
+            *ids = Bytes::from(column);
+        }
+        Ok(())
+    }
+
+    /// Appends to `column` the ids that [`IdShortener::shorten`] was given. After an error the connection must end.
+    pub fn expand(
+        &mut self,
+        mut short: &[u8],
+        remember: Remember,
+        column: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        let &header = short.split_off_first().ok_or(DAMAGED)?;
+        let (size, id_bytes) = (RingSize { log2: header >> 3 }, usize::from(header & 7) + 1);
+        if self.ring.ids.is_empty() && size <= self.largest {
+            self.ring.ids = vec![0; size.ids()];
+        }
+        ensure(self.ring.ids.len() == size.ids(), "short names from a ring of the wrong size")?;
+        let count =
+            columns::take(&mut short).filter(|&count| count <= MAX_ROWS_BYTES as u64 / 8).ok_or(DAMAGED)?;
+        let kinds = short.split_off(..(count as usize).div_ceil(4)).ok_or(DAMAGED)?;
+        let (start, place_bytes, mut cursor) = (column.len(), size.place_bytes(), 0);
+        column.resize(start + 8 * count as usize, 0);
+
+        let ids = column[start..].as_chunks_mut().0;
+        for (i, bytes) in ids.iter_mut().enumerate() {
+            let id = match kinds[i / 4] >> (2 * (i % 4)) & 3 {
+                NEW => take(&mut short, id_bytes)?,
+                ELSEWHERE => self.ring.get(take(&mut short, place_bytes)? as usize),
+                kind => {
+                    cursor = match if kind == NEXT { 0 } else { take(&mut short, 1)? as u8 } {
+                        JUMP => take(&mut short, place_bytes)? as usize,
+                        distance => cursor + usize::from(distance),
+                    } + 1;
+                    self.ring.get(cursor - 1)
+                }
+            };
+            *bytes = id.to_le_bytes();
+        }
+        if remember == Remember::Yes {
+            ids.iter().for_each(|&id| _ = self.ring.add(u64::from_le_bytes(id)));
+        }
+        if short.is_empty() { Ok(()) } else { Err(DAMAGED) }
+    }
+}
+
+/// A compact request's ids in full and in short, one of which is empty, and whether they enter the ring.
+fn id_columns(request: &mut RequestBody) -> Option<(&mut Bytes, &mut Bytes, Remember)> {
+    match request {
+        _ if !request.is_compact() => None,
+        RequestBody::Read(Read { rows, .. }) => Some((&mut rows.ids, &mut rows.short_ids, Remember::Yes)),
+        RequestBody::Push(Push { rows, .. }) => Some((&mut rows.ids, &mut rows.short_ids, Remember::No)),
+        RequestBody::Open(_) | RequestBody::Close(_) => None,
+    }
+}
+
+/// Appends the low `bytes` of a `number`.
+#[inline]
+fn put(short: &mut Vec<u8>, number: u64, bytes: usize) {
+    short.extend_from_slice(&number.to_le_bytes());
+    short.truncate(short.len() - (8 - bytes));
+}
+
+#[inline]
+fn take(short: &mut &[u8], bytes: usize) -> Result<u64, Malformed> {
+    let word =
+        short.first_chunk().map(|&word| u64::from_le_bytes(word) & ((1u128 << (8 * bytes)) - 1) as u64);
+    let taken = short.split_off(..bytes).ok_or(DAMAGED)?;
+    Ok(word.unwrap_or_else(|| taken.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte))))
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::mix;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    struct Connection(IdShortener, IdExpander);
+
+    impl Connection {
+        fn new(ids: usize) -> Self {
+            Self(IdShortener::new(RingSize::at_most(ids)), IdExpander::new(RingSize::at_most(usize::MAX)))
+        }
+
+        /// Returns the bytes that an id took.
+        fn send(&mut self, ids: impl IntoIterator<Item = u64>, remember: Remember) -> f32 {
+            let (column, mut found): (Vec<_>, _) =
+                (ids.into_iter().flat_map(u64::to_le_bytes).collect(), Vec::new());
+            let short = self.0.shorten(&column, remember);
+            self.1.expand(&short, remember, &mut found).unwrap();
+            assert_eq!(found, column);
+            8.0 * short.len() as f32 / column.len() as f32
+        }
+    }
+
+    #[test]
+    fn a_push_names_the_rows_of_an_earlier_read_in_two_bits_each() {
+        let mut connection = Connection::new(1 << 16);
+        assert!(connection.send((0..1000).map(mix), Remember::Yes) < 8.26);
+        // The next read asks for every tenth of them again.
+        connection.send((0..1000).map(|i| mix(if i % 10 == 9 { i } else { 1000 + i })), Remember::Yes);
+        assert!(connection.send((0..1000).map(mix), Remember::No) < 0.27);
+        assert!(connection.send((0..1000).step_by(3).map(mix), Remember::No) < 1.3);
+        assert!(connection.send((0..1000).rev().map(mix), Remember::No) < 2.5);
+    }
+
+    #[test]
+    fn small_ids_take_few_bytes_and_forgotten_ones_come_in_full() {
+        let mut connection = Connection::new(1000);
+        assert!(connection.send((0..512).map(|i| mix(i) >> 40), Remember::Yes) < 3.26);
+        connection.send((0..1024).map(mix), Remember::Yes);
+        assert!(connection.send((0..512).map(mix), Remember::No) > 8.0);
+    }
+
+    #[test]
+    fn a_sender_cannot_make_the_receiver_take_more_memory_than_it_offered() {
+        let short = |ids| IdShortener::new(RingSize::at_most(ids)).shorten(&[0; 8], Remember::Yes);
+        let mut expander = IdExpander::new(RingSize::at_most(100));
+        let mut expand = |short: &[u8]| expander.expand(short, Remember::Yes, &mut Vec::new()).is_ok();
+        assert_eq!([128, 32, 64].map(|ids| expand(&short(ids))), [false, true, false]);
+        assert!(!expand(
+            &IdShortener::new(RingSize::at_most(32)).shorten(&vec![0; MAX_ROWS_BYTES + 8], Remember::No)
+        ));
+    }
+
+    proptest! {
+        #[test]
+        fn ids_come_back_through_a_ring_of_any_size(
+            ring in 0..2000usize,
+            columns in prop::collection::vec(
+                (prop::collection::vec((0..600u64, 1..20u64, 1..4usize), 0..20), 0..64u32, any::<bool>()), 1..12,
+            ),
+        ) {
+            let mut connection = Connection::new(ring);
+            for (runs, shift, is_remembered) in columns {
+                let ids = runs.into_iter().flat_map(|(first, count, step)| (first..first + count).step_by(step));
+                let shift = if shift < 40 { 0 } else { shift };
+                connection.send(ids.map(|id| mix(id) >> shift), if is_remembered { Remember::Yes } else { Remember::No });
+            }
+        }
+
+        #[test]
+        fn any_bytes_are_refused_or_expanded(header in 0..100u8, count in 0..20u8, rest: Vec<u8>) {
+            let short = [&[header, count], &rest[..]].concat();
+            let _ = IdExpander::new(RingSize::at_most(1 << 10)).expand(&short, Remember::Yes, &mut Vec::new());
+        }
+    }
+}
