@@ -118,8 +118,8 @@ class CacheConfig:
         bytes: The memory for all of the client's tables together, as a number or as text such as
             `"8GiB"`. 0 turns caching off.
         wire: How rows and gradients travel. `"f32"` is exact. `"int8"` sends about a quarter of the
-            bytes, with unbiased rounding. `"compact"` about halves that again, for more CPU: it rotates rows,
-            gives small gradients fewer bits, and sends the smallest only now and then, scaled up.
+            bytes, with unbiased rounding. `"compact"` sends about a third of that, for more CPU: it
+            predicts rows from each other, and gives small gradients fewer bits.
         max_read_delay: Other workers' updates count against the read bound once they are this many
             seconds old. With 0, every lookup checks its rows with the servers.
         flush_interval: Every buffered gradient is sent within this many seconds.

@@ -45,14 +45,29 @@ def test_rows_that_pass_through_take_half_the_bytes_of_int8(connect, new_table):
     assert stats["compact"].bytes_received < 0.6 * stats["int8"].bytes_received
 
 
+def test_the_rows_of_a_bag_share_one_gradient_and_a_push_names_them_by_their_place(connect, new_table):
+    table, rng = new_table(connect(wire="compact", bytes=0), dim=64), np.random.default_rng(0)
+    table.lookup([0])  # The server's first answer says how many ids it will remember.
+    ids = rng.integers(0, 2**63, (20, 500))
+    gradients = rng.normal(size=(20, 1, 64)).repeat(500, axis=1)
+    table.lookup(ids)
+    before = table.stats().bytes_sent
+    table.update(ids, gradients)
+    table.flush()
+    assert table.stats().bytes_sent - before < 4 * ids.size
+    assert relative_error(table.read(ids)[0], -gradients) < 0.2
+
+
 def test_tiny_gradients_are_mostly_skipped_yet_are_counted_and_add_up(connect, new_table):
     table = new_table(connect(wire="compact", bytes=0), dim=16)
-    gradients = np.where(IDS[:, None] < 50, 1, np.full(16, 0.01))
+    gradients = np.where(IDS[:, None] < 50, 1, 0.01) * np.random.default_rng(0).choice(
+        [-1, 1], (len(IDS), 16)
+    )
     table.update(IDS, gradients)
     assert (flushed_rows(table)[50:] == 0).all(axis=1).mean() > 0.7
     for _ in range(199):
         table.update(IDS, gradients)
-    assert flushed_rows(table)[50:].mean() == pytest.approx(-2, rel=0.06)
+    assert (flushed_rows(table) / gradients)[50:].mean() == pytest.approx(-200, rel=0.06)
     assert (table.read(IDS)[1] == 200).all()
 
 
@@ -77,7 +92,9 @@ def test_a_lone_caches_copies_do_not_drift_from_the_shards_rows(
 ):
     """It never reads them again, so nothing else would keep the pushes' rounding errors from adding up."""
     worker = connect(wire="compact", flush_interval=flush_interval)
-    table, rng = new_table(worker, dim=16, optimizer=optimizer), np.random.default_rng(0)
+    exact_pulls = embank.Staleness(tuning={"compact_kept_error": 0})
+    table = new_table(worker, dim=16, optimizer=optimizer, staleness=exact_pulls)
+    rng = np.random.default_rng(0)
     targets = rng.normal(0, 0.1, (len(IDS), 16))
     for _ in range(400):
         table.update(IDS, table.lookup(IDS) - targets + rng.normal(0, 0.3, targets.shape))
