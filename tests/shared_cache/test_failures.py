@@ -216,16 +216,20 @@ def test_a_stranger_who_takes_the_agent_s_name_and_never_accepts_blocks_nobody(c
 
 
 def test_the_agent_s_log_tells_of_a_dead_trainer_s_updates_that_were_refused(tmp_path, name):
-    with Cluster(tmp_path, servers=1, shards=1) as cluster, Trainer(cluster.address, name) as trainer:
+    with (
+        Cluster(tmp_path, servers=1, shards=1) as cluster,
+        Trainer(cluster.address, name) as trainer,
+        embank.connect(cluster.address) as witness,
+        embank.connect(cluster.address) as operator,
+    ):
         agent = trainer.run("table.lookup(IDS) is None or agent_of(table)")
-        cluster.servers[0].pause()
+        table = witness.table(name)
+        operator.drop_table(name)
+        # The shard hears of it a little later than the operator.
+        with pytest.raises(embank.TableDropped):
+            wait_until(lambda: table.read(IDS) is None, "the shard refuses")
         trainer.run("table.update(IDS, -ONES)")
-        os.kill(agent, signal.SIGSTOP)
         trainer.kill()
-        cluster.servers[0].resume()
-        with embank.connect(cluster.address) as other:
-            other.drop_table(name)
-        os.kill(agent, signal.SIGCONT)
         wait_until(lambda: not is_running(agent), "the agent exits")
     log = Path(tempfile.gettempdir()) / f"embank-agent-{agent}.log"
     assert f"up to {len(IDS)} updates" in log.read_text()
