@@ -34,6 +34,7 @@ test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
 	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --shared-caches)
+	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --late-reads)
 	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --compact)
 
 # For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=off TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
@@ -126,6 +127,10 @@ bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's
 
 bench-restart: setup ## Measure peak disk, disk writes, a restart and a rebuild (16 cores, 16 GB, 30 GB of disk)
 	$(PY) benchmarks/storage.py
+
+.PHONY: bench-late-reads
+bench-late-reads: setup ## Measure how long a late read takes on idle, busy and full links
+	$(PY) benchmarks/late_reads.py $(ARGS)
 
 .PHONY: bench-tls
 bench-tls: setup ## Measure what TLS costs

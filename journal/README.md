@@ -48,6 +48,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 
 - [benchmark](benchmark.md): how to count, and what fooled us.
 - [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
+- [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [baseline](baseline.md): the first whole run, which later speed is held against.
 - [scale](scale.md): a thousand processes, and why frames bind rather than rows.
 - [audit](audit.md): refuting the promises from outside, and what that found.

@@ -144,6 +144,7 @@ six digits as in the first measurement. The results also hold a synchronous run 
 - With `int8`, about as many bytes flow into the servers as under version 0.1's rules: 683, 702 and 2,185 for a sample, against 660, 746 and 2,129.
 - **We were wrong to blame the empty links on the overloaded machine alone.** They stay 31% to 63% idle on a quiet one, and the uncached runs are no faster than
   they were. We have not found what holds them up. The barrier is a suspect, because the first measurement's runs without it used 71% to 85%.
+  [We found the cause later.](full-links.md)
 
 We did not measure `longtail`, separate caches, `f32`, one copy, or workers with no barrier. Two later commits change the host and the warm-up (`0dc9714`, `e50a654`),
 and are not in these figures.

@@ -86,6 +86,8 @@ class Counters:
     than that whenever it was served."""
     lookup_wait_us: Histogram
     """Microseconds that each lookup waited for its rows."""
+    late_read_us: Histogram
+    """Microseconds from sending each late read to its answer, which includes saving the hot rows' push."""
     frames_sent: int
     """Frames sent to servers, for all of the client's tables together."""
     frames_received: int

@@ -139,5 +139,10 @@ fn add_integers(name: &str, value: &Value, counters: &mut Counters) {
     for (key, inner) in value.as_object().into_iter().flatten() {
         add_integers(format!("{name}.{key}").trim_start_matches('.'), inner, counters);
     }
+    let buckets = value.as_array().filter(|_| name == "late_read_us.buckets").into_iter().flatten();
+    buckets
+        .enumerate()
+        .filter(|(_, it)| **it != 0)
+        .for_each(|(i, it)| add_integers(&format!("{name}.{i}"), it, counters));
     counters.extend(value.as_u64().map(|count| (name.to_owned(), count)));
 }

@@ -192,6 +192,8 @@ counters! {
         staleness: Histogram => staleness,
         /// Microseconds that each lookup waited for its rows.
         lookup_wait_us: Histogram => wait_us,
+        /// Microseconds from sending each late read to its answer, which includes saving the hot rows' push.
+        late_read_us: Histogram,
     }
 }
 

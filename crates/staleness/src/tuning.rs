@@ -120,7 +120,7 @@ tuning! {
     /// hottest rows of 500 workers began to oscillate, and `shop` with 64 cost 0.01% to 0.02% more.
     late_read_rounds: u32 = 2,
     /// From so many rows a step for each shard, cold rows are pushed only after the late read. On full links that
-    /// gained 24% on `shop`. With fewer rows, a second push and a second frame would cost more than they save.
+    /// gained a quarter on `shop`. With fewer rows, a second push and a second frame would cost more than they save.
     cold_push_rows: u32 = 64,
     /// Up to this many caches correct an overshoot soon enough. Chosen, not fitted.
     few_caches: u32 = 16,

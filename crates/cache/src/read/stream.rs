@@ -208,6 +208,9 @@ impl ReadStream {
         if Some(rows.position) < self.cursor || !writer.can_replay_on(attempt.writer, rows.applied) {
             return None;
         }
+        if self.pending[i].read.purpose.after() == After::HotPushes {
+            stats.late_read_us.record((now - attempt.sent_at).as_micros() as u64);
+        }
         self.follow_feed(rows, attempt, directory, stats);
         self.cursor = Some(rows.position);
         // The answer is from no earlier in the log than any before it, so it inherits their times.
