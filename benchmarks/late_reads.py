@@ -1,6 +1,6 @@
 """How long does a late read take on busy links, and how full do they get? See `journal/full-links.md`.
 
-Each case runs with cold rows giving way to late reads, and with all of a step's rows in one push as a control.
+Each case runs with cold rows giving way to late reads, and with one push for each step as a control.
 """
 
 import argparse
