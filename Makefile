@@ -99,6 +99,10 @@ torch-quality: setup ## Compare the example on 8 workers with plain PyTorch in o
 torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="--model dlrm --dim 64"
 	$(PY) examples/step_time.py $(ARGS)
 
+.PHONY: bench-pytorch
+bench-pytorch: setup .tools/bin/etcd .tools/bin/nft ## Time the example under DDP on capped links, against free rows (24 cores)
+	$(PY) benchmarks/pytorch_job.py $(ARGS)
+
 .PHONY: torch-convert
 torch-convert: setup ## Time a converted DLRM of 26 tables against the original, such as with ARGS="--batch 128"
 	$(PY) benchmarks/converted_step.py $(ARGS)

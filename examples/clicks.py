@@ -21,6 +21,8 @@ from torch import Tensor
 from embank.workloads import Stream
 
 NUMBERS, FIELDS = 13, 26
+# The shape of a generated sample's ids: fields, and maybe the ids in each field's bag.
+WORKLOADS = {"clicks": (FIELDS,), "longtail": (25, 8)}
 COLUMNS = 1 + NUMBERS + FIELDS
 
 T = TypeVar("T")
@@ -29,20 +31,24 @@ T = TypeVar("T")
 class Clicks(NamedTuple):
     labels: Tensor  # (samples,), 0 or 1
     numbers: Tensor  # (samples, NUMBERS), log-scaled counts
-    ids: Tensor  # (samples, FIELDS), int64; no two fields share an id
+    ids: Tensor  # (samples, fields), or (samples, fields, ids) for bags; no two fields share an id
 
 
 class BadData(ValueError):
     """A file is not Criteo data. The message says where."""
 
 
-def generate(size: int, *, seed: int, rank: int | None) -> Iterator[Clicks]:
-    """Endless batches of the `clicks` workload, which has no numbers. Rank `None` is held out."""
-    stream = Stream("clicks", seed=seed, worker=rank)
+def generate(size: int, *, seed: int, rank: int | None, workload: str = "clicks") -> Iterator[Clicks]:
+    """Endless batches of a workload, which has no numbers. Rank `None` is held out."""
+    stream = Stream(workload, seed=seed, worker=rank)
     numbers = torch.zeros(size, NUMBERS)
     while True:
         ids, labels = stream.take(size)
-        yield Clicks(torch.from_numpy(labels), numbers, torch.from_numpy(ids.view(np.int64)))
+        yield Clicks(
+            torch.from_numpy(labels),
+            numbers,
+            torch.from_numpy(ids.view(np.int64).reshape(size, *WORKLOADS[workload])),
+        )
 
 
 def read(

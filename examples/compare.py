@@ -15,7 +15,7 @@ import numpy as np
 import torch
 import train
 from clicks import Clicks
-from models import MODELS
+from models import Bags
 from scores import Scores, evaluate
 from torch import nn
 
@@ -35,15 +35,15 @@ def plain_pytorch(options: argparse.Namespace, workers: int) -> Scores:
     batches = [batch._replace(ids=ids) for batch, ids in zip(steps + heldout, indices, strict=True)]
     with embank.local() as client:
         weight, _ = train.open_table(client, options).read(vocabulary)
-    embedding = nn.Embedding.from_pretrained(torch.from_numpy(weight), freeze=False, sparse=True)
+    kind = nn.EmbeddingBag if train.has_bags(options) else nn.Embedding
+    embedding = kind.from_pretrained(torch.from_numpy(weight), freeze=False, sparse=True)
 
-    torch.manual_seed(options.seed)
-    model = MODELS[options.model](embedding, options.dim)
+    model = train.make_model(options, Bags(embedding) if train.has_bags(options) else embedding)
     towers = [parameter for parameter in model.parameters() if parameter is not embedding.weight]
     dense = torch.optim.Adam(towers, lr=options.dense_lr)
     squares = torch.zeros(len(weight))
     for batch in batches[: len(steps)]:
-        loss = nn.functional.binary_cross_entropy_with_logits(model(batch.numbers, batch.ids), batch.labels)
+        loss = train.loss_of(model, batch, torch.device("cpu"))
         model.zero_grad()
         loss.backward()
         dense.step()

@@ -14,8 +14,7 @@ import launch
 import numpy as np
 import torch
 import train
-from clicks import FIELDS, Clicks
-from models import MODELS
+from clicks import WORKLOADS, Clicks
 from torch import Tensor, nn
 
 import embank
@@ -23,9 +22,12 @@ import embank.torch
 
 
 class FreeRows(nn.Module):
-    def __init__(self, batch: int, dim: int, device: torch.device) -> None:
+    """Rows that cost nothing: they are on the device already, and their gradient is thrown away."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
         super().__init__()
-        self.rows = torch.randn(batch, FIELDS, dim, device=device) * 0.01
+        fields = WORKLOADS[options.workload][0]
+        self.rows = torch.randn(options.batch, fields, options.dim, device=options.device) * 0.01
 
     def forward(self, _ids: Tensor) -> Tensor:
         return self.rows.detach().requires_grad_()
@@ -51,7 +53,7 @@ class Stopwatch:
 
 def time_steps(options: argparse.Namespace, embedding: nn.Module, batches: Iterable[Clicks]) -> Stopwatch:
     device = torch.device(options.device)
-    model = MODELS[options.model](embedding, options.dim).to(device)
+    model = train.make_model(options, embedding).to(device)
     dense = torch.optim.Adam(model.parameters(), lr=options.dense_lr, fused=True)
     sparse = embank.torch.Optimizer(model) if isinstance(embedding, embank.torch.Embedding) else None
     watch = Stopwatch()
@@ -61,10 +63,7 @@ def time_steps(options: argparse.Namespace, embedding: nn.Module, batches: Itera
     ):
         for batch in batches:
             watch.lap("prefetch")
-            logits = model(batch.numbers.to(device, non_blocking=True), batch.ids)
-            loss = nn.functional.binary_cross_entropy_with_logits(
-                logits, batch.labels.to(device, non_blocking=True)
-            )
+            loss = train.loss_of(model, batch, device)
             dense.zero_grad()
             loss.backward()
             dense.step()
@@ -83,12 +82,13 @@ def main() -> None:
         launch.cluster(servers=2, shards=4) as address,
         train.connect(options := train.parse([address, *sys.argv[1:]])) as client,
     ):
+        if train.has_bags(options):
+            sys.exit("this times one id in each field; benchmarks/pytorch_job.py takes bags")
         torch.set_float32_matmul_precision("high")
         batches = list(train.training_data(options, 0, 1))
         warm_up, timed = batches[: len(batches) // 2], batches[len(batches) // 2 :]
 
-        free = FreeRows(options.batch, options.dim, torch.device(options.device))
-        floor = np.mean(time_steps(options, free, timed).steps[len(timed) // 4 :])
+        floor = np.mean(time_steps(options, FreeRows(options), timed).steps[len(timed) // 4 :])
 
         table = train.open_table(client, options)
         embedding = embank.torch.Embedding(table)

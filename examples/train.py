@@ -23,9 +23,10 @@ import clicks
 import process_group
 import torch
 import torch.distributed as dist
-from models import MODELS
+from models import MODELS, Bags
 from scores import evaluate
 from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
 from tqdm import tqdm
 
 import embank
@@ -39,6 +40,7 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add = parser.add_argument
     add("address", help="the cluster's coordinator, HOST:PORT")
     add("--data", type=Path, nargs="+", help="Criteo's TSV or Parquet files (default: generate clicks)")
+    add("--workload", choices=clicks.WORKLOADS, default="clicks", help="to generate: 26 ids, or 200 in bags")
     add("--heldout", type=Path, nargs="+", help="files to score the model on, with --data")
     add("--heldout-samples", type=int, default=1 << 18, help="at most (default: %(default)s)")
     add("--steps", type=int, help="stop after this step (default: all the data, or 1000 if generated)")
@@ -54,9 +56,12 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add(
         "--cache-bytes",
         default=embank.CacheConfig.bytes,
-        help="on each rank, like 8GiB; 0 turns the cache off",
+        help="on each host, like 8GiB; 0 turns the cache off",
     )
-    add("--wire", choices=["f32", "int8"], default="f32")
+    add("--no-sharing", action="store_true", help="give each rank a cache of its own")
+    add("--wire", choices=["f32", "int8", "compact"], default="f32")
+    add("--all-reduce", choices=["f16", "f32"], default="f16", help="how the dense gradients travel")
+    add("--no-overlap", action="store_true", help="push the rows' gradients in step(), not in backward()")
     add("--prefetch", type=int, default=1, help="batches to look ahead (default: %(default)s)")
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
     add("--tables-url", help="where servers save the rows, never pruned (default: inside that folder)")
@@ -64,6 +69,8 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     add("--on-restart", choices=["roll back", "keep going"], default="roll back", help="the table")
     add("--report", type=Path, help="write the scores and every rank's counts here, as JSON")
     options = parser.parse_args(arguments)
+    if options.data and has_bags(options):
+        parser.error("--workload is for generated data, and cannot go with --data")
     if options.steps is None and options.seconds is None and options.data is None:
         options.steps = 1000
     return options
@@ -73,13 +80,15 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
     """Runs one rank of an initialised process group. Rank 0 returns the report."""
     with connect(options) as client:
         table = open_table(client, options)
-        torch.manual_seed(options.seed)
-        embedding = embank.torch.Embedding(table)
-        model = MODELS[options.model](embedding, options.dim).to(device)
-        # Without device_ids DDP leaves the inputs where they are, and ids belong on the CPU.
-        parallel = nn.parallel.DistributedDataParallel(model)
+        embedding = (
+            embank.torch.EmbeddingBag(table, mode="mean")
+            if has_bags(options)
+            else embank.torch.Embedding(table)
+        )
+        model = make_model(options, Bags(embedding) if has_bags(options) else embedding).to(device)
         dense = torch.optim.Adam(model.parameters(), lr=options.dense_lr, fused=True)
-        sparse = embank.torch.Optimizer(model)
+        sparse = embank.torch.Optimizer(model, in_backward=not options.no_overlap)
+        parallel = distribute(options, model)
 
         state = {"model": model, "dense": dense, "sparse": sparse}
         step = resume(options, state)
@@ -87,9 +96,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         loader = training_data(options, dist.get_rank(), dist.get_world_size(), first_step=step)
         inputs = {embedding: lambda batch: batch.ids}
         for batch in embank.torch.prefetch(loader, inputs, depth=options.prefetch):
-            logits = parallel(batch.numbers.to(device, non_blocking=True), batch.ids)
-            labels = batch.labels.to(device, non_blocking=True)
-            loss = nn.functional.binary_cross_entropy_with_logits(logits, labels)
+            loss = loss_of(parallel, batch, device)
             dense.zero_grad()
             loss.backward()
             dense.step()
@@ -98,7 +105,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
             step += 1
             if step % options.save_every == 0:
                 save(options, state, step)
-            if not progress.advance(len(labels), loss):
+            if not progress.advance(len(batch.labels), loss):
                 break
         sparse.flush()
         counts = progress.finish() | dataclasses.asdict(table.stats())
@@ -114,8 +121,36 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
         return {"steps": step, "ranks": ranks} | scores
 
 
+def has_bags(options: argparse.Namespace) -> bool:
+    return len(clicks.WORKLOADS[options.workload]) > 1
+
+
+def make_model(options: argparse.Namespace, embedding: nn.Module) -> nn.Module:
+    torch.manual_seed(options.seed)
+    return MODELS[options.model](embedding, options.dim, clicks.WORKLOADS[options.workload][0])
+
+
+def distribute(options: argparse.Namespace, model: nn.Module) -> nn.Module:
+    """With the rows out of the all-reduce, that is most of what a rank sends, so it pays to halve it."""
+    # Without device_ids DDP leaves the inputs where they are, and ids belong on the CPU.
+    parallel = nn.parallel.DistributedDataParallel(
+        model, broadcast_buffers=False, gradient_as_bucket_view=True
+    )
+    if options.all_reduce == "f16" and dist.get_world_size() > 1:
+        parallel.register_comm_hook(None, fp16_compress_hook)
+    return parallel
+
+
+def loss_of(model: nn.Module, batch: clicks.Clicks, device: torch.device) -> torch.Tensor:
+    logits = model(batch.numbers.to(device, non_blocking=True), batch.ids)
+    return nn.functional.binary_cross_entropy_with_logits(logits, batch.labels.to(device, non_blocking=True))
+
+
 def connect(options: argparse.Namespace) -> embank.Client:
-    return embank.connect(options.address, cache=embank.CacheConfig(options.cache_bytes, options.wire))
+    cache = embank.CacheConfig(
+        options.cache_bytes, options.wire, shared=False if options.no_sharing else None
+    )
+    return embank.connect(options.address, cache=cache)
 
 
 def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Table:
@@ -131,7 +166,8 @@ def training_data(
     options: argparse.Namespace, rank: int, ranks: int, first_step: int = 0
 ) -> Iterator[clicks.Clicks]:
     if not options.data:
-        return islice(clicks.generate(options.batch, seed=options.seed, rank=rank), first_step, options.steps)
+        batches = clicks.generate(options.batch, seed=options.seed, rank=rank, workload=options.workload)
+        return islice(batches, first_step, options.steps)
     batches = clicks.read(options.data, options.batch, rank=rank, ranks=ranks, first_step=first_step)
     return islice(batches, None if options.steps is None else max(0, options.steps - first_step))
 
@@ -140,7 +176,7 @@ def heldout_data(options: argparse.Namespace) -> Iterator[clicks.Clicks]:
     if options.data:
         batches = clicks.read(options.heldout or [], HELDOUT_BATCH)
     else:
-        batches = clicks.generate(HELDOUT_BATCH, seed=options.seed, rank=None)
+        batches = clicks.generate(HELDOUT_BATCH, seed=options.seed, rank=None, workload=options.workload)
     return islice(batches, math.ceil(options.heldout_samples / HELDOUT_BATCH))
 
 
@@ -168,11 +204,12 @@ class Progress:
     REPORT_EVERY = 16
 
     def __init__(
-        self, options: argparse.Namespace, step: int, device: torch.device, table: embank.Table
+        self, options: argparse.Namespace, step: int, device: torch.device, table: embank.Table | None
     ) -> None:
         self.limit, self.device, self.table = options.seconds, device, table
         self.steps = self.samples = 0
         self.longest_step = 0.0
+        self.laps: list[tuple[int, float]] = []
         self.began = self.last = time.monotonic()
         self.bar = tqdm(
             total=self.limit or options.steps,
@@ -193,19 +230,25 @@ class Progress:
         totals = torch.tensor([loss.item(), now - self.began], device=self.device)
         dist.all_reduce(totals)
         mean_loss, seconds = (totals / dist.get_world_size()).tolist()
+        self.laps.append((self.steps, seconds))
         speed = self.samples * dist.get_world_size() / seconds
-        cost = self.table.stats().staleness_cost or 0
+        cost = (self.table and self.table.stats().staleness_cost) or 0
         figures = f"loss {mean_loss:.4f} ({cost:+.3%} from staleness), {speed:,.0f} samples/s"
         self.bar.set_postfix_str(figures, refresh=False)
         self.bar.update(min(seconds, self.limit) - self.bar.n if self.limit else self.REPORT_EVERY)
         return self.limit is None or bool(seconds < self.limit)
 
-    def finish(self) -> dict[str, float]:
+    def finish(self) -> dict[str, Any]:
         if not self.limit:
             self.bar.update(self.steps % self.REPORT_EVERY)
         self.bar.close()
         seconds = time.monotonic() - self.began
-        return {"samples": self.samples, "seconds": seconds, "longest_step": self.longest_step}
+        return {
+            "samples": self.samples,
+            "seconds": seconds,
+            "longest_step": self.longest_step,
+            "laps": self.laps,
+        }
 
 
 def main() -> None:

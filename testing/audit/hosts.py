@@ -58,6 +58,7 @@ class Host:
     def __init__(self, name: str, number: int) -> None:
         self.name = name
         self.address = f"{OPERATOR.rpartition('.')[0]}.{number}"
+        self._port = f"port{number}"
         self._clock_offset_s = 1000 * number
         self._rules: list[str] = []
         _batch(
@@ -95,6 +96,18 @@ class Host:
         _run(f"tc -netns {self.name} qdisc add {limit}")
         yield
         _run(f"tc -netns {self.name} qdisc delete {limit}")
+
+    def cap(self, mbit_s: int) -> None:
+        """Limits its link in both directions. The bucket holds two of the kernel's 64 KiB super-packets."""
+        limit = f"root tbf rate {mbit_s}mbit burst 160kb latency 100ms"
+        _run(f"tc -netns {self.name} qdisc replace dev eth0 {limit}")
+        _run(f"tc qdisc replace dev {self._port} {limit}")
+
+    def bytes_moved(self) -> tuple[int, int]:
+        """What it has sent and received so far."""
+        lines = (line.split(":") for line in Path("/proc/self/net/dev").read_text().splitlines())
+        counts = next(line[1].split() for line in lines if line[0].strip() == self._port)
+        return int(counts[0]), int(counts[8])
 
     def _load_rules(self) -> None:
         _batch(

@@ -31,6 +31,8 @@ class Case:
     groups: tuple[tuple[int, ...], ...] = (ALL,)
     wrapper: str = "ddp"
     has_two_optimizers: bool = False
+    in_backward: bool = False
+    wraps_last: bool = False
 
     def has(self, quirk: str, rank: int, step: int) -> bool:
         return (rank, step) in self.quirks.get(quirk, [])
@@ -48,6 +50,8 @@ EXACT = {
     "no_step_then_evaluation": Case({"no_step": [(2, 1), (0, 4)], "evaluates": by_all(1) + by_all(4)}),
     "no_step_then_barrier": Case({"no_step": [(2, 1)], "evaluates": [(0, 1)], "meets": by_all(1)}),
     "two_optimizers": Case({"sleeps": [(1, 1)]}, has_two_optimizers=True),
+    "in_backward": Case({"no_lookup": [(1, 2)], "sleeps": [(0, 2), (1, 3)]}, in_backward=True),
+    "in_backward_before_ddp": Case({"dawdles": [(1, 0), (2, 3)]}, in_backward=True, wraps_last=True),
     "ddp_in_a_new_group": Case({"sleeps": [(1, 1)]}, wrapper="new_group"),
     "fsdp": Case({"sleeps": [(1, 1), (0, 4)], "no_step": [(2, 3)]}, wrapper="fsdp"),
     "fsdp_on_a_mesh": Case({"sleeps": [(1, 1), (0, 4)], "no_step": [(2, 3)]}, wrapper="mesh"),
@@ -92,15 +96,18 @@ def train(client: embank.Client, name: str, case: Case) -> embank.HostStats:
         ranks = tuple(dist.get_process_group_ranks(group))
     tables = open_tables(client, name, ranks)
     inner = Model([embank.torch.EmbeddingBag(it) for it in tables])
-    model, some_ids = wrap(inner, case, group), torch.arange(ROWS).view(-1, 2)
+    model, some_ids = inner if case.wraps_last else wrap(inner, case, group), torch.arange(ROWS).view(-1, 2)
     dense = torch.optim.SGD(model.parameters(), lr=0.1)
     sparse = [
-        embank.torch.Optimizer(it, group=group) for it in (inner.bags if case.has_two_optimizers else [model])
+        embank.torch.Optimizer(it, group=group, in_backward=case.in_backward)
+        for it in (inner.bags if case.has_two_optimizers else [model])
     ]
+    model = wrap(inner, case, group) if case.wraps_last else model
     store = dist.distributed_c10d._get_default_store()
     dist.barrier()
     for step in range(STEPS):
         quirks = {quirk for quirk in case.quirks if case.has(quirk, rank, step)}
+        time.sleep(0.3 if "dawdles" in quirks else 0)
         loss_of(model, case, rank, step).backward()
         if "outwaits_other_group" in quirks:
             store.wait([f"{name}-done"])

@@ -24,7 +24,7 @@ use crate::{Handle, TrainerId};
 const MIN_HOLD: Duration = Duration::from_millis(5);
 const MAX_HOLD: Duration = Duration::from_millis(100);
 
-/// What a trainer says about its numbered steps, apart from handing them over.
+/// What a trainer says about its steps, apart from handing them over.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Signal {
     /// It steps together with the trainers that give the same name. One that gives none is in the group `""`.
@@ -33,6 +33,10 @@ pub enum Signal {
     Reach(u64),
     /// Its next hand-over keeps its claim, since the rows that it has looked up may get more gradients.
     KeepClaim,
+    /// It hands steps over before the group meets, perhaps before the others have looked up. So it claims them all.
+    ClaimAlways,
+    /// It has other work after each update, during which the step is to be taken and its next batch looked up.
+    LookAhead,
 }
 
 /// The host's trainers. `U` is what one of them hands over in a step.
@@ -63,6 +67,8 @@ struct Member {
     /// The clock at the first lookup whose gradients may still come.
     claim: Option<Clock>,
     keeps_claim: bool,
+    claims_always: bool,
+    looks_ahead: bool,
     /// Its group has taken a step without it since that lookup.
     is_stale: bool,
 }
@@ -136,9 +142,15 @@ impl<U> Lockstep<U> {
             Signal::Join(_) => {}
             Signal::Reach(number) => member.clock = member.clock.max(Some(number)),
             Signal::KeepClaim => member.keeps_claim = true,
+            Signal::ClaimAlways => (member.claims_always, member.claim) = (true, Some(None)),
+            Signal::LookAhead => member.looks_ahead = true,
         }
         let name = self.members[&trainer].group.as_ref();
         name.map_or(0, |name| self.groups[name].inexact_steps)
+    }
+
+    pub fn looks_ahead(&self, trainer: TrainerId) -> bool {
+        self.members.get(&trainer).is_some_and(|member| member.looks_ahead)
     }
 
     pub fn note_lookup(&mut self, trainer: TrainerId) {
@@ -168,6 +180,7 @@ impl<U> Lockstep<U> {
     /// Notes a step that has no number.
     pub fn step_alone(&mut self, trainer: TrainerId) {
         self.note_step(trainer);
+        self.members.entry(trainer).and_modify(|member| member.claim = None);
         self.gathered.remove(&trainer);
     }
 
@@ -235,9 +248,10 @@ impl<U> Lockstep<U> {
         self.groups.values_mut().flat_map(|group| &mut group.open).for_each(|step| step.awaited.clear());
     }
 
-    /// When an open step will have waited long enough.
+    /// When an open step is to be taken.
     pub fn deadline(&self) -> Option<Time> {
-        self.groups.values().flat_map(|group| &group.open).map(|step| step.deadline).min()
+        let due = |step: &OpenStep<U>| if step.awaited.is_empty() { Time(0) } else { step.deadline };
+        self.groups.values().flat_map(|group| &group.open).map(due).min()
     }
 
     /// The trainers whose prefetches and lookups are joined.
@@ -279,7 +293,7 @@ impl<U> Lockstep<U> {
             .flat_map(|it| &mut it.open)
             .for_each(|step| _ = step.awaited.remove(&trainer));
         if let Some(member) = self.members.get_mut(&trainer) {
-            let keeps_claim = std::mem::take(&mut member.keeps_claim);
+            let keeps_claim = std::mem::take(&mut member.keeps_claim) || member.claims_always;
             (member.claim, member.is_stale) = (member.claim.filter(|_| keeps_claim), false);
         }
     }

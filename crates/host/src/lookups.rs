@@ -137,6 +137,14 @@ impl Lookups {
         }
     }
 
+    /// Has the trainer's oldest prefetch served now. Says whether there is one.
+    pub fn look_ahead(&mut self, trainer: TrainerId) -> bool {
+        let oldest = self.joints.iter_mut().find(|it| it.has(trainer));
+        let Some(joint) = oldest.filter(|it| matches!(it.stage, Stage::Prefetched)) else { return false };
+        joint.stage = Stage::ToServe;
+        true
+    }
+
     /// How many rows wait to be prefetched or looked up. `None` if no batch does.
     pub fn rows_to_start(&self) -> Option<usize> {
         let waiting = self.joints.iter().filter(|it| matches!(it.stage, Stage::ToPrefetch | Stage::ToServe));

@@ -169,6 +169,24 @@ impl Host {
         }
     }
 
+    /// Looks up the next prefetched batches of those who have asked for that, in the tables that they have just
+    /// updated. The pushes and the late reads then travel while the trainers do their other work.
+    pub(crate) fn look_ahead(&mut self, now: Time, updated: impl Iterator<Item = (TrainerId, Handle)>) {
+        let mut has_any = false;
+        for (trainer, handle) in updated.filter(|it| self.lockstep.looks_ahead(it.0) && !self.early.is_zero())
+        {
+            if self.tables[handle].lookups.look_ahead(trainer) {
+                self.gathering.insert(handle);
+                has_any = true;
+            }
+        }
+        if has_any {
+            self.start_batches(now, false);
+            self.held_until.take_if(|_| self.gathering.is_empty());
+            self.is_urgent = true;
+        }
+    }
+
     /// Hands the caches every batch that is not waiting for the rest of its group.
     pub(crate) fn start_batches(&mut self, now: Time, with_prefetches: bool) {
         let round: Round = Arc::new(self.gathering.iter().copied().collect());

@@ -81,6 +81,10 @@ impl<'a> Step<'a> {
         self.gradients.iter().map(|it| it.batch.distinct().len()).sum()
     }
 
+    fn tables(&self, trainer: TrainerId) -> impl Iterator<Item = (TrainerId, Handle)> {
+        self.gradients.iter().map(move |it| (trainer, it.table))
+    }
+
     fn parts(&self, trainer: TrainerId) -> impl Iterator<Item = (Handle, PartOfStep<'_>)> {
         self.gradients.iter().map(move |Gradients { table, batch, values, lr }| {
             (*table, PartOfStep { trainer, batch, gradients: values, lr: *lr })
@@ -156,8 +160,12 @@ impl Host {
             self.lockstep.step_alone(trainer);
             self.take_step(now, &[(trainer, step)]);
             self.hold(now, trainer);
+            self.look_ahead(now, step.tables(trainer));
         }
-        self.take_complete_steps(now);
+        // A trainer that has other work leaves that to the timer's thread.
+        if !self.lockstep.looks_ahead(trainer) {
+            self.take_complete_steps(now);
+        }
         Poll::Ready(Ok(()))
     }
 
@@ -224,6 +232,7 @@ impl Host {
             if let Some(&trainer) = self.lockstep.group().first().or(steps.keys().next()) {
                 self.hold(now, trainer);
             }
+            self.look_ahead(now, steps.iter().flat_map(|(&trainer, step)| step.tables(trainer)));
         }
     }
 

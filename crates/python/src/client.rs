@@ -77,6 +77,16 @@ impl Client {
         detached(py, || client.signal(Signal::KeepClaim))
     }
 
+    fn claim_always(&self, py: Python<'_>) -> PyResult<u64> {
+        let client = self.0.get()?;
+        detached(py, || client.signal(Signal::ClaimAlways))
+    }
+
+    fn look_ahead(&self, py: Python<'_>) -> PyResult<u64> {
+        let client = self.0.get()?;
+        detached(py, || client.signal(Signal::LookAhead))
+    }
+
     fn skip_step(&self, py: Python<'_>, step: u64) -> PyResult<()> {
         let client = self.0.get()?;
         detached(py, || client.skip_step(step))

@@ -19,6 +19,7 @@ import numpy as np
 import torch
 from torch import Tensor
 from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch.utils.hooks import RemovableHandle
 
 from embank import Batch
 from embank.torch import _steps
@@ -71,6 +72,8 @@ class PendingGradients:
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
         self.is_clipped_jointly = False
+        self.early_push: RemovableHandle | None = None
+        """The hook by which an optimizer pushes these gradients during the backward pass."""
         self._running_passes: set[int] = set()
         self._anchor: _AnchorGradient | None = None
         self._versions: list[int] = []  # Of the gradients' tensors, when the last backward pass ended.
@@ -167,7 +170,9 @@ class PendingGradients:
         _WAITING.discard(self)
 
     def _finish(self, module: Any, backward_pass: int) -> None:
-        self._running_passes.discard(backward_pass)
+        if backward_pass not in self._running_passes:
+            return  # Its gradients have been pushed already.
+        self._running_passes.remove(backward_pass)
         _steps.after_backward(module.tables[0].client, self._is_dropped)
         anchor = module.anchor
         # It has no gradient while FSDP accumulates without synchronising.

@@ -13,7 +13,8 @@ from torch import Tensor, nn
 from embank import Batch, Client, Table
 from embank._local import check_that_ranks_share
 from embank.torch import _steps
-from embank.torch._gradients import RowGradient, merge
+from embank.torch._gradients import RowGradient, is_in_backward, merge
+from embank.torch._in_backward import EarlyPush
 from embank.torch._lookup import to_host
 from embank.torch._sharded import gather, is_sharded
 from embank.torch._table_module import identity, table_modules
@@ -34,6 +35,12 @@ class Optimizer(torch.optim.Optimizer):
         average: Divides gradients by the number of ranks, as DDP does with the dense ones. Turn
             it off if the loss is already divided by the global batch size.
         group: The ranks that train together. By default, all of ``torch.distributed``.
+        in_backward: Pushes the rows' gradients as soon as ``backward()`` has computed them, so that the
+            cache and the network work on them during DDP's all-reduce and the dense optimizer's step. Every
+            backward pass is then a step for the rows: their gradients cannot be accumulated, clipped, scaled
+            or dropped. Call :meth:`step` all the same. It takes the loss, and raises any error of the push.
+            Make the optimizer on every rank, and if you can, before wrapping ``model`` in DDP: the all-reduce
+            then starts without waiting for the rows' gradients.
     """
 
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
@@ -48,6 +55,7 @@ class Optimizer(torch.optim.Optimizer):
         lr: float | None = None,
         average: bool = True,
         group: dist.ProcessGroup | None = None,
+        in_backward: bool = False,
     ) -> None:
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
@@ -56,26 +64,36 @@ class Optimizer(torch.optim.Optimizer):
         by_identity: dict[object, _TableGradients] = {}
         for module in self._table_modules:
             module._gradients.has_optimizer = True
+            if module._gradients.early_push:
+                module._gradients.early_push.remove()
             for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
                 by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
             if id(module.anchor) not in held:
                 by_identity[identity(module.tables[0])].anchors.append(module.anchor)
         self._by_table = list(by_identity.values())
         self.tables = tuple(it.table for it in self._by_table)
+        self._clients = list(dict.fromkeys(table.client for table in self.tables))
         betas = dense.defaults.get("betas") if dense else None
         defaults = {"betas": betas} if betas else {"momentum": 0.0}
         super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
         self.dense = dense
         if dense is not None:
-            self._step_supports_amp_scaling = False  # GradScaler must unscale the dense gradients.
+            # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
+            self._step_supports_amp_scaling = in_backward
             self._adopt(dense)
             dense.register_load_state_dict_post_hook(self._adopt)
         self._average = average
         self._group = group
+        self._early = EarlyPush(model, self._table_modules, self._push_early) if in_backward else None
         if self._ranks() > 1:
-            for client in self._clients():
+            for client in self._clients:
                 check_that_ranks_share(client)
                 _steps.join(client, self, model, group)
+        for client in self._clients if in_backward else ():
+            client._connect().look_ahead()
+            client._connect().claim_always()
+        if in_backward and self._ranks() > 1:
+            dist.barrier(group)  # The first rank to push must find the others in its group.
 
     @torch.no_grad()
     def step(self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None) -> Any:
@@ -97,20 +115,23 @@ class Optimizer(torch.optim.Optimizer):
                 result = closure()
         if loss is None and isinstance(result, Tensor) and result.numel() == 1:
             loss = result
+        share = None if loss is None else float(loss) / self._divisor()
         # GradScaler sets these two attributes for the length of the call.
-        if getattr(self, "found_inf", 0):
+        grad_scale, found_inf = getattr(self, "grad_scale", None), getattr(self, "found_inf", None)
+        if self._early and self._early.end_step(share, is_scaled=found_inf is not None):
+            for client in self._clients:
+                _steps.after_step(client)
+        elif found_inf:
             self.zero_grad()
             return result
-        for module in self._table_modules:
-            module._gradients.before_use()
-            module._gradients.warn_if_left_unscaled()
-            if self.dense is not None and self._ranks() > 1:
-                module._gradients.warn_if_clipped_by_rank()
-            module._calls.ready = []  # Rows that were fetched ahead would lack this step.
-        grad_scale = getattr(self, "grad_scale", None)
-        divisor = self._divisor() * (1.0 if grad_scale is None else float(grad_scale))
-        for client in self._clients():
-            self._push(client, divisor, None if loss is None else float(loss) / self._divisor())
+        else:
+            may_drift = self.dense is not None and self._ranks() > 1
+            for module in self._table_modules:
+                module._gradients.before_use()
+                module._gradients.warn_if_left_unscaled()
+                if may_drift:
+                    module._gradients.warn_if_clipped_by_rank()
+            self._push(self._divisor() * (1.0 if grad_scale is None else float(grad_scale)), share)
         if self.dense is not None:
             self.dense.step()
         return result
@@ -119,7 +140,7 @@ class Optimizer(torch.optim.Optimizer):
         """Drops the gradients that have not been pushed."""
         for module in self._table_modules:
             module._gradients.clear()
-        for client in self._clients():
+        for client in self._clients:
             _steps.after_zero_grad(client)
         super().zero_grad(set_to_none)
 
@@ -145,7 +166,7 @@ class Optimizer(torch.optim.Optimizer):
 
     def flush(self) -> None:
         """Returns once every update that this worker has pushed is acknowledged."""
-        for client in self._clients():
+        for client in self._clients:
             with _steps.flushing(client):
                 client.flush([table for table in self.tables if table.client is client])
 
@@ -157,7 +178,17 @@ class Optimizer(torch.optim.Optimizer):
     def _table_groups(self) -> list[dict[str, Any]]:
         return self.param_groups[-len(self._by_table) :]
 
-    def _push(self, client: Client, divisor: float, loss: float | None) -> None:
+    @torch.no_grad()
+    def _push_early(self, loss: float | None) -> None:
+        self._push(self._divisor(), loss)
+
+    def _push(self, divisor: float, loss: float | None) -> None:
+        for module in self._table_modules:
+            module._calls.ready = []  # Rows that were fetched ahead would lack this step.
+        for client in self._clients:
+            self._push_to(client, divisor, loss)
+
+    def _push_to(self, client: Client, divisor: float, loss: float | None) -> None:
         due = [
             (it.table, *merged, float(group["lr"]))
             for it, group in zip(self._by_table, self._table_groups(), strict=True)
@@ -167,14 +198,11 @@ class Optimizer(torch.optim.Optimizer):
         updates = [
             (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
         ]
-        with _steps.handing_over(client) as number:
+        with _steps.handing_over(client, is_in_backward()) as number:
             client.update_many(updates, lr=[lr for *_, lr in due], loss=loss, step=number)
             for module in self._table_modules:
                 if module.tables[0].client is client:
                     module._gradients.clear()
-
-    def _clients(self) -> list[Client]:
-        return list(dict.fromkeys(table.client for table in self.tables))
 
     def _ranks(self) -> int:
         return dist.get_world_size(self._group) if dist.is_initialized() else 1
@@ -214,6 +242,8 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     Every rank must call this, and all get the same factor. A row that several ranks use counts
     once for each, because adding their gradients first would mean exchanging them.
     """
+    if sparse._early:
+        raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
     for module in sparse._table_modules:
         module._gradients.before_use()
         module._gradients.is_clipped_jointly = True

@@ -53,14 +53,20 @@ def after_backward(client: Client, is_dropped: Callable[[], bool]) -> None:
 
 
 @contextmanager
-def handing_over(client: Client) -> Iterator[int | None]:
+def handing_over(client: Client, in_backward: bool) -> Iterator[int | None]:
     """Surrounds the call that hands over a step's gradients, and gives it the step's number."""
     if steps := _BY_CLIENT.get(client):
-        with steps.handing_over() as number:
+        with steps.handing_over(in_backward=in_backward) as number:
             yield number
         steps.warn_if_inexact()
     else:
         yield None
+
+
+def after_step(client: Client) -> None:
+    """Notes the ``step()`` whose gradients were handed over during the backward pass."""
+    if steps := _BY_CLIENT.get(client):
+        steps.note_own_step()
 
 
 def after_zero_grad(client: Client) -> None:
@@ -97,7 +103,7 @@ class _Steps:
         self._optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
         # The clock when each of these last happened. `_first_lookup` is of the step under way.
         self._first_lookup: int | None = None
-        self._last_lookup = self._handed_over = self._other_step = self._told = 0
+        self._last_lookup = self._handed_over = self._other_step = self._told = self._early_number = 0
         self._was_numbered = False
         self._inexact_steps = self._warned_of = 0
         stop = threading.Event()
@@ -117,7 +123,7 @@ class _Steps:
         if name != self._name and (client := self._client()):
             client.expect_numbered_steps(name)
             self._name, self._first_lookup, self._told, self._warned_of = name, None, 0, 0
-            self._handed_over = self._other_step = self._inexact_steps = 0
+            self._handed_over = self._other_step = self._inexact_steps = self._early_number = 0
 
     def clock(self) -> int:
         count = 0
@@ -133,6 +139,9 @@ class _Steps:
 
     def note_other_step(self) -> None:
         self._other_step = self.clock()
+
+    def note_own_step(self) -> None:
+        self._handed_over = self.clock()
 
     def before_fetch(self, for_training: bool) -> None:
         if self._other_step > self._handed_over or (self.is_dropped and self.is_dropped()):
@@ -150,12 +159,16 @@ class _Steps:
                 client.update_many([], step=number)
 
     @contextmanager
-    def handing_over(self, may_step_yet: bool = False) -> Iterator[int | None]:
+    def handing_over(self, may_step_yet: bool = False, in_backward: bool = False) -> Iterator[int | None]:
         now, client = self.clock(), self._client()
         if self._first_lookup is None:
             is_numbered = now > self._handed_over or self._was_numbered
         else:
             is_numbered = now > self._first_lookup
+        if in_backward:
+            # The step's first collective may be yet to come. Whether there is one shows in the step before.
+            now, self.is_forward_last = self._last_lookup + 1, False
+            is_numbered, self._early_number = now > self._early_number, now
         if is_numbered and client and (may_step_yet or self.is_forward_last or len(self._optimizers) > 1):
             client._connect().keep_claim()
         yield now if is_numbered else None

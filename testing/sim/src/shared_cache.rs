@@ -140,6 +140,10 @@ impl SharedCache {
             if has_barrier {
                 host.signal(Time(0), id, Signal::Join(String::new()));
             }
+            // Not drawn, so that every seed keeps its workload.
+            if worker.number % 2 == 1 {
+                host.signal(Time(0), id, Signal::LookAhead);
+            }
             Trainer {
                 id,
                 call: Call::None,

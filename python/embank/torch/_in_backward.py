@@ -1,0 +1,67 @@
+"""Pushes the rows' gradients during the backward pass, so that the cache works beside DDP's all-reduce."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from weakref import WeakMethod
+
+import torch
+from torch import nn
+
+from embank import Error
+from embank.torch._table_module import TableModule
+
+
+class EarlyPush:
+    """Calls the method ``push`` with a loss, once a backward pass has computed all the modules' gradients."""
+
+    def __init__(
+        self, model: nn.Module, modules: Sequence[TableModule], push: Callable[[float | None], None]
+    ) -> None:
+        self._push = WeakMethod(push)
+        self._has_pushed = False
+        self._error: Exception | None = None
+        # The cache only averages the losses, so it gets each one with the next step's gradients.
+        self._last_loss: float | None = None
+        anchors = [module.anchor for module in modules if module.anchor.requires_grad]
+        hook = torch.autograd.graph.register_multi_grad_hook(anchors, self._on_computed)
+        for module in modules:
+            module._gradients.early_push = hook
+        _keep_out_of_ddp(model, modules)
+
+    def end_step(self, loss: float | None, is_scaled: bool) -> bool:
+        """Says whether the step's gradients have been pushed, or raises the reason why not."""
+        has_pushed, error = self._has_pushed, self._error
+        self._has_pushed, self._error, self._last_loss = False, None, loss
+        if is_scaled:
+            raise RuntimeError("in_backward=True pushes gradients before a GradScaler can unscale them")
+        if error:
+            raise error
+        return has_pushed
+
+    def _on_computed(self, _gradients: object) -> None:
+        if not (push := self._push()):
+            return
+        if self._has_pushed:
+            raise RuntimeError(
+                "under in_backward=True every backward pass is a step for the rows, but this is the second "
+                "since step(). Turn it off to accumulate gradients, or for reentrant checkpointing."
+            )
+        self._has_pushed = True
+        try:
+            push(self._last_loss)
+        except (Error, ValueError) as error:  # Raising here would leave DDP's all-reduce unfinished.
+            self._error = error
+
+
+def _keep_out_of_ddp(model: nn.Module, modules: Sequence[TableModule]) -> None:
+    """An anchor gets its gradient last, and would hold back the bucket that it is in.
+
+    Without a ``GradScaler`` there is no overflow for it to tell the other ranks of.
+    """
+    anchors = {id(module.anchor) for module in modules}
+    trained = {name: id(it) in anchors for name, it in model.named_parameters() if it.requires_grad}
+    if not all(trained.values()):  # DDP refuses a model that leaves it nothing.
+        ignored = [*getattr(model, "_ddp_params_and_buffers_to_ignore", ())]
+        ignored += [name for name, is_anchor in trained.items() if is_anchor]
+        vars(model)["_ddp_params_and_buffers_to_ignore"] = ignored

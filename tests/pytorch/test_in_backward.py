@@ -1,0 +1,58 @@
+"""An optimizer that pushes during `backward()` trains the same weights, and refuses what it cannot do."""
+
+import pytest
+import torch
+from torch import nn
+from twins import assert_close, loss_of, plain_embedding, random_ids, versions_of, weight_of
+
+import embank
+from embank.torch import Embedding, Optimizer, clip_grad_norm_, prefetch
+
+
+@pytest.fixture
+def trainer(make_table):
+    embedding = Embedding(make_table())
+    return embedding, Optimizer(embedding, in_backward=True)
+
+
+def test_two_modules_of_one_table_train_as_plain_pytorch_does(make_table):
+    table = make_table(optimizer=embank.Adagrad(lr=0.05, initial_accumulator=1e-4))
+    plain, ours = plain_embedding(table).cpu(), nn.ModuleList([Embedding(table), Embedding(table)])
+    theirs = torch.optim.Adagrad(plain.parameters(), lr=0.05, initial_accumulator_value=1e-4)
+    sparse, batches = Optimizer(ours, in_backward=True), [random_ids(2, 6, 4) for _ in range(20)]
+    for ids in prefetch(batches, {ours[0]: lambda it: it[0], ours[1]: lambda it: it[1]}):
+        accepted = table.stats().updates_accepted
+        loss_of(ours[0](ids[0]) * ours[1](ids[1])).backward()
+        assert table.stats().updates_accepted == accepted + len(ids.unique())
+        sparse.step()
+        theirs.zero_grad()
+        loss_of(plain(ids[0]) * plain(ids[1])).backward()
+        theirs.step()
+    assert_close(weight_of(table), plain.weight)
+
+
+def test_a_push_that_fails_raises_in_step_and_keeps_its_gradient(trainer, monkeypatch):
+    embedding, sparse = trainer
+
+    def fail(*_args, **_kwargs):
+        raise embank.Error("no room")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(embedding.table.client, "update_many", fail)
+        embedding(torch.tensor([3])).sum().backward()
+    with pytest.raises(embank.Error, match="no room"):
+        sparse.step()
+    sparse.step()
+    assert sum(versions_of(embedding.table)) == 1
+
+
+def test_accumulating_clipping_and_scaling_raise(trainer):
+    embedding, sparse = trainer
+    scaler = torch.amp.GradScaler("cpu")
+    scaler.scale(embedding(torch.tensor([3])).sum()).backward()
+    with pytest.raises(RuntimeError, match="second since step"):
+        embedding(torch.tensor([3])).sum().backward()
+    with pytest.raises(RuntimeError, match="clipped"):
+        clip_grad_norm_(embedding, sparse, 1.0)
+    with pytest.raises(RuntimeError, match="GradScaler"):
+        scaler.step(sparse)
