@@ -83,6 +83,13 @@ groups:
           summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile."
           runbook: docs/runbook.md#training-is-stalled-or-slow
 
+      - alert: EmbankDamagedFile
+        expr: increase(embank_damaged_files_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} did not give back what was written to it."
+          runbook: docs/runbook.md#a-file-was-damaged
+
       - alert: EmbankReplicasDisagree
         expr: increase(embank_digests_mismatched_total[15m]) > 0
         labels: {severity: page}

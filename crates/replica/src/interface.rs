@@ -33,6 +33,8 @@ pub struct ReplicaConfig {
     pub save_bytes_per_s: u64,
     /// The pace of a copy to another server.
     pub copy_bytes_per_s: u64,
+    /// The files are read back, to find damage, at a pace that covers the rows' size in this time.
+    pub scrub_period: Duration,
     /// A writer that is silent for this long is closed. Its worker loses nothing by that.
     pub writer_expiry: Duration,
 }
@@ -50,6 +52,7 @@ impl Default for ReplicaConfig {
             min_log_bytes: 128 << 20,
             save_bytes_per_s: 16 << 20,
             copy_bytes_per_s: 200 << 20,
+            scrub_period: Duration::from_secs(24 * 3600),
             writer_expiry: Duration::from_secs(120),
         }
     }
@@ -123,6 +126,10 @@ pub struct ReplicaStats {
     pub digests_mismatched: u64,
     /// Bytes written to extents, copies from the primary included.
     pub bytes_saved: u64,
+    /// Bytes read back from the disk and found sound.
+    pub bytes_scrubbed: u64,
+    /// How often a file was found damaged instead. Each is written anew from memory.
+    pub files_damaged: u64,
     /// Bytes of rows sent to other servers.
     pub bytes_copied: u64,
     /// Bytes added to the log.

@@ -25,6 +25,7 @@ mod progress;
 mod queue;
 mod reads;
 mod saving;
+mod scrubbing;
 mod service;
 mod short_ids;
 mod state;
@@ -239,7 +240,7 @@ impl Replica {
                     primary.followers().for_each(|progress| progress.cursor.handle_records(from, &records));
                 }
             }
-            other => core.state.handle_extents(now, other, &mut core.out),
+            other => core.state.handle_extents(now, other, &core.config, &mut core.out),
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embank_rows::mix;
 use embank_shard::{SaveStep, Saver, Shard};
-use embank_store::{Command, ExtentId, Manifest, Save};
+use embank_store::{Command, Damaged, ExtentId, Manifest, Save};
 use embank_wire::{LogIndex, Time};
 
 use crate::interface::{Outbox, ReplicaConfig, time_for};
@@ -38,6 +38,8 @@ pub(crate) struct Pacer {
     logged_at_flush: u64,
     logged_at_turn: u64,
     next_block: Time,
+    /// A flush is wanted however short the log is, so that the log can be trimmed.
+    is_log_damaged: bool,
 }
 
 impl Pacer {
@@ -48,7 +50,13 @@ impl Pacer {
             logged_at_flush,
             logged_at_turn: logged_at_flush,
             next_block: Time::default(),
+            is_log_damaged: false,
         }
+    }
+
+    pub fn repair(&mut self, file: Damaged) {
+        self.is_log_damaged |= file == Damaged::Log;
+        self.saver.repair(file);
     }
 
     /// Takes the steps that are due now that so many bytes are `logged`. Returns when the next may be.
@@ -66,9 +74,10 @@ impl Pacer {
             false => config.min_log_bytes.max((shard.rows_bytes() as f64 * config.log_share) as u64),
         };
         let interval = (interval - interval * (self.jitter % 32) / 256).max(1);
-        if self.saver.flush_progress().is_none() && logged - self.logged_at_flush >= interval {
+        let is_flush_due = logged - self.logged_at_flush >= interval || self.is_log_damaged;
+        if self.saver.flush_progress().is_none() && is_flush_due {
             self.saver.begin_flush(shard);
-            self.logged_at_flush = logged;
+            (self.logged_at_flush, self.is_log_damaged) = (logged, false);
         }
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
         let logged_lately = logged - std::mem::replace(&mut self.logged_at_turn, logged);

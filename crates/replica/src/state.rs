@@ -15,6 +15,7 @@ use crate::interface::{Outbox, ReplicaConfig};
 use crate::log::{Log, LogCursor, record_bytes};
 use crate::message::Headroom;
 use crate::saving::{BLOCKS_AT_ONCE, Pacer, SaveQueue};
+use crate::scrubbing::ScrubTimer;
 
 const SHORT_TURN_BYTES: usize = 256 << 10;
 const MAX_EXPECTED_DIGESTS: usize = 64;
@@ -56,6 +57,7 @@ enum Rows {
         shard: Shard,
         caught_up: bool,
         pacer: Box<Pacer>,
+        scrub: ScrubTimer,
     },
 }
 
@@ -176,7 +178,7 @@ impl AppliedState {
         shard.applied() < log.committed
     }
 
-    /// Saves some rows, if it is time. Returns when it next wants to, if that depends on time.
+    /// Saves some rows and checks some files, if it is time. Returns when it next wants to, if that depends on time.
     pub fn save(
         &mut self,
         now: Time,
@@ -188,8 +190,11 @@ impl AppliedState {
         let (logged, mut wake) = (self.logged(log), None);
         // The queue may have been full, so it is emptied first.
         self.send_saves(now, log, out);
-        if let Rows::Present { shard, caught_up: true, pacer } = &mut self.rows {
+        if let Rows::Present { shard, caught_up: true, pacer, scrub } = &mut self.rows {
             wake = pacer.advance(now, shard, logged, !headroom.disk, config, &mut self.queue);
+            if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {
+                self.command(Command::Scrub, out);
+            }
         }
         self.send_saves(now, log, out);
         wake
@@ -247,7 +252,13 @@ impl AppliedState {
     }
 
     /// Takes the answer to a command on extents.
-    pub fn handle_extents(&mut self, now: Time, completion: Completion, out: &mut Outbox) {
+    pub fn handle_extents(
+        &mut self,
+        now: Time,
+        completion: Completion,
+        config: &ReplicaConfig,
+        out: &mut Outbox,
+    ) {
         self.outstanding -= 1;
         if self.stale > 0 {
             self.stale -= 1;
@@ -268,6 +279,16 @@ impl AppliedState {
                 }
             }
             (Completion::NoRoom, Rows::Present { .. }) => self.queue.handle_no_room(now),
+            (Completion::Scrubbed(checked), Rows::Present { shard, pacer, scrub, .. }) => {
+                scrub.rest(now, checked.unwrap_or(0), shard.rows_bytes(), config);
+                match checked {
+                    Ok(bytes) => out.stats.bytes_scrubbed += bytes as u64,
+                    Err(file) => {
+                        out.stats.files_damaged += 1;
+                        pacer.repair(file);
+                    }
+                }
+            }
             // A damaged extent, or no room for a copy. The log is still good, and must be kept.
             _ => self.discard(out),
         }
@@ -306,7 +327,7 @@ impl AppliedState {
     fn present(&mut self, saver: Saver, shard: Shard) {
         let seed = self.settings.hash_seed ^ u64::from(self.settings.shard.0);
         let pacer = Box::new(Pacer::new(saver, seed, self.logged_at_start));
-        self.rows = Rows::Present { shard, caught_up: false, pacer };
+        self.rows = Rows::Present { shard, caught_up: false, pacer, scrub: ScrubTimer::Unset };
     }
 
     fn logged(&self, log: &Log) -> u64 {

@@ -29,6 +29,8 @@ struct Extent {
     /// Written since the latest flush began. Until the next, only overwritten rows count as its garbage: its
     /// windows may still be open, so compacting it for their sake would get nowhere.
     is_recent: bool,
+    /// It has to go, however little garbage it has, because it or a later one is damaged.
+    is_condemned: bool,
 }
 
 impl Extents {
@@ -54,7 +56,8 @@ impl Extents {
             if self.0.iter().any(|extent| extent.id == id) {
                 return Err(Malformed::Content("two extents have one id"));
             }
-            self.0.push(Extent { id, bytes: 0, rows_bytes: 0, has_tombstones: false, is_recent: true });
+            let (has_tombstones, is_recent, is_condemned) = (false, true, false);
+            self.0.push(Extent { id, bytes: 0, rows_bytes: 0, has_tombstones, is_recent, is_condemned });
         }
         let extent = self.0.last_mut().expect("just made sure");
         extent.bytes += bytes as u64;
@@ -71,6 +74,13 @@ impl Extents {
         self.0.iter_mut().for_each(|extent| extent.is_recent = false);
     }
 
+    /// Has a damaged extent replaced. Memory has no copy of tombstones, so those are made needless instead.
+    pub fn condemn(&mut self, id: ExtentId) {
+        let Some(at) = self.0.iter().position(|extent| extent.id == id) else { return };
+        let first = if self.0[at].has_tombstones { 0 } else { at };
+        self.0[first..=at].iter_mut().for_each(|extent| extent.is_condemned = true);
+    }
+
     /// Forgets the extents that nothing needs, and says whether there were any.
     pub fn drop_unneeded(&mut self, shard: &Shard) -> bool {
         let (before, mut keeps_older) = (self.0.len(), false);
@@ -83,7 +93,7 @@ impl Extents {
     }
 
     /// The extents whose live rows, about `batch_bytes` of them, should be written anew so that they can go.
-    /// There are none unless garbage exceeds `max_garbage_bytes`, or tombstones have piled up.
+    /// There are none unless some are damaged, garbage exceeds `max_garbage_bytes`, or tombstones have piled up.
     pub fn choose_victims(&self, shard: &Shard, max_garbage_bytes: u64, batch_bytes: u64) -> Vec<ExtentId> {
         let all_live = shard.saved_bytes();
         let counted_bytes = |extent: &Extent| match extent.is_recent && !extent.has_tombstones {
@@ -92,13 +102,15 @@ impl Extents {
         };
         let tombstones: u64 = self.0.iter().filter(|it| it.has_tombstones).map(counted_bytes).sum();
         let with_rows = self.0.iter().filter(|extent| !extent.has_tombstones);
+        let is_repairing = with_rows.clone().any(|extent| extent.is_condemned);
+        let with_rows = with_rows.filter(|extent| extent.is_condemned || !is_repairing);
         let mut candidates: Vec<_> =
             with_rows.map(|it| (it.id, shard.bytes_saved_in(it.id), counted_bytes(it))).collect();
 
         if candidates.iter().map(|(_, live, bytes)| bytes - live).sum::<u64>() > max_garbage_bytes {
             candidates.retain(|(_, live, bytes)| live < bytes);
             candidates.sort_by_key(|&(_, live, bytes)| (u128::from(live) << 32) / u128::from(bytes));
-        } else if tombstones <= all_live / TOMBSTONES_PART {
+        } else if !is_repairing && tombstones <= all_live / TOMBSTONES_PART {
             return Vec::new();
         }
         // The emptiest first if there is too much garbage, and otherwise the oldest.

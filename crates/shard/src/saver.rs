@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use embank_planted::planted;
-use embank_store::{ExtentId, Manifest, Selection};
+use embank_store::{Damaged, ExtentId, Manifest, Selection};
 use embank_wire::LogIndex;
 
 use crate::config::SaveConfig;
@@ -97,6 +97,16 @@ impl Saver {
         self.flush =
             Some(Flush { position: shard.applied, header: shard.header(), rows: walk.rows_left(), walk });
         self.extents.age();
+        self.found_compact = None;
+    }
+
+    /// Has a file written anew from memory, unless it is the log: that goes with the next flush.
+    pub fn repair(&mut self, file: Damaged) {
+        match file {
+            Damaged::Manifest => self.is_manifest_due = true,
+            Damaged::Extent(id) => self.extents.condemn(id),
+            Damaged::Log => {}
+        }
         self.found_compact = None;
     }
 

@@ -7,7 +7,9 @@ mod disk;
 mod fs;
 mod memory;
 
-pub use disk::{Command, Completion, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifest, Record, Recovered, Save};
+pub use disk::{
+    Command, Completion, Damaged, Disk, DiskConfig, MAX_PAYLOAD_BYTES, Manifest, Record, Recovered, Save,
+};
 pub use fs::{Fs, RealFs, SimFs};
 pub use memory::{
     ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, WindowHeader,

@@ -26,6 +26,8 @@ pub enum Fault {
     Leave(usize),
     /// Kills a server, and harms its disk.
     Harm(usize, DiskFault),
+    /// Flips a bit in each file of a running server whose name starts like this.
+    Rot(usize, &'static str),
     /// Notes the state of a server's disk, for [`DiskFault::RollBack`].
     CopyDisk(usize),
     /// Makes a server's disks fail after this many more writes.

@@ -25,6 +25,7 @@ impl World {
             }
             Fault::Leave(server) => self.servers[server].leave(env),
             Fault::Harm(server, how) => self.damage_disk(server, how),
+            Fault::Rot(server, prefix) => self.servers[server].rot(prefix, env),
             Fault::CopyDisk(server) => {
                 let server = &mut self.servers[server];
                 (server.old_copy, server.old_saved_map) = (server.copy_disk(), server.saved_map.clone());

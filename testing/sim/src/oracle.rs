@@ -27,6 +27,8 @@ pub(crate) struct Oracle {
     budgets_noted: BTreeMap<ShardId, LogIndex>,
     /// A scenario has destroyed every copy of something, so that acknowledgements are void.
     pub expects_loss: bool,
+    /// A scenario has damaged files while they were in use.
+    pub expects_rot: bool,
 }
 
 #[derive(Default)]

@@ -102,6 +102,7 @@ impl Plan {
                 log_share: 0.2,
                 save_bytes_per_s: 8192,
                 copy_bytes_per_s: 8192,
+                scrub_period: Duration::from_secs(10),
                 writer_expiry: Duration::from_secs(60),
             },
             tombstones: 1024,

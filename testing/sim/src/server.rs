@@ -7,7 +7,7 @@ use std::time::Duration;
 use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, ReplicaReport, Reporter, Space};
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
-use embank_store::{Command, Disk, DiskConfig, SimFs};
+use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
 use embank_wire::{LogIndex, Refusal, ReplyBody, ServerId, Time};
 use rand::Rng;
 
@@ -158,6 +158,17 @@ impl Server {
     pub fn check_invariants(&self) {
         let replicas = self.process.iter().flat_map(|process| process.replicas.values());
         replicas.for_each(|hosted| hosted.replica.check_invariants());
+    }
+
+    pub fn rot(&mut self, prefix: &str, env: &mut Env) {
+        env.oracle.expects_rot = true;
+        for hosted in self.process.iter_mut().flat_map(|process| process.replicas.values_mut()) {
+            let fs = hosted.disk.fs_mut();
+            for name in fs.list().into_iter().flatten().filter(|name| name.starts_with(prefix)) {
+                let bits = 8 * fs.size(&name).expect("the file was just listed") as usize;
+                fs.flip_bit(&name, env.rng.random_range(0..bits.max(1))).expect("the file was just listed");
+            }
+        }
     }
 
     /// The disk as a backup tool would find it now.
@@ -413,6 +424,10 @@ impl Hosted {
 
     fn check(&mut self, shard: ShardId, env: &mut Env) {
         assert_eq!(self.replica.stats().digests_mismatched, 0, "diverged: a backup's digest differs");
+        assert!(
+            env.oracle.expects_rot || self.replica.stats().files_damaged == 0,
+            "a sound file was condemned"
+        );
         let Some(state) = self.replica.shard().filter(|state| state.is_consistent()) else { return };
         // A backup may apply an entry before anyone can read it.
         if self.replica.is_serving() {
@@ -436,6 +451,8 @@ impl Hosted {
         env.count("writers expired", stats.writers_expired);
         env.count("bytes of rows copied", stats.bytes_copied);
         env.count("bytes of rows saved", stats.bytes_saved);
+        env.count("bytes scrubbed", stats.bytes_scrubbed);
+        env.count("damaged files found by a scrub", stats.files_damaged);
         env.count("digests compared by backups", stats.digests_compared);
     }
 }

@@ -172,6 +172,12 @@ impl HostedReplica {
         if summary.report.is_news_since(&before.report) {
             self.server.report_due.notify_one();
         }
+        if summary.stats.files_damaged > before.stats.files_damaged {
+            tracing::error!(
+                shard = self.shard.0,
+                "a file is damaged, and will be written anew: check the disk"
+            );
+        }
         if summary.stats.digests_mismatched > before.stats.digests_mismatched {
             tracing::error!(
                 shard = self.shard.0,

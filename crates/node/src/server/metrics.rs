@@ -34,6 +34,8 @@ const PER_SHARD: &[PerShard] = &[
     (Counter, "embank_digests_compared", "Results compared with the primary's.", |it| it.stats.digests_compared),
     (Counter, "embank_digests_mismatched", "Results that differed.", |it| it.stats.digests_mismatched),
     (Counter, "embank_saved_bytes", "Bytes of rows written to extents.", |it| it.stats.bytes_saved),
+    (Counter, "embank_scrubbed_bytes", "Read back from the disk and found sound.", |it| it.stats.bytes_scrubbed),
+    (Counter, "embank_damaged_files", "Files found damaged, and written anew.", |it| it.stats.files_damaged),
     (Counter, "embank_copied_bytes", "Rows sent to new replicas.", |it| it.stats.bytes_copied),
     (Counter, "embank_logged_bytes", "Added to the log.", |it| it.stats.bytes_logged),
 ];

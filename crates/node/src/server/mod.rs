@@ -72,6 +72,8 @@ pub struct ServerConfig {
     pub checkpoint_roots: CheckpointRoots,
     /// How fast one shard's rows are copied to another server, at most.
     pub copy_bytes_per_s: u64,
+    /// About how often all files are read back, to find damage.
+    pub scrub_period: Duration,
     /// How many data threads.
     pub threads: usize,
     /// How long a handover may take before the server stops regardless.
@@ -154,7 +156,11 @@ pub async fn run(
         member: Member { server: identity.server, incarnation },
         capacity: Capacity::new(data_dir.path(), settings.memory_budget_bytes, settings.disk_reserve_bytes)?,
         shards,
-        config: ReplicaConfig { copy_bytes_per_s: settings.copy_bytes_per_s, ..ReplicaConfig::default() },
+        config: ReplicaConfig {
+            copy_bytes_per_s: settings.copy_bytes_per_s,
+            scrub_period: settings.scrub_period,
+            ..ReplicaConfig::default()
+        },
         data_dir,
         security: settings.security,
         data_threads: runtime.handle().clone(),

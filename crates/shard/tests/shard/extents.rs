@@ -4,7 +4,7 @@ use embank_planted::Bug;
 use embank_rows::RowId;
 use embank_shard::{Loader, LogEntry, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
 use embank_staleness::Staleness;
-use embank_store::{Command, Completion, Disk, DiskConfig, Fs, Record, Save, SimFs};
+use embank_store::{Command, Completion, Damaged, Disk, DiskConfig, Fs, Record, Save, SimFs};
 use embank_wire::{Epoch, LogIndex, WriterId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -209,4 +209,34 @@ fn a_dropped_table_gives_its_disk_back_without_a_flush() {
     while saved.step(false).unwrap() {}
     assert_eq!(saved.extent_bytes(), 0);
     assert!(saved.restart(0));
+}
+
+#[test]
+fn any_damaged_extent_is_replaced_from_memory_even_one_of_tombstones() {
+    let save_config = SaveConfig { block_bytes: 200, min_extent_bytes: 500, garbage_share: 5.0 };
+    for victim in 0.. {
+        let mut saved = Saved::new(Logged::new(config(), SGD, Staleness::default()), save_config);
+        let writer = saved.logged.open(TABLE);
+        saved.update(writer, 1, 0..600);
+        saved.flush(false);
+        saved.logged.apply(LogEntry::Remove { table: TABLE, ids: [3, 100].map(RowId).into() });
+        saved.update(writer, 2, 50..60);
+        saved.flush(false);
+
+        let fs = saved.disk.fs_mut();
+        let names = fs.list().unwrap();
+        let Some(name) = names.iter().filter(|name| name.starts_with("extent")).nth(victim) else {
+            return assert!(victim > 10);
+        };
+        let bits = 8 * fs.size(name).unwrap() as usize;
+        fs.flip_bit(name, bits - 1).unwrap();
+        let found = (0..1000).find_map(|_| match saved.disk.run(Command::Scrub).unwrap() {
+            Some(Completion::Scrubbed(Err(file @ Damaged::Extent(_)))) => Some(file),
+            _ => None,
+        });
+        saved.saver.repair(found.expect("the scrub finds it"));
+        while saved.step(false).unwrap() {}
+        assert!(!saved.disk.fs_mut().list().unwrap().contains(name));
+        assert!(saved.restart(0));
+    }
 }

@@ -14,6 +14,7 @@ use crate::{ExtentId, Fs};
 
 #[derive(Default)]
 pub(super) struct ExtentSet {
+    has_manifest: bool,
     /// As in the manifest.
     listed: Vec<(ExtentId, ExtentFile)>,
     /// Finished since the manifest. Their ids take precedence.
@@ -38,6 +39,7 @@ impl ExtentSet {
             result => result?,
         };
         let (manifest, files) = found.unzip();
+        set.has_manifest = manifest.is_some();
         let ids = manifest.iter().flat_map(|manifest| manifest.extents.iter().copied());
         set.listed = ids.zip(files.unwrap_or_default()).collect();
         set.remove_all_but_listed(fs)?;
@@ -62,6 +64,7 @@ impl ExtentSet {
         known.append(&mut self.unlisted);
         let files: Vec<_> = manifest.extents.iter().map(|id| known[id]).collect();
         manifest.publish(fs, &files)?;
+        self.has_manifest = true;
         self.listed = manifest.extents.iter().copied().zip(files).collect();
         (self.first_unlisted, self.loaded, self.reader) = (self.next_serial, 0, None);
         self.remove_all_but_listed(fs)
@@ -92,6 +95,25 @@ impl ExtentSet {
             self.loaded += 1;
         }
         Ok(None)
+    }
+
+    /// The serial number that the next new file will get.
+    pub fn next_serial(&self) -> u64 {
+        self.next_serial
+    }
+
+    /// The oldest listed extent whose file has this serial number or a later one.
+    pub fn listed_from(&self, serial: u64) -> Option<(ExtentId, ExtentFile)> {
+        self.listed.iter().copied().filter(|(_, file)| file.serial >= serial).min_by_key(|(_, it)| it.serial)
+    }
+
+    /// Reads the manifest back from the disk, if there should be one, and returns its size.
+    pub fn check_manifest(&self, fs: &mut impl Fs) -> io::Result<usize> {
+        if !self.has_manifest {
+            return Ok(0);
+        }
+        let (manifest, _) = Manifest::read(fs)?.ok_or_else(|| damage("the manifest is missing"))?;
+        Ok(manifest.file_bytes())
     }
 
     fn finish_extent(&mut self, fs: &mut impl Fs) -> io::Result<()> {

@@ -27,6 +27,8 @@ pub(super) struct DiskLog {
     /// Each one's name and length. They pass for drafts, so a restart removes them.
     spares: Vec<(String, u64)>,
     watermarks: Watermarks,
+    /// The records up to here have been let go, though their file may still be there.
+    trimmed: LogIndex,
 }
 
 impl DiskLog {
@@ -47,7 +49,8 @@ impl DiskLog {
         }
         let newest =
             closed.pop_back().map_or_else(|| LogFile::create(fs, 0, Default::default(), None), Ok)?;
-        let mut log = Self { closed, newest, spares: Vec::new(), watermarks: Watermarks::default() };
+        let (spares, watermarks, trimmed) = Default::default();
+        let mut log = Self { closed, newest, spares, watermarks, trimmed };
         let (base, last) = (log.base(), log.newest.last());
         log.watermarks.committed = committed.clamp(base.1, last.1);
         log.cut_newest(fs)?;
@@ -73,6 +76,7 @@ impl DiskLog {
             spares: Vec::new(),
             newest,
             watermarks: Watermarks { synced: base.1, committed: base.1 },
+            trimmed: base.1,
         })
     }
 
@@ -90,10 +94,7 @@ impl DiskLog {
         file_bytes: u64,
     ) -> io::Result<()> {
         if self.newest.bytes() >= file_bytes && self.newest.last() != self.newest.base() {
-            self.sync(fs)?;
-            let spare = self.spares.pop().map(|(name, _)| name);
-            let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last(), spare)?;
-            self.closed.push_back(std::mem::replace(&mut self.newest, next));
+            self.start_file(fs)?;
         }
         self.free_spares_if_disk_is_low(fs)?;
         let offset = self.newest.bytes();
@@ -132,6 +133,7 @@ impl DiskLog {
     }
 
     pub fn trim(&mut self, fs: &mut impl Fs, through: LogIndex) -> io::Result<()> {
+        self.trimmed = through;
         if self.closed.front().is_none_or(|oldest| oldest.last().1 > through) {
             return Ok(());
         }
@@ -165,8 +167,40 @@ impl DiskLog {
         if from <= self.base().1 || from > self.last() {
             return Ok(Vec::new());
         }
-        let file = self.closed.get(self.closed.partition_point(|file| file.last().1 < from));
-        file.unwrap_or(&self.newest).read(fs, from, max_bytes)
+        self.file_of(from).read(fs, from, max_bytes)
+    }
+
+    /// Reads records back from the disk, from `from` or the first that there is. Returns their size, and the last.
+    pub fn check(&self, fs: &mut impl Fs, from: LogIndex, max_bytes: usize) -> io::Result<(usize, LogIndex)> {
+        let from = from.max(self.base().1.next());
+        self.file_of(from).check_header(fs)?;
+        let records = self.read(fs, from, max_bytes)?;
+        let bytes = records.iter().map(|record| record.payload.len()).sum();
+        Ok((bytes, records.last().map_or(self.last(), |record| record.index)))
+    }
+
+    /// Goes on in a new file, so that all files so far can be trimmed, and trims those that are not needed.
+    pub fn leave_damaged_file(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        if self.newest.last() != self.newest.base() || self.newest.check_header(fs).is_err() {
+            self.start_file(fs)?;
+        }
+        self.trim(fs, self.trimmed.max(self.base().1))
+    }
+
+    pub fn last(&self) -> LogIndex {
+        self.newest.last().1
+    }
+
+    fn start_file(&mut self, fs: &mut impl Fs) -> io::Result<()> {
+        self.sync(fs)?;
+        let spare = self.spares.pop().map(|(name, _)| name);
+        let next = LogFile::create(fs, self.newest.serial + 1, self.newest.last(), spare)?;
+        self.closed.push_back(std::mem::replace(&mut self.newest, next));
+        Ok(())
+    }
+
+    fn file_of(&self, index: LogIndex) -> &LogFile {
+        self.closed.get(self.closed.partition_point(|file| file.last().1 < index)).unwrap_or(&self.newest)
     }
 
     fn files(&self) -> impl Iterator<Item = &LogFile> {
@@ -175,10 +209,6 @@ impl DiskLog {
 
     fn base(&self) -> (Epoch, LogIndex) {
         self.closed.front().unwrap_or(&self.newest).base()
-    }
-
-    fn last(&self) -> LogIndex {
-        self.newest.last().1
     }
 
     /// Removes whatever follows the last record, durably, so that none of it can come back to life.

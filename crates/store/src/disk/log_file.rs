@@ -194,6 +194,12 @@ impl LogFile {
         Ok(records)
     }
 
+    /// Reads the file's header back. The kernel is told to forget the file first, so the disk itself is read.
+    pub fn check_header(&self, fs: &mut impl Fs) -> io::Result<()> {
+        fs.write_behind(&self.name)?;
+        checked::unwrap(&self.name, &fs.read(&self.name, 0, FILE_HEADER_BYTES)?).map(drop)
+    }
+
     fn empty(header: &FileHeader) -> Self {
         let (serial, epoch) = (header.serial.get(), Epoch(header.base_epoch.get()));
         let start =

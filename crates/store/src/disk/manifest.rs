@@ -69,7 +69,8 @@ impl Manifest {
         let body = [preamble.as_bytes(), Vec::from_iter(listings).as_bytes(), &self.header].concat();
         fs.create(DRAFT)?;
         fs.write(DRAFT, 0, &mut [IoSlice::new(&checked::wrap(&body))])?;
-        fs.publish(DRAFT, MANIFEST)
+        fs.publish(DRAFT, MANIFEST)?;
+        fs.write_behind(MANIFEST)
     }
 
     /// The manifest and the file of each of its extents, unless there is none.
@@ -78,6 +79,8 @@ impl Manifest {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
+        // Here and after publishing, so that a scrub reads the disk and not the kernel's copy.
+        fs.write_behind(MANIFEST)?;
         let decoded = Self::decode(checked::unwrap(MANIFEST, &bytes)?);
         decoded.ok_or_else(|| damage("the manifest makes no sense")).map(Some)
     }

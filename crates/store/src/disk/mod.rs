@@ -9,6 +9,7 @@ mod extent_set;
 mod log;
 mod log_file;
 mod manifest;
+mod scrub;
 
 use std::io;
 
@@ -20,6 +21,8 @@ use self::checked::is_damage;
 use self::extent_set::ExtentSet;
 use self::log::DiskLog;
 pub use self::manifest::Manifest;
+pub use self::scrub::Damaged;
+use self::scrub::Scrub;
 use crate::{ExtentId, Fs};
 
 /// One entry of the log.
@@ -78,6 +81,8 @@ pub enum Command {
     /// Reads the next block of the manifest's extents. Completes with [`Completion::Block`],
     /// [`Completion::AllLoaded`] or [`Completion::ExtentDamaged`].
     LoadBlock,
+    /// Checks the next part of the files, going round and round. Completes with [`Completion::Scrubbed`].
+    Scrub,
 }
 
 /// Blocks to write, and perhaps then a new manifest. The disk takes all of it or none.
@@ -115,6 +120,8 @@ pub enum Completion {
     AllLoaded,
     /// An extent is corrupt, so the rows must come from a peer. The log is intact.
     ExtentDamaged,
+    /// So many bytes were found sound, or a file was not.
+    Scrubbed(Result<usize, Damaged>),
 }
 
 /// What a disk was found to hold. All of it is durable.
@@ -160,6 +167,7 @@ pub struct Disk<F> {
     /// `None` while the files are damaged.
     log: Option<DiskLog>,
     extents: ExtentSet,
+    scrub: Scrub,
 }
 
 impl<F: Fs> Disk<F> {
@@ -175,7 +183,7 @@ impl<F: Fs> Disk<F> {
             ),
             Err(error) => return Err(error),
         };
-        Ok((Self { fs, config, log, extents }, recovered))
+        Ok((Self { fs, config, log, extents, scrub: Scrub::default() }, recovered))
     }
 
     /// Carries out one command.
@@ -211,6 +219,7 @@ impl<F: Fs> Disk<F> {
                 }
             }
             Command::LoadBlock => return self.load_block().map(Some),
+            Command::Scrub => return self.scrub().map(Some),
         }
         Ok(None)
     }
@@ -296,6 +305,15 @@ impl<F: Fs> Disk<F> {
             self.extents.commit(&mut self.fs, manifest)?;
         }
         Ok(Completion::Saved)
+    }
+
+    fn scrub(&mut self) -> io::Result<Completion> {
+        let Some(log) = &mut self.log else { return Ok(Completion::Scrubbed(Ok(0))) };
+        let checked = self.scrub.step(&mut self.fs, &self.extents, log);
+        if checked == Err(Damaged::Log) {
+            log.leave_damaged_file(&mut self.fs)?;
+        }
+        Ok(Completion::Scrubbed(checked))
     }
 
     fn load_block(&mut self) -> io::Result<Completion> {

@@ -1,0 +1,34 @@
+//! What happens to files while their server runs.
+
+#[allow(dead_code, reason = "the other scenarios use the rest")]
+mod staging;
+
+use embank_sim::Host::{Server, Worker};
+use embank_sim::{Fault, Stop};
+
+use crate::staging::{seconds, stage, trains, wait};
+
+#[test]
+fn files_that_rot_on_both_holders_of_an_idle_shard_are_repaired_before_a_power_cut() {
+    for prefix in ["extent", "manifest", "log", ""] {
+        let counters = stage(
+            2,
+            |plan| plan.replica.min_log_bytes = 4096,
+            |world, _, _| {
+                world.run_for(seconds(5.0));
+                (0..3).for_each(|worker| world.inject(Fault::Pause(Worker(worker))));
+                world.run_for(seconds(5.0));
+                (0..2).for_each(|server| world.inject(Fault::Rot(server, prefix)));
+                world.run_for(seconds(45.0));
+                (0..2).for_each(|server| world.inject(Fault::Stop(server, Stop::PowerCut)));
+                (0..2).for_each(|server| world.inject(Fault::Start(Server(server))));
+                (0..3).for_each(|worker| world.inject(Fault::Resume(Worker(worker))));
+                wait(world, |world| world.is_fully_replicated());
+                world.run_for(seconds(2.0));
+                assert!(trains(world, 3.0));
+            },
+        );
+        assert!(counters["damaged files found by a scrub"] >= 10, "{prefix}");
+        assert_eq!(counters.get("damaged logs found"), None);
+    }
+}
