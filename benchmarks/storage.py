@@ -45,6 +45,10 @@ def open_table(address, wire):
     return client.table("t", DIM, optimizer=optimizer)
 
 
+def zipf_ids(rng, rows, count):
+    return np.unique((rows ** rng.random(count)).astype(np.int64) * SCATTER % rows)
+
+
 def batches(args, number, fill, stop):
     if fill:
         for first in range(number * BATCH, args.rows, WORKERS * BATCH):
@@ -52,9 +56,8 @@ def batches(args, number, fill, stop):
         return
     rng = np.random.default_rng()
     while not stop.is_set():
-        draws = rng.random(BATCH)
-        ranks = args.rows**draws if args.ids == "zipf" else args.rows * draws
-        yield np.unique(ranks.astype(np.int64) * SCATTER % args.rows)
+        is_even = args.ids == "even"
+        yield np.unique(rng.integers(args.rows, size=BATCH)) if is_even else zipf_ids(rng, args.rows, BATCH)
 
 
 def work(args, address, number, fill, stop, updates):

@@ -55,7 +55,7 @@ Nanoseconds a row for one replica, 64 floats, row-wise Adagrad, 10 M rows:
 The aim was 120 for an apply. The last runs, at `76750fd`, meet it, but they were not alternated with the older code, and the
 host may simply have been quieter: we claim no gain. We guessed that page walks
 were being serialised, and tried prefetching each row's first line far ahead and the rest later. Four such settings
-gave 185-205 against 176 for the plain one in the same session, so it was never committed. Distances of 12 and 24 rows were equal,
+gave 185-205 against 176 for the plain one in the same series of runs, so it was never committed. Distances of 12 and 24 rows were equal,
 and 4 doubled the time. Forcing the lookups inline looked like 12% in that run and like nothing in the next.
 
 ## The surprise: getting memory cost more than using it

@@ -56,14 +56,14 @@ pub(crate) struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Resources of a server")]
 pub(crate) struct ResourceArgs {
-    /// Refuse writes once rows take this much memory [default: 80% of the machine's or its container's, shared out]
+    /// Refuse writes rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
     #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = bytes::parse)]
     memory: Option<u64>,
     /// Refuse writes while the disk has less than this free
     #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = bytes::parse)]
     pub disk_reserve: u64,
-    /// How much of one shard to copy to another server each second, when it moves or is rebuilt
-    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "200MiB", value_name = "SIZE", value_parser = bytes::parse)]
+    /// The most of one shard to copy to another server each second. A copy slows down by itself for training
+    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = bytes::parse)]
     pub copy_rate: u64,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]

@@ -1,4 +1,4 @@
-//! Sends the rows to a follower that has only the log, at a set pace, while pushes go on.
+//! Sends the rows to a follower that has only the log, while pushes go on.
 //!
 //! The scan takes rows as it finds them and keeps no snapshot. The follower replays its log from
 //! where the scan began, and each row skips the entries that it already contains.
@@ -11,12 +11,13 @@ use embank_shard::Scan;
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
+use crate::copy_window::CopyWindow;
 use crate::interface::time_for;
-use crate::message::{Ack, Chunk, Content};
-use crate::saving::BLOCKS_AT_ONCE;
+use crate::message::{Ack, Chunk};
 
 /// The wait before trying again doubles this often, from one failure timeout.
 const MAX_DOUBLINGS: u32 = 4;
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Copier {
@@ -32,33 +33,41 @@ pub(crate) struct Copier {
 
 struct Attempt {
     copy: u64,
-    position: LogIndex,
     /// `None` once the last chunk is made.
     scan: Option<Scan>,
-    written: u64,
-    /// The chunks from number `written` on, and how many of them have been sent.
-    window: VecDeque<Chunk>,
+    acknowledged: u64,
+    /// The chunks from number `acknowledged` on, each with when it was made, and how many of them have been sent.
+    in_flight: VecDeque<(Chunk, Time)>,
+    in_flight_bytes: usize,
     sent: usize,
+    window: CopyWindow,
+    /// How many bytes had been logged when the scan began, and how many it has yielded.
+    logged_at_start: u64,
+    copied_bytes: u64,
     next_block: Time,
-    /// When the window is sent again, if nothing more is written by then.
+    rest_until: Time,
+    /// When all of `in_flight` is sent again, if nothing more is acknowledged by then.
     resend_at: Time,
-    /// Rises with each resending and falls with each chunk written, so that a slow link is not flooded.
+    /// Rises with each resending and falls with each acknowledgement, so that a slow link is not flooded.
     resends: u32,
 }
 
 impl Copier {
     pub fn handle_ack(&mut self, ack: &Ack, core: &Core) {
         let Some(attempt) = &mut self.attempt else { return };
-        if ack.rows != RowsHeld::Missing || (ack.copy < attempt.copy && attempt.written > 0) {
+        if ack.rows != RowsHeld::Missing || (ack.copy < attempt.copy && attempt.acknowledged > 0) {
             *self = Self::default();
         } else if ack.copy == attempt.copy {
-            let Some(written) = ack.chunks else {
+            let Some(taken) = ack.chunks else {
                 let retry_at = core.now + backoff(self.failures, core);
                 *self = Self { retry_at, failures: self.failures.saturating_add(1), ..Self::default() };
                 return;
             };
-            while attempt.written < written && attempt.window.pop_front().is_some() {
-                attempt.written += 1;
+            while let Some((chunk, made_at)) = attempt.in_flight.pop_front_if(|it| it.0.number < taken) {
+                let rest = attempt.window.handle_ack(chunk.block.len(), core.now - made_at, &core.config);
+                attempt.rest_until = attempt.rest_until.max(core.now + rest);
+                attempt.in_flight_bytes -= chunk.block.len();
+                attempt.acknowledged += 1;
                 attempt.sent = attempt.sent.saturating_sub(1);
                 attempt.resends = attempt.resends.saturating_sub(1);
                 attempt.resend_at = core.now + backoff(attempt.resends, core);
@@ -70,7 +79,7 @@ impl Copier {
     pub fn restart(&mut self) {
         self.earliest = None;
         // It would never take up a copy that began before its log does. One that it had taken up, it reports lost.
-        self.attempt.take_if(|attempt| attempt.written == 0);
+        self.attempt.take_if(|attempt| attempt.acknowledged == 0);
     }
 
     /// How many rows are still to be sent, if a copy is under way.
@@ -88,7 +97,6 @@ impl Copier {
             self.attempt = None;
             return None;
         };
-        let resend_at = core.now + core.settings.failure_timeout;
         // The follower's log starts at some committed entry, and must cover the whole scan.
         let earliest = *self.earliest.get_or_insert(core.log.committed);
         if self.attempt.is_none()
@@ -96,50 +104,74 @@ impl Copier {
             && shard.applied() >= earliest
             && !self.has_failed(core)
         {
-            let (position, scan) = (shard.applied(), Some(shard.scan()));
-            let (copy, window, next_block) = (core.next_serial(), VecDeque::new(), core.now);
-            self.attempt = Some(Attempt {
-                copy,
-                position,
-                scan,
-                written: 0,
-                window,
-                sent: 0,
-                next_block,
-                resend_at,
-                resends: 0,
-            });
+            self.attempt = Some(Attempt::new(shard.scan(), core));
         }
         let attempt = self.attempt.as_mut()?;
         if core.now >= attempt.resend_at {
             attempt.resends = MAX_DOUBLINGS.min(attempt.resends + 1);
             (attempt.sent, attempt.resend_at) = (0, core.now + backoff(attempt.resends, core));
         }
-        if attempt.sent == attempt.window.len() && attempt.window.len() < BLOCKS_AT_ONCE as usize {
+        if attempt.sent == attempt.in_flight.len() && attempt.has_room(core) {
             attempt.scan_on(core);
         }
-        let chunk = attempt.window.get(attempt.sent)?.clone();
+        let (chunk, _) = attempt.in_flight.get(attempt.sent)?;
         attempt.sent += 1;
-        Some(chunk)
+        Some(chunk.clone())
     }
 }
 
 impl Attempt {
+    fn new(scan: Scan, core: &mut Core) -> Self {
+        Self {
+            copy: core.next_serial(),
+            scan: Some(scan),
+            acknowledged: 0,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            sent: 0,
+            window: CopyWindow::new(&core.config),
+            logged_at_start: core.log.appended_bytes,
+            copied_bytes: 0,
+            next_block: core.now,
+            rest_until: core.now,
+            resend_at: core.now + core.settings.failure_timeout,
+            resends: 0,
+        }
+    }
+
+    fn block_bytes(&self, core: &Core) -> usize {
+        core.config.batch_bytes.min(self.window.bytes() / 2)
+    }
+
+    /// Training that fills the link by itself would keep the window shut, and the shard short of a copy for
+    /// long. So the copy may always keep up with a share of the log.
+    fn has_room(&self, core: &mut Core) -> bool {
+        let logged_bytes = core.log.appended_bytes - self.logged_at_start;
+        let is_starved = (self.copied_bytes as f64) < self.window.share * logged_bytes as f64;
+        if !is_starved && core.now < self.rest_until {
+            core.wake_by(self.rest_until);
+            return false;
+        }
+        let max_bytes = self.window.bytes().max(if is_starved { core.config.window_bytes } else { 0 });
+        self.in_flight_bytes + self.block_bytes(core) / 2 < max_bytes
+    }
+
     fn scan_on(&mut self, core: &mut Core) {
+        let max_bytes = self.block_bytes(core);
         let (Some(scan), Some(shard)) = (&mut self.scan, core.state.shard()) else { return };
         if core.now < self.next_block {
             return core.wake_by(self.next_block);
         }
-        let content = if let Some(block) = shard.next_block(scan, core.config.batch_bytes) {
-            self.next_block = core.now + time_for(block.len(), core.config.copy_bytes_per_s);
-            core.out.stats.bytes_copied += block.len() as u64;
-            Content::Block(block)
-        } else {
-            self.scan = None;
-            Content::End(shard.applied())
-        };
-        let number = self.written + self.window.len() as u64;
-        self.window.push_back(Chunk { copy: self.copy, number, position: self.position, content });
+        let (position, block) = (shard.applied(), shard.next_block(scan, max_bytes).unwrap_or_default());
+        self.scan.take_if(|_| block.is_empty());
+        // Timers are too coarse for the gaps between small blocks, so a late start is made up for.
+        let earliest = Time(core.now.0.saturating_sub(TIMER_SLACK.as_nanos() as u64));
+        self.next_block = self.next_block.max(earliest) + time_for(block.len(), core.config.copy_bytes_per_s);
+        self.in_flight_bytes += block.len();
+        self.copied_bytes += block.len() as u64;
+        core.out.stats.bytes_copied += block.len() as u64;
+        let number = self.acknowledged + self.in_flight.len() as u64;
+        self.in_flight.push_back((Chunk { copy: self.copy, number, position, block }, core.now));
     }
 }
 

@@ -5,7 +5,8 @@ use embank_shard::Shard;
 use embank_wire::{Epoch, LogIndex, ServerId};
 
 use crate::Core;
-use crate::message::{Ack, Append, Chunk, Content, LeaseStamp, LogProbe, Message};
+use crate::message::{Ack, Append, Chunk, LeaseStamp, LogProbe, Message};
+use crate::saving::MAX_GATHERED_BLOCKS;
 
 /// With less than this to a turn, an extra turn would cost more than it saves.
 const HEAD_START_BYTES: u64 = 64 << 10;
@@ -66,6 +67,8 @@ impl Follower {
         if let Some(end) = self.copy_end.take_if(|end| *end <= core.log.tip()) {
             core.state.finish_copy(end, &mut core.log);
         }
+        let unacknowledged =
+            core.state.copy_backlog().map(|blocks| blocks.saturating_sub(MAX_GATHERED_BLOCKS));
         let ack = Ack {
             session: self.session,
             stamp: self.stamp,
@@ -76,7 +79,8 @@ impl Follower {
             headroom: core.headroom,
             spare_bytes: core.spare_bytes(),
             copy: self.copy,
-            chunks: core.state.copy_backlog().map(|backlog| self.chunks.saturating_sub(backlog)),
+            chunks: unacknowledged.map(|count| self.chunks.saturating_sub(count)),
+            is_flush_overdue: core.state.is_flush_overdue(),
         };
         // News of entries received is of no use until they are saved, and would double the messages.
         let is_news = |last: &Ack| {
@@ -161,16 +165,17 @@ impl Follower {
         let is_wanted = core.state.held() == RowsHeld::Missing && chunk.position >= core.log.base();
         if chunk.copy > self.copy && chunk.number == 0 && is_wanted {
             (self.copy, self.chunks, self.copy_end) = (chunk.copy, 0, None);
-            core.state.begin_copy(chunk.position, &core.log, &mut core.out);
+            core.state.begin_copy(&core.log, &mut core.out);
         }
         if !core.headroom.memory {
             core.state.abandon_copy(&mut core.out);
         }
         if (chunk.copy, chunk.number) == (self.copy, self.chunks) {
             self.chunks += 1;
-            match chunk.content {
-                Content::Block(block) => core.state.add_block(block, &mut core.out),
-                Content::End(end) => self.copy_end = Some(end).filter(|&end| end >= chunk.position),
+            if chunk.block.is_empty() {
+                self.copy_end = Some(chunk.position);
+            } else {
+                core.state.add_block(chunk.block, chunk.position, &mut core.out);
             }
         }
     }

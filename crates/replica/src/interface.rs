@@ -31,7 +31,7 @@ pub struct ReplicaConfig {
     pub min_log_bytes: u64,
     /// The least pace at which rows are saved. It is higher if it must be, to keep the log short.
     pub save_bytes_per_s: u64,
-    /// The pace of a copy to another server.
+    /// The highest pace of a copy to another server. It goes slower if training needs the link.
     pub copy_bytes_per_s: u64,
     /// The files are read back, to find damage, at a pace that covers the rows' size in this time.
     pub scrub_period: Duration,
@@ -51,7 +51,7 @@ impl Default for ReplicaConfig {
             log_share: 0.2,
             min_log_bytes: 128 << 20,
             save_bytes_per_s: 16 << 20,
-            copy_bytes_per_s: 200 << 20,
+            copy_bytes_per_s: 1 << 30,
             scrub_period: Duration::from_secs(24 * 3600),
             writer_expiry: Duration::from_secs(120),
         }

@@ -11,6 +11,7 @@
 
 mod caller;
 mod copy;
+mod copy_window;
 mod estimate;
 mod follower;
 mod growth;
@@ -288,7 +289,7 @@ impl Replica {
             core.wake_by(at);
         }
         core.log.trim(unneeded.min(core.state.saved()), &mut core.out);
-        let applied = core.state.shard().map_or(unneeded, Shard::applied);
+        let applied = core.state.applied().unwrap_or(unneeded);
         core.log.evict(unneeded.min(applied), core.queue_limit(core.config.recent_bytes));
     }
 

@@ -29,7 +29,7 @@ impl PeerMessage {
     pub fn bytes(&self) -> usize {
         match &self.message {
             Message::Append(append) => append.records.iter().map(|record| record.payload.len()).sum(),
-            Message::Chunk(Chunk { content: Content::Block(block), .. }) => block.len(),
+            Message::Chunk(chunk) => chunk.block.len(),
             _ => 0,
         }
     }
@@ -98,16 +98,11 @@ pub(crate) struct Chunk {
     pub copy: u64,
     /// From 0.
     pub number: u64,
-    /// Where the scan began.
+    /// The last entry that the primary had applied when it made this chunk.
     pub position: LogIndex,
-    pub content: Content,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Content {
-    Block(#[serde(with = "embank_wire::zero_copy")] Bytes),
-    /// The scan ended at this position.
-    End(LogIndex),
+    /// The next block of the scan. An empty one says that the scan has ended.
+    #[serde(with = "embank_wire::zero_copy")]
+    pub block: Bytes,
 }
 
 /// A follower's whole state, so that any one of them may be lost.
@@ -126,8 +121,10 @@ pub(crate) struct Ack {
     pub spare_bytes: u64,
     /// The latest copy that it has heard of.
     pub copy: u64,
-    /// How many of that one's chunks it has written, unless it gave up.
+    /// How many of that one's chunks it has taken, unless it gave up. It counts fewer while its disk is behind.
     pub chunks: Option<u64>,
+    /// It does not save its rows as fast as the log grows.
+    pub is_flush_overdue: bool,
 }
 
 /// Whether the server can take more. A shard refuses writes while either holder is short of memory or disk.

@@ -23,6 +23,7 @@ pub(crate) fn skip_fence(replica: &mut Replica, from: ServerId, epoch: Epoch, me
             spare_bytes: u64::MAX,
             copy: 0,
             chunks: None,
+            is_flush_overdue: false,
         };
         replica.core.out.send(from, epoch, Message::Ack(ack));
     }

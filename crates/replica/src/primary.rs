@@ -24,8 +24,6 @@ const LEASE_TRUSTED: u32 = 9;
 
 /// The most failure timeouts for which a copy waits for the holder that it replaces.
 const COPY_DELAY_TIMEOUTS: u32 = 10;
-/// The fewest failure timeouts for which it waits for one that is back. Most restarts take no longer.
-const RELIEF_TIMEOUTS: u32 = 5;
 
 pub(crate) struct Primary {
     pub epoch: Epoch,
@@ -36,23 +34,18 @@ pub(crate) struct Primary {
     start: Option<LogIndex>,
     /// The backup gets no rows before this.
     copy_after: Time,
-    /// After this, the copy no longer waits for a former holder that is back but still catching up.
-    relief_deadline: Time,
     backup: Option<Progress>,
     /// The backup has no room for the rows, so it is sent only the log.
     is_backup_log_only: bool,
     learner: Option<Progress>,
-    /// The holder that the learner is to relieve.
-    replaces: Option<ServerId>,
 }
 
 impl Primary {
     /// `previous` is the last active pair.
     pub fn new(pair: Pair, previous: Option<Pair>, is_spread: bool, core: &mut Core) -> Self {
         // A holder that was only paused, restarted or cut off needs just the log, so the copy waits for it.
-        // The waits are in proportion to the copy, so that neither guess costs much if it is wrong.
-        let (copy_time, timeout) = (copy_time(core), core.settings.failure_timeout);
-        let copy_delay = (copy_time / 2).min(timeout * COPY_DELAY_TIMEOUTS);
+        // The wait is in proportion to the copy, so that a wrong guess costs little. After it the two race.
+        let copy_delay = (copy_time(core) / 2).min(core.settings.failure_timeout * COPY_DELAY_TIMEOUTS);
         let is_kept = |old: Member| pair.members().any(|member| member.server == old.server);
         let may_return = previous.is_some_and(|previous| !previous.members().all(is_kept));
         let backup = pair.backup.map(|backup| Progress::new(backup, pair.epoch, core));
@@ -62,18 +55,15 @@ impl Primary {
             is_spread,
             start: None,
             copy_after: core.now + if may_return { copy_delay } else { Duration::ZERO },
-            relief_deadline: core.now + copy_time.max(timeout * RELIEF_TIMEOUTS),
             backup,
             is_backup_log_only: false,
             learner: None,
-            replaces: None,
         }
     }
 
     /// Takes in what can change within an epoch.
     pub fn handle_map(&mut self, placement: &Placement, core: &mut Core) {
         (self.is_active, self.is_backup_log_only) = (placement.forming.is_none(), placement.lacks_room);
-        self.replaces = placement.learner.map(|learner| learner.replaces);
         let learner = placement.learner.map(|learner| learner.member);
         if self.learner.as_ref().map(|progress| progress.member) != learner {
             self.learner = learner.map(|learner| Progress::new(learner, self.epoch, core));
@@ -127,16 +117,9 @@ impl Primary {
     /// Sends the followers what is due. `reads_waiting` is the last read that needs confirming.
     pub fn replicate(&mut self, reads_waiting: u64, core: &mut Core) {
         if let Some(backup) = &mut self.backup {
-            // A retiring replica that is back to relieve it has the rows already, so copying them would be wasted.
-            let has_relief = self.replaces == Some(backup.member.server)
-                && core.now < self.relief_deadline
-                && self
-                    .learner
-                    .as_ref()
-                    .is_some_and(|learner| learner.rows != RowsHeld::Missing && !learner.is_stuck(core));
             // So that nobody is told that it serves once its lease has run out.
             lease_end(backup).filter(|&end| core.now < end).inspect(|&end| core.wake_by(end));
-            let needs_copy = !has_relief && !self.is_backup_log_only && core.now >= self.copy_after;
+            let needs_copy = !self.is_backup_log_only && core.now >= self.copy_after;
             backup.advance(self.is_active && needs_copy, reads_waiting, core);
         }
         if let Some(learner) = &mut self.learner {
@@ -161,12 +144,16 @@ impl Primary {
         self.backup.as_ref().is_none_or(|backup| backup.stamp.is_some_and(|stamp| stamp.reads >= read))
     }
 
-    /// Whether writes must wait for a follower to catch up.
+    /// Whether writes must wait for a follower to catch up, or for a holder to save its rows.
     pub fn is_throttled(&self, core: &Core) -> bool {
-        let mut followers = self.backup.iter().chain(&self.learner);
-        followers.any(|progress| {
-            progress.lag.throttles_writes(core) && !progress.is_silent(core) && !progress.is_stuck(core)
-        })
+        let is_moving = |progress: &Progress| !progress.is_silent(core) && !progress.is_stuck(core);
+        core.state.is_flush_overdue()
+            || self.backup.iter().any(|backup| backup.is_flush_overdue && is_moving(backup))
+            || self
+                .backup
+                .iter()
+                .chain(&self.learner)
+                .any(|it| it.lag.throttles_writes(core) && is_moving(it))
     }
 
     /// Refuses if either holder is short of memory or disk.
@@ -239,7 +226,7 @@ fn lease_end(backup: &Progress) -> Option<Time> {
     backup.stamp.map(|stamp| stamp.sent + stamp.lease * LEASE_TRUSTED / 10)
 }
 
-/// How long the copy to a new backup will take.
+/// How long the copy to a new backup will take at least.
 fn copy_time(core: &Core) -> Duration {
     let bytes = core.state.shard().map_or(0, |shard| shard.rows_bytes());
     time_for(bytes as usize, core.config.copy_bytes_per_s)

@@ -34,6 +34,7 @@ pub(crate) struct Progress {
     round_trip: Duration,
     pub rows: RowsHeld,
     pub headroom: Headroom,
+    pub is_flush_overdue: bool,
     pub spare_bytes: u64,
     pub reached: LogIndex,
     /// Since when it has owed us any answer, and since when a higher `saved`.
@@ -71,6 +72,7 @@ impl Progress {
             round_trip: Duration::ZERO,
             rows: RowsHeld::Missing,
             headroom: Headroom::AMPLE,
+            is_flush_overdue: false,
             spare_bytes: u64::MAX,
             reached: LogIndex(0),
             silent_since: None,
@@ -121,6 +123,7 @@ impl Progress {
         }
         (self.rows, self.headroom, self.silent_since) = (ack.rows, ack.headroom, None);
         (self.spare_bytes, self.reached) = (ack.spare_bytes, ack.reached);
+        self.is_flush_overdue = ack.is_flush_overdue;
         self.lag.handle_ack(ack, core);
         self.copier.handle_ack(ack, core);
     }

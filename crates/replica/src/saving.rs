@@ -2,6 +2,7 @@
 //!
 //! A flush begins once the log has grown by a share of the rows' size, and is paced to end before the log has
 //! grown by half as much again. So the log stays short whatever the load, and a quiet replica writes gently.
+//! If the disk cannot keep that pace, the flush becomes *overdue*, and the shard's writes wait for it.
 
 use std::time::Duration;
 
@@ -14,16 +15,18 @@ use embank_wire::{LogIndex, Time};
 use crate::interface::{Outbox, ReplicaConfig, time_for};
 use crate::log::Log;
 
-/// How many blocks of rows may be on their way to or from a disk. A busy one takes them a sync at a time.
-pub(crate) const BLOCKS_AT_ONCE: u64 = 8;
-/// How many may gather for the disk while a flush is behind, unless their extent ends first.
-const MAX_GATHERED_BLOCKS: u64 = 32;
+/// How many blocks of rows may be on their way to a disk. A busy one takes them a sync at a time.
+const BLOCKS_AT_ONCE: u64 = 8;
+/// How many may gather for the disk during a copy, or while a flush is behind.
+pub(crate) const MAX_GATHERED_BLOCKS: u64 = 32;
 /// How many on a disk that is short of room. Replicas check the free space without knowing of each other's
 /// writes, so together they must not write much at once.
 const LOW_DISK_BLOCKS: u64 = 2;
 /// A flush that is behind takes up to this many bytes in a turn for each byte logged since the last turn. A busy
 /// server gives few turns, so a fixed amount would let the log run away.
 const CATCH_UP_RATIO: u64 = 8;
+/// A flush is overdue once it is this share of its work behind its pace.
+const OVERDUE_SHARE: f64 = 0.5;
 /// How long to wait after the disk had no room.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// On a disk that is short of room, a flush begins after this part of [`ReplicaConfig::min_log_bytes`].
@@ -40,6 +43,7 @@ pub(crate) struct Pacer {
     next_block: Time,
     /// A flush is wanted however short the log is, so that the log can be trimmed.
     is_log_damaged: bool,
+    pub is_overdue: bool,
 }
 
 impl Pacer {
@@ -51,6 +55,7 @@ impl Pacer {
             logged_at_turn: logged_at_flush,
             next_block: Time::default(),
             is_log_damaged: false,
+            is_overdue: false,
         }
     }
 
@@ -80,8 +85,13 @@ impl Pacer {
             (self.logged_at_flush, self.is_log_damaged) = (logged, false);
         }
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
+        // Waiting is of no use if the disk is full. Writes are then refused, and told why.
+        self.is_overdue = self.saver.flush_progress().is_some_and(|progress| progress + OVERDUE_SHARE < due)
+            && !is_disk_low
+            && !queue.lacks_room;
         let logged_lately = logged - std::mem::replace(&mut self.logged_at_turn, logged);
-        for _ in 0..=CATCH_UP_RATIO * logged_lately / config.batch_bytes as u64 {
+        let steps = CATCH_UP_RATIO * logged_lately / config.batch_bytes as u64;
+        for _ in 0..=steps.max(if self.is_overdue { MAX_GATHERED_BLOCKS } else { 0 }) {
             let is_behind = self.saver.flush_progress().is_some_and(|progress| progress < due);
             let max_blocks = match () {
                 () if is_disk_low => LOW_DISK_BLOCKS,
@@ -114,6 +124,8 @@ pub(crate) struct SaveQueue {
     sent: Save,
     /// When `sent` goes out again, if the disk has refused it.
     retry_at: Option<Time>,
+    /// The disk has refused `sent` at least once.
+    lacks_room: bool,
     gathered: Save,
 }
 
@@ -146,12 +158,13 @@ impl SaveQueue {
     /// Returns the position of the manifest that is now durable, if the command had one.
     pub fn handle_saved(&mut self, out: &mut Outbox) -> Option<LogIndex> {
         let Save { blocks, manifest } = std::mem::take(&mut self.sent);
+        self.lacks_room = false;
         out.stats.bytes_saved += blocks.iter().map(|(_, block)| block.len() as u64).sum::<u64>();
         manifest.map(|manifest| manifest.position)
     }
 
     pub fn handle_no_room(&mut self, now: Time) {
-        self.retry_at = Some(now + RETRY_DELAY);
+        (self.retry_at, self.lacks_room) = (Some(now + RETRY_DELAY), true);
     }
 
     fn has_room(&self, max_blocks: u64) -> bool {

@@ -1,7 +1,7 @@
 //! A replica's rows: loading them, applying the log to them, and saving them in extents.
 //!
-//! The rows come from the extents and the log since. Starting up and taking a copy from the primary
-//! therefore end in the same way, with a replay.
+//! The rows come from the extents and the log since. After a restart the replay follows the loading. A copy from
+//! the primary replays while it arrives, so it is up to date as soon as it is whole.
 
 use std::collections::VecDeque;
 
@@ -14,10 +14,12 @@ use embank_wire::{LogIndex, Time};
 use crate::interface::{Outbox, ReplicaConfig};
 use crate::log::{Log, LogCursor, record_bytes};
 use crate::message::Headroom;
-use crate::saving::{BLOCKS_AT_ONCE, Pacer, SaveQueue};
+use crate::saving::{Pacer, SaveQueue};
 use crate::scrubbing::ScrubTimer;
 
 const SHORT_TURN_BYTES: usize = 256 << 10;
+/// A replica that takes the log while it loads gets one turn at its disk for each sync, so the turn is long.
+const BLOCKS_LOADED_AT_ONCE: usize = 16;
 const MAX_EXPECTED_DIGESTS: usize = 64;
 
 pub(crate) struct AppliedState {
@@ -46,8 +48,9 @@ enum Rows {
     Arriving {
         /// `None` until the first block has come.
         loader: Option<Loader>,
+        /// Where the primary took the latest block. Entries up to there can be replayed.
         position: LogIndex,
-        consistent_at: Option<LogIndex>,
+        is_whole: bool,
     },
     Loading {
         loader: Loader,
@@ -81,7 +84,7 @@ impl AppliedState {
             && let Ok(loader) = Loader::new(settings, state.save_config, header)
         {
             (state.saved, state.rows) = (position, Rows::Loading { loader, consistent_at });
-            (0..BLOCKS_AT_ONCE).for_each(|_| state.command(Command::LoadBlock, out));
+            state.load_more(config, out);
         } else if found.base.1 == LogIndex(0) {
             state.begin_empty();
         }
@@ -102,6 +105,20 @@ impl AppliedState {
 
     pub fn shard_mut(&mut self) -> Option<&mut Shard> {
         if let Rows::Present { shard, .. } = &mut self.rows { Some(shard) } else { None }
+    }
+
+    /// The last entry applied, if entries are being applied.
+    pub fn applied(&self) -> Option<LogIndex> {
+        match &self.rows {
+            Rows::Present { shard, .. } => Some(shard.applied()),
+            Rows::Arriving { loader, .. } => loader.as_ref().map(Loader::applied),
+            Rows::Missing | Rows::Loading { .. } => None,
+        }
+    }
+
+    /// Whether writes have to wait for the flush, so that the log stays short.
+    pub fn is_flush_overdue(&self) -> bool {
+        matches!(&self.rows, Rows::Present { pacer, .. } if pacer.is_overdue)
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -147,35 +164,48 @@ impl AppliedState {
 
     /// Applies committed entries. Returns whether it stopped only to let other work have a turn.
     pub fn apply(&mut self, log: &Log, config: &ReplicaConfig, out: &mut Outbox) -> bool {
-        let Rows::Present { shard, caught_up, .. } = &mut self.rows else { return false };
+        let Some(mut applied) = self.applied() else { return false };
+        let last = match self.rows {
+            Rows::Arriving { position, .. } => position.min(log.committed),
+            _ => log.committed,
+        };
         let mut bytes = 0;
         // Reads and acknowledgements wait meanwhile, so turns are short. They grow with the backlog, or a
         // busy server that gives few of them would never catch up.
-        let at_least = shard.applied().0 + log.committed.0.saturating_sub(shard.applied().0) / 4;
-        while shard.applied() < log.committed
+        let at_least = applied.0 + last.0.saturating_sub(applied.0) / 4;
+        while applied < last
             && bytes < config.uncommitted_bytes
-            && (bytes < SHORT_TURN_BYTES || shard.applied().0 < at_least)
+            && (bytes < SHORT_TURN_BYTES || applied.0 < at_least)
         {
-            let index = shard.applied().next();
-            let Some(record) = self.cursor.read(log, index, config, out) else { return false };
+            applied = applied.next();
+            let Some(record) = self.cursor.read(log, applied, config, out) else { return false };
             bytes += record_bytes(&record);
             let entry = LogEntry::decode(&record.payload)
-                .unwrap_or_else(|error| panic!("committed entry {index} cannot be applied: {error}"));
-            let Some(digest) = shard.apply(index, &entry) else { continue };
-            self.digest = Some((index, digest));
-            while let Some(expected) = self.expected.pop_front_if(|expected| expected.0 <= index) {
-                out.stats.digests_compared += u64::from(expected.0 == index);
-                if expected.0 == index && expected.1 != digest {
-                    // The primary's rows are the ones that workers have seen.
-                    out.stats.digests_mismatched += 1;
-                    self.discard(out);
-                    return false;
-                }
+                .unwrap_or_else(|error| panic!("committed entry {applied} cannot be applied: {error}"));
+            if !self.apply_entry(applied, &entry, out) {
+                // The primary's rows are the ones that workers have seen.
+                out.stats.digests_mismatched += 1;
+                self.discard(out);
+                return false;
             }
         }
-        *caught_up |= shard.applied() == log.committed
-            || (shard.is_consistent() && log.is_in_memory(shard.applied().next()));
-        shard.applied() < log.committed
+        if let Rows::Present { shard, caught_up, .. } = &mut self.rows {
+            *caught_up |= applied == last || (shard.is_consistent() && log.is_in_memory(applied.next()));
+        }
+        applied < last
+    }
+
+    /// Returns whether the result is the primary's, as far as that is known.
+    fn apply_entry(&mut self, index: LogIndex, entry: &LogEntry, out: &mut Outbox) -> bool {
+        if let Rows::Arriving { loader: Some(loader), .. } = &mut self.rows {
+            loader.apply(index, entry);
+        }
+        let Some(digest) = self.shard_mut().and_then(|shard| shard.apply(index, entry)) else { return true };
+        self.digest = Some((index, digest));
+        while self.expected.pop_front_if(|expected| expected.0 < index).is_some() {}
+        let expected = self.expected.pop_front_if(|expected| expected.0 == index);
+        out.stats.digests_compared += u64::from(expected.is_some());
+        expected.is_none_or(|expected| expected.1 == digest)
     }
 
     /// Saves some rows and checks some files, if it is time. Returns when it next wants to, if that depends on time.
@@ -191,7 +221,11 @@ impl AppliedState {
         // The queue may have been full, so it is emptied first.
         self.send_saves(now, log, out);
         if let Rows::Present { shard, caught_up: true, pacer, scrub } = &mut self.rows {
+            let was_overdue = pacer.is_overdue;
             wake = pacer.advance(now, shard, logged, !headroom.disk, config, &mut self.queue);
+            if pacer.is_overdue != was_overdue {
+                wake = Some(now);
+            }
             if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {
                 self.command(Command::Scrub, out);
             }
@@ -200,34 +234,35 @@ impl AppliedState {
         wake
     }
 
-    /// Starts on a copy whose scan began at `position`.
-    pub fn begin_copy(&mut self, position: LogIndex, log: &Log, out: &mut Outbox) {
+    /// Starts on a copy from the primary.
+    pub fn begin_copy(&mut self, log: &Log, out: &mut Outbox) {
         self.discard(out);
-        self.rows = Rows::Arriving { loader: None, position, consistent_at: None };
+        self.rows = Rows::Arriving { loader: None, position: LogIndex(0), is_whole: false };
         self.logged_at_start = self.logged(log);
     }
 
-    /// Adds a block to the copy, or gives the copy up if the block makes no sense.
-    pub fn add_block(&mut self, block: Bytes, out: &mut Outbox) {
-        let Rows::Arriving { loader, position, consistent_at: None } = &mut self.rows else { return };
+    /// Adds a block that was `taken_at` some position to the copy, or gives the copy up if the block makes no sense.
+    pub fn add_block(&mut self, block: Bytes, taken_at: LogIndex, out: &mut Outbox) {
+        let Rows::Arriving { loader, position, is_whole: false } = &mut self.rows else { return };
+        let is_in_order = std::mem::replace(position, taken_at) <= taken_at;
         let is_sound = match loader {
             Some(loader) => loader.add_copied(&block).map(|it| self.queue.add_block(it, block)).is_ok(),
             None => {
                 *loader = Loader::new(self.settings, self.save_config, block).ok();
-                loader.as_ref().is_some_and(|loader| loader.position() == *position)
+                loader.as_ref().is_some_and(|loader| loader.applied() == taken_at)
             }
         };
-        if !is_sound {
+        if !is_sound || !is_in_order {
             self.discard(out);
         }
     }
 
     /// Ends the copy. The log must reach `end`, where the scan ended.
     pub fn finish_copy(&mut self, end: LogIndex, log: &mut Log) {
-        if let Rows::Arriving { loader: Some(loader), consistent_at: consistent_at @ None, .. } =
-            &mut self.rows
+        if let Rows::Arriving { loader: Some(loader), position, is_whole: is_whole @ false } = &mut self.rows
+            && *position <= end
         {
-            *consistent_at = Some(end);
+            (*position, *is_whole) = (end, true);
             log.commit(end);
             self.queue.add_manifest(loader.manifest(end));
         }
@@ -246,7 +281,7 @@ impl AppliedState {
 
     /// Gives up an arriving copy, unless all of it is here.
     pub fn abandon_copy(&mut self, out: &mut Outbox) {
-        if matches!(self.rows, Rows::Arriving { consistent_at: None, .. }) {
+        if matches!(self.rows, Rows::Arriving { is_whole: false, .. }) {
             self.discard(out);
         }
     }
@@ -265,13 +300,13 @@ impl AppliedState {
             return;
         }
         match (completion, &mut self.rows) {
-            (Completion::Block(extent, block), Rows::Loading { loader, .. }) => {
-                match loader.add_saved(extent, &block) {
-                    Ok(()) => self.command(Command::LoadBlock, out),
+            (Completion::Loaded(blocks), _) if blocks.is_empty() => self.finish_loading(out),
+            (Completion::Loaded(blocks), Rows::Loading { loader, .. }) => {
+                match blocks.iter().try_for_each(|(extent, block)| loader.add_saved(*extent, block)) {
+                    Ok(()) => self.load_more(config, out),
                     Err(_) => self.discard(out),
                 }
             }
-            (Completion::AllLoaded, _) => self.finish_loading(out),
             (Completion::Saved, _) => {
                 if let Some(position) = self.queue.handle_saved(out) {
                     self.saved = position;
@@ -313,8 +348,7 @@ impl AppliedState {
     fn finish_loading(&mut self, out: &mut Outbox) {
         match std::mem::replace(&mut self.rows, Rows::Missing) {
             Rows::Loading { loader, consistent_at }
-            | Rows::Arriving { loader: Some(loader), consistent_at: Some(consistent_at), .. } => {
-                self.stale = self.outstanding;
+            | Rows::Arriving { loader: Some(loader), position: consistent_at, is_whole: true } => {
                 match loader.finish(consistent_at) {
                     Ok((shard, saver)) => self.present(saver, shard),
                     Err(_) => self.discard(out),
@@ -328,6 +362,10 @@ impl AppliedState {
         let seed = self.settings.hash_seed ^ u64::from(self.settings.shard.0);
         let pacer = Box::new(Pacer::new(saver, seed, self.logged_at_start));
         self.rows = Rows::Present { shard, caught_up: false, pacer, scrub: ScrubTimer::Unset };
+    }
+
+    fn load_more(&mut self, config: &ReplicaConfig, out: &mut Outbox) {
+        self.command(Command::Load { bytes: BLOCKS_LOADED_AT_ONCE * config.batch_bytes }, out);
     }
 
     fn logged(&self, log: &Log) -> u64 {

@@ -10,7 +10,7 @@ use embank_placement::{
 use embank_planted::Bug;
 use embank_replica::{ConnectionId, Headroom, Output, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_store::{Disk, DiskConfig, SimFs};
+use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{
     ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, ReplyBody, Request, RequestBody,
     RequestId, Sequence, ServerId, Staleness, TableInfo, Target, Time, WantedRowsBuilder, WriterId,
@@ -27,6 +27,8 @@ struct Pair {
     /// When the primary sent rows or entries, whether or not they arrived.
     sendings: Vec<Time>,
     backup_bug: Option<Bug>,
+    /// The replica whose disk takes the log but is slow to take rows, and the rows that wait.
+    slow_to_save: Option<(usize, Vec<Command>)>,
 }
 
 fn member(server: u32) -> Member {
@@ -65,6 +67,7 @@ impl Pair {
             is_cut: false,
             sendings: Vec::new(),
             backup_bug: None,
+            slow_to_save: None,
         };
 
         let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
@@ -125,17 +128,19 @@ impl Pair {
                 Output::Peer(_, message) => {
                     self.replicas[1 - at].0.handle_peer(self.now, ServerId(at as u32), message)
                 }
-                Output::Disk(command) => {
-                    let (replica, disk) = &mut self.replicas[at];
-                    disk.run(command)
-                        .unwrap()
-                        .into_iter()
-                        .for_each(|done| replica.handle_disk(self.now, done));
-                }
+                Output::Disk(command) => match (&command, &mut self.slow_to_save) {
+                    (Command::Save(_), Some((slow, waiting))) if *slow == at => waiting.push(command),
+                    _ => self.run_on_disk(at, command),
+                },
                 other => panic!("{other:?}"),
             }
         }
         was_busy
+    }
+
+    fn run_on_disk(&mut self, at: usize, command: Command) {
+        let (replica, disk) = &mut self.replicas[at];
+        disk.run(command).unwrap().into_iter().for_each(|done| replica.handle_disk(self.now, done));
     }
 
     fn wait(&mut self, span: Duration) {
@@ -343,6 +348,23 @@ fn a_flush_that_finds_no_room_goes_on_when_there_is_some() {
     pair.wait(Duration::from_secs(3));
     push_in_a_hurry(&mut pair, writer, 600..900);
     assert!(pair.replicas[0].0.report().base.index.0 > 600);
+}
+
+#[test]
+fn writes_wait_for_a_holder_whose_flush_falls_behind_so_that_its_log_stays_short() {
+    for slow in 0..2 {
+        let mut pair = Pair::new();
+        let writer = pair.open();
+        pair.slow_to_save = Some((slow, Vec::new()));
+        let held = (1..1000).find(|&sequence| pair.push(writer, sequence, 1.0).is_none());
+        let held = held.expect("a push has to wait");
+        assert!(pair.replicas[slow].0.stats().bytes_logged < 3 * 4096);
+
+        let (_, waiting) = pair.slow_to_save.take().unwrap();
+        waiting.into_iter().for_each(|command| pair.run_on_disk(slow, command));
+        pair.settle();
+        assert_eq!(pair.answers, [ReplyBody::Acknowledged { writer, applied: Sequence(held) }]);
+    }
 }
 
 #[test]

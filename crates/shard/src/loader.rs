@@ -1,10 +1,14 @@
 //! Builds a shard from blocks: those of its own extents after a restart, or those of a peer's scan.
+//!
+//! A copy need not wait for its last block to replay the log. A push to a row that has not arrived yet makes a
+//! wrong row, but that row's block is still to come, already contains the push, and replaces it.
 
 use bytes::Bytes;
 use embank_store::{ExtentId, Manifest};
 use embank_wire::{LogIndex, Malformed, frame};
 
 use crate::config::{SaveConfig, ShardConfig};
+use crate::entry::LogEntry;
 use crate::extents::Extents;
 use crate::saver::Saver;
 use crate::scan::{Block, ScanHeader};
@@ -13,6 +17,8 @@ use crate::shard::Shard;
 /// A shard whose rows are arriving. After an error it is of no further use.
 pub struct Loader {
     shard: Shard,
+    /// Where replay starts, and the header of that position.
+    position: LogIndex,
     header: Bytes,
     config: SaveConfig,
     extents: Extents,
@@ -24,7 +30,8 @@ impl Loader {
         let Block::Header(head) = frame::deserialize(&header)? else {
             return Err(Malformed::Content("rows came before their header"));
         };
-        Ok(Self { shard: without_rows(shard, head)?, header, config, extents: Extents::default() })
+        let position = head.position;
+        Ok(Self { shard: without_rows(shard, head)?, position, header, config, extents: Extents::default() })
     }
 
     /// Takes the next block of the manifest's extents.
@@ -50,8 +57,14 @@ impl Loader {
         self.add_saved(extent, block).map(|()| extent)
     }
 
-    /// Where replay will start.
-    pub fn position(&self) -> LogIndex {
+    /// Replays the next entry. No block that is still to come may have been taken before it.
+    pub fn apply(&mut self, index: LogIndex, entry: &LogEntry) {
+        self.shard.consistent_at = index;
+        self.shard.apply(index, entry);
+    }
+
+    /// The last entry replayed, or else the header's position.
+    pub fn applied(&self) -> LogIndex {
         self.shard.applied
     }
 
@@ -62,17 +75,17 @@ impl Loader {
 
     /// The manifest of all blocks so far, none of which has a row that is newer than `consistent_at`.
     pub fn manifest(&self, consistent_at: LogIndex) -> Manifest {
-        let (position, header) = (self.shard.applied, self.header.clone());
+        let (position, header) = (self.position, self.header.clone());
         Manifest { position, consistent_at, header, extents: self.extents.ids() }
     }
 
-    /// The shard at the header's position, and the saver of its changes. The shard is exact once it has applied
+    /// The shard, and the saver of its changes. The shard is exact once it has applied
     /// `consistent_at`.
     pub fn finish(self, consistent_at: LogIndex) -> Result<(Shard, Saver), Malformed> {
         if consistent_at < self.shard.applied {
             return Err(Malformed::Content("the scan ended before it began"));
         }
-        let saver = Saver::resume(self.config, self.extents, self.shard.applied, self.header);
+        let saver = Saver::resume(self.config, self.extents, self.position, self.header);
         Ok((Shard { consistent_at, ..self.shard }, saver))
     }
 }

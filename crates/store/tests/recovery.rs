@@ -68,9 +68,9 @@ fn reopen<F: Fs>(fs: F) -> (Disk<F>, Found) {
     }
     let mut blocks = recovered.manifest.as_ref().map(|_| Vec::new());
     while let Some(so_far) = &mut blocks {
-        match disk.run(Command::LoadBlock).unwrap().unwrap() {
-            Completion::Block(extent, block) => so_far.push((extent, block)),
-            Completion::AllLoaded => break,
+        match disk.run(Command::Load { bytes: 1 }).unwrap().unwrap() {
+            Completion::Loaded(more) if more.is_empty() => break,
+            Completion::Loaded(more) => so_far.extend(more),
             _ => blocks = None,
         }
     }

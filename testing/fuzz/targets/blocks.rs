@@ -39,7 +39,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if [blocks.clone(), blocks].into_iter().flatten().any(|block| loader.add_copied(&block.into()).is_err()) {
         return;
     }
-    let position = loader.position();
+    let position = loader.applied();
     let (mut shard, mut saver) = loader.finish(position).unwrap();
     shard.digest();
     let mut scan = shard.scan();

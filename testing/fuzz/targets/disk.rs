@@ -57,7 +57,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let read = disk.run(Command::Read { from, max_bytes: 100 }).unwrap();
         assert!(matches!(read, Some(Completion::Records { records, .. }) if records[0].index == from));
     }
-    while matches!(disk.run(Command::LoadBlock).unwrap(), Some(Completion::Block(..))) {}
+    disk.run(Command::Load { bytes: usize::MAX }).unwrap();
     disk.run_batch(append(found.last.0, found.last.1.next())).unwrap();
     disk.run(save(found.last.1, found.last.1.next())).unwrap();
 });

@@ -76,9 +76,9 @@ impl Saved {
         self.saver = Saver::new(self.config, &shard);
         if let Some(manifest) = found.manifest {
             let mut loader = Loader::new(shard_config, self.config, manifest.header).unwrap();
-            while let Some(Completion::Block(extent, block)) = self.disk.run(Command::LoadBlock).unwrap() {
-                loader.add_saved(extent, &block).unwrap();
-            }
+            let loaded = self.disk.run(Command::Load { bytes: usize::MAX }).unwrap();
+            let Some(Completion::Loaded(blocks)) = loaded else { return false };
+            blocks.iter().for_each(|(extent, block)| loader.add_saved(*extent, block).unwrap());
             (shard, self.saver) = loader.finish(manifest.consistent_at).unwrap();
         }
         for entry in &self.logged.log[shard.applied().0 as usize..] {

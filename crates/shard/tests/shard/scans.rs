@@ -60,6 +60,11 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
             Loader::new(ShardConfig { hash_seed: seed, ..config() }, Default::default(), header).unwrap();
         while let Some(block) = logged.shard.next_block(&mut scan, 300) {
             loader.add_copied(&block).unwrap();
+            // The replay may start at once, and go as far as where this block was taken.
+            let most = [0, 2, 9][seed as usize % 3];
+            for entry in logged.log[loader.applied().0 as usize..].iter().take(rng.random_range(0..=most)) {
+                loader.apply(loader.applied().next(), entry);
+            }
             (0..rng.random_range(0..4)).for_each(|_| churn(&mut logged, &mut rng, 80));
         }
         let (mut copy, _) = loader.finish(logged.shard.applied()).unwrap();

@@ -20,6 +20,8 @@ pub(super) const BLOCK_OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<BlockHea
 /// The log waits behind an extent's syncs. So blocks start on their way at once, and a sync this often finds
 /// little left to do, while it keeps a slow disk from falling far behind.
 const SYNC_EVERY_BYTES: u64 = 32 << 20;
+/// Small blocks gather until they make a write of this size.
+const WRITE_BEHIND_BYTES: u64 = 1 << 20;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -88,7 +90,10 @@ impl ExtentWriter {
             fs.sync(&name)?;
             self.synced_bytes = self.file.bytes;
         }
-        fs.write_behind(&name)
+        if offset / WRITE_BEHIND_BYTES < self.file.bytes / WRITE_BEHIND_BYTES {
+            fs.write_behind(&name)?;
+        }
+        Ok(())
     }
 
     /// Makes the contents durable, though not yet the name.

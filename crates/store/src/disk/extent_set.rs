@@ -84,17 +84,21 @@ impl ExtentSet {
         self.remove_all_but_listed(fs)
     }
 
-    /// The next block of the listed extents.
-    pub fn next_block(&mut self, fs: &mut impl Fs) -> io::Result<Option<(ExtentId, Bytes)>> {
-        while let Some(&(id, file)) = self.listed.get(self.loaded) {
+    /// The next blocks of the listed extents, until they reach so many `bytes`.
+    pub fn next_blocks(&mut self, fs: &mut impl Fs, bytes: usize) -> io::Result<Vec<(ExtentId, Bytes)>> {
+        let (mut blocks, mut read_bytes) = (Vec::new(), 0);
+        while let Some(&(id, file)) = self.listed.get(self.loaded).filter(|_| read_bytes < bytes) {
             let mut reader = self.reader.take().map_or_else(|| ExtentReader::open(fs, file), Ok)?;
-            if let Some(block) = reader.next_block(fs)? {
-                self.reader = Some(reader);
-                return Ok(Some((id, block)));
+            match reader.next_block(fs)? {
+                Some(block) => {
+                    read_bytes += block.len();
+                    blocks.push((id, block));
+                    self.reader = Some(reader);
+                }
+                None => self.loaded += 1,
             }
-            self.loaded += 1;
         }
-        Ok(None)
+        Ok(blocks)
     }
 
     /// The serial number that the next new file will get.

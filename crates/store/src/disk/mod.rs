@@ -78,9 +78,11 @@ pub enum Command {
         /// The last record that is no longer needed; at most the manifest's position.
         through: LogIndex,
     },
-    /// Reads the next block of the manifest's extents. Completes with [`Completion::Block`],
-    /// [`Completion::AllLoaded`] or [`Completion::ExtentDamaged`].
-    LoadBlock,
+    /// Reads on in the manifest's extents. Completes with [`Completion::Loaded`] or [`Completion::ExtentDamaged`].
+    Load {
+        /// It stops at the block that reaches this size.
+        bytes: usize,
+    },
     /// Checks the next part of the files, going round and round. Completes with [`Completion::Scrubbed`].
     Scrub,
 }
@@ -114,10 +116,8 @@ pub enum Completion {
     Saved,
     /// The disk is too full, and nothing was written. The same command may be tried again.
     NoRoom,
-    /// A block of an extent.
-    Block(ExtentId, Bytes),
-    /// The extents have no more blocks.
-    AllLoaded,
+    /// The next blocks of the extents, or none once all have been read.
+    Loaded(Vec<(ExtentId, Bytes)>),
     /// An extent is corrupt, so the rows must come from a peer. The log is intact.
     ExtentDamaged,
     /// So many bytes were found sound, or a file was not.
@@ -218,7 +218,7 @@ impl<F: Fs> Disk<F> {
                     log.trim(&mut self.fs, through)?;
                 }
             }
-            Command::LoadBlock => return self.load_block().map(Some),
+            Command::Load { bytes } => return self.load(bytes).map(Some),
             Command::Scrub => return self.scrub().map(Some),
         }
         Ok(None)
@@ -316,10 +316,10 @@ impl<F: Fs> Disk<F> {
         Ok(Completion::Scrubbed(checked))
     }
 
-    fn load_block(&mut self) -> io::Result<Completion> {
-        match self.extents.next_block(&mut self.fs) {
+    fn load(&mut self, bytes: usize) -> io::Result<Completion> {
+        match self.extents.next_blocks(&mut self.fs, bytes) {
             Err(error) if is_damage(&error) => Ok(Completion::ExtentDamaged),
-            result => Ok(result?.map_or(Completion::AllLoaded, |(id, block)| Completion::Block(id, block))),
+            result => result.map(Completion::Loaded),
         }
     }
 }
