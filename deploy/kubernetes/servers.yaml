@@ -43,7 +43,7 @@ spec:
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, timeoutSeconds: 5, failureThreshold: 6}
           # Ready means that every shard has both its copies again, so the next pod may be replaced.
           readinessProbe: {httpGet: {path: /readyz, port: metrics}}
-          # The server budgets 80% of the memory limit. A CPU limit would look like a pause: set none.
+          # The server budgets 85% of the memory limit. A CPU limit would look like a pause: set none.
           resources: {requests: {cpu: "8", memory: 32Gi}, limits: {memory: 32Gi}}
           volumeMounts:
             - {name: credentials, mountPath: /etc/embank, readOnly: true}

@@ -24,14 +24,14 @@ pub fn name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
-/// The memory that one server on this machine may fill with rows when it is told no other figure.
+/// The memory that one server on this machine may take when it is told no other figure.
 ///
-/// It is four fifths of what the machine or the enclosing control groups allow. The rest is for
-/// buffers, for the page cache that the logs pass through, and for copies that are under way.
+/// It is 85% of what the machine or the enclosing control groups allow. The rest is for the kernel: its
+/// sockets, its page tables, and the page cache that the logs pass through.
 pub fn default_memory_budget() -> u64 {
     let machine = kilobytes_in("/proc/meminfo", "MemTotal:").unwrap_or(u64::MAX);
     let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    machine.min(group_limit(Path::new("/sys/fs/cgroup"), &groups).unwrap_or(u64::MAX)) / 5 * 4
+    machine.min(group_limit(Path::new("/sys/fs/cgroup"), &groups).unwrap_or(u64::MAX)) / 100 * 85
 }
 
 /// The bytes of this process that are in memory, where the system tells.

@@ -11,13 +11,16 @@ use std::time::Duration;
 
 use ::bytes::Bytes;
 use embank_link::{Error, Receiver, Sender};
+use embank_wire::MAX_ROWS_BYTES;
 use embank_wire::RingSize;
 use embank_wire::frame::MAX_BODY_BYTES;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// Each pool has this fraction of the memory budget, and at least enough for the largest frame.
-const POOL_SHARE: u64 = 16;
+const POOL_SHARE: u64 = 128;
+/// Connections are limited to as many as could take this fraction of it. Most take far less.
+const CONNECTIONS_SHARE: u64 = 16;
 /// What a connection may hold in each direction without asking a pool.
 pub(super) const SMALL_BYTES: usize = 64 << 10;
 /// About the most that a connection takes outside the pools.
@@ -43,9 +46,9 @@ pub(super) struct Frame<'a> {
 
 impl Buffers {
     pub fn new(memory_budget_bytes: u64) -> Self {
-        let share = memory_budget_bytes / POOL_SHARE;
-        let pool_bytes = (share as usize).max(MAX_BODY_BYTES);
-        let max_connections = ((share / CONNECTION_BYTES) as usize).max(MIN_CONNECTIONS);
+        let pool_bytes = ((memory_budget_bytes / POOL_SHARE) as usize).max(MAX_BODY_BYTES);
+        let max_connections =
+            ((memory_budget_bytes / CONNECTIONS_SHARE / CONNECTION_BYTES) as usize).max(MIN_CONNECTIONS);
         Self { pool_bytes, max_connections, requests: Semaphore::new(pool_bytes), reply_bytes: 0.into() }
     }
 
@@ -102,6 +105,11 @@ impl Buffers {
     /// What both pools hold.
     pub fn bytes(&self) -> usize {
         self.pool_bytes - self.requests.available_permits() + self.reply_bytes.load(Relaxed)
+    }
+
+    /// What both pools could still take. The last reply overshoots its pool, and is copied once while it is made.
+    pub fn unused_bytes(&self) -> usize {
+        (2 * self.pool_bytes + 2 * MAX_ROWS_BYTES).saturating_sub(self.bytes())
     }
 
     fn check_stall(&self, has_stalled: bool) -> Result<(), Error> {

@@ -1,6 +1,9 @@
 //! Whether the server has the memory and the disk for more writes.
 //!
 //! Both are judged early and with a margin, because an entry that is in the log has to be applied.
+//!
+//! The memory budget is for the whole process. The rows are counted as they change. Everything else is the
+//! *overhead*, which is not added up from its parts but read from the kernel, so that nothing can be left out.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -17,13 +20,20 @@ use super::Server;
 use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
-const DISK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Any server needs about this much besides its rows. A budget too small to spare that would refuse every write,
+/// so it is let off what this exceeds one part in [`OVERHEAD_PART`] of it by: nothing, from 8 GiB on.
+const USUAL_OVERHEAD_BYTES: u64 = 256 << 20;
+const OVERHEAD_PART: u64 = 32;
 
 pub(super) struct Capacity {
     memory_budget_bytes: u64,
     disk_reserve_bytes: u64,
     replicas: AtomicUsize,
-    memory_bytes: AtomicU64,
+    rows_bytes: AtomicU64,
+    /// The part of the overhead that is charged to the budget.
+    overhead_bytes: AtomicU64,
     disk_free_bytes: AtomicU64,
 }
 
@@ -34,22 +44,23 @@ impl Capacity {
             memory_budget_bytes,
             disk_reserve_bytes,
             replicas: 0.into(),
-            memory_bytes: 0.into(),
+            rows_bytes: 0.into(),
+            overhead_bytes: 0.into(),
             disk_free_bytes,
         })
     }
 
     pub fn headroom(&self) -> Headroom {
         Headroom {
-            memory: self.memory_bytes.load(Relaxed) < self.memory_budget_bytes,
+            memory: self.free_memory_bytes() > 0,
             disk: self.disk_free_bytes.load(Relaxed) > self.disk_reserve_bytes,
         }
     }
 
     pub fn usage(&self) -> Usage {
         Usage {
-            memory_bytes: self.memory_bytes.load(Relaxed),
-            memory_budget_bytes: self.memory_budget_bytes,
+            memory_bytes: self.rows_bytes.load(Relaxed),
+            memory_budget_bytes: self.rows_budget_bytes(),
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
             full: self.headroom() != Headroom::AMPLE,
         }
@@ -64,7 +75,7 @@ impl Capacity {
     }
 
     pub fn free_memory_bytes(&self) -> u64 {
-        self.memory_budget_bytes.saturating_sub(self.memory_bytes.load(Relaxed))
+        self.rows_budget_bytes().saturating_sub(self.rows_bytes.load(Relaxed))
     }
 
     /// How many replicas share the memory.
@@ -83,7 +94,7 @@ impl Capacity {
     /// Notes that one replica has grown or shrunk.
     pub fn count_memory(&self, before: u64, after: u64) {
         if before != after {
-            self.memory_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+            self.rows_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         }
     }
 
@@ -91,13 +102,26 @@ impl Capacity {
     pub fn extent_reserve_bytes(&self) -> u64 {
         self.disk_reserve_bytes / 4
     }
+
+    /// Notes how much memory the process has, or has promised to its buffers.
+    fn count_process(&self, bytes: u64) {
+        let waived = USUAL_OVERHEAD_BYTES.saturating_sub(self.memory_budget_bytes / OVERHEAD_PART);
+        self.overhead_bytes.store(bytes.saturating_sub(self.rows_bytes.load(Relaxed) + waived), Relaxed);
+    }
+
+    fn rows_budget_bytes(&self) -> u64 {
+        self.memory_budget_bytes.saturating_sub(self.overhead_bytes.load(Relaxed))
+    }
 }
 
-/// Keeps the figure for the disk fresh, on a thread of its own because a sick disk can block the question.
-pub(super) fn watch_disk(server: Arc<Server>) -> Result<()> {
+/// Keeps the figures fresh, on a thread of its own because a sick disk can block the question.
+pub(super) fn watch(server: Arc<Server>) -> Result<()> {
     let watch = move || {
         let (capacity, mut had) = (&server.capacity, Headroom::AMPLE);
         loop {
+            if let Some(resident_bytes) = host::resident_bytes() {
+                capacity.count_process(resident_bytes + server.buffers.unused_bytes() as u64);
+            }
             capacity
                 .disk_free_bytes
                 .store(host::free_disk_bytes(server.data_dir.path()).unwrap_or(0), Relaxed);
@@ -112,9 +136,9 @@ pub(super) fn watch_disk(server: Arc<Server>) -> Result<()> {
                 _ => tracing::error!(memory_bytes, "the memory budget is spent: refusing writes"),
             }
             had = headroom;
-            std::thread::sleep(DISK_POLL_INTERVAL);
+            std::thread::sleep(POLL_INTERVAL);
         }
     };
-    std::thread::Builder::new().name("disk-space".into()).spawn(watch)?;
+    std::thread::Builder::new().name("capacity".into()).spawn(watch)?;
     Ok(())
 }

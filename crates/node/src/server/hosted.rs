@@ -143,9 +143,10 @@ impl HostedReplica {
     /// The server's replicas share equally what is left of its budget, and the room for their queues.
     fn memory_share(&self) -> MemoryShare {
         let (capacity, replicas) = (&self.server.capacity, self.server.capacity.replicas().max(1));
+        let free_bytes = capacity.free_memory_bytes() / replicas as u64;
         MemoryShare {
-            rows_bytes: self.summary.lock().memory_bytes + capacity.free_memory_bytes() / replicas as u64,
-            queue_bytes: self.server.buffers.pool_bytes / replicas,
+            rows_bytes: self.summary.lock().memory_bytes + free_bytes,
+            queue_bytes: (self.server.buffers.pool_bytes / replicas).max(free_bytes as usize / 4),
         }
     }
 

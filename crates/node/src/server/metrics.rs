@@ -109,7 +109,11 @@ impl Observable for Server {
         let (usage, metrics) = (self.capacity.usage(), &self.metrics);
         page.gauge("embank_server_id", "The id by which commands know this server.", self.member.server.0)?;
         page.gauge("embank_memory_bytes", "What all replicas take.", usage.memory_bytes)?;
-        page.gauge("embank_memory_budget_bytes", "What they may take.", usage.memory_budget_bytes)?;
+        page.gauge(
+            "embank_memory_budget_bytes",
+            "What they may take: --memory, less all else.",
+            usage.memory_budget_bytes,
+        )?;
         page.gauge("embank_disk_free_bytes", "What is left on the disk.", usage.disk_free_bytes)?;
         page.gauge("embank_full", "1 while writes are refused for lack of room.", usage.full)?;
         page.gauge("embank_worker_connections", "Workers connected.", self.workers.count())?;

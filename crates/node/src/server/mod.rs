@@ -64,7 +64,7 @@ pub struct ServerConfig {
     pub coordinators: Vec<String>,
     /// What fails together with it. By default what it was last told, or else its host.
     pub machine: Option<String>,
-    /// It refuses writes once its replicas take this much.
+    /// It refuses writes rather than let the process take more than this.
     pub memory_budget_bytes: u64,
     /// It refuses writes while its disk has less than this free.
     pub disk_reserve_bytes: u64,
@@ -174,7 +174,7 @@ pub async fn run(
         metrics: ServerMetrics::default(),
     });
     endpoints.show(server.clone());
-    capacity::watch_disk(server.clone())?;
+    capacity::watch(server.clone())?;
     runtime.spawn(accept(server.clone(), listeners.links));
 
     let mut reporter = Reporter::new(server.member, contact, clean_start, saved_map);
