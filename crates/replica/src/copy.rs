@@ -11,13 +11,11 @@ use embank_shard::Scan;
 use embank_wire::{LogIndex, Time};
 
 use crate::Core;
-use crate::copy_window::CopyWindow;
-use crate::interface::time_for;
+use crate::copy_pace::CopyPace;
 use crate::message::{Ack, Chunk};
 
 /// The wait before trying again doubles this often, from one failure timeout.
 const MAX_DOUBLINGS: u32 = 4;
-const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Copier {
@@ -38,14 +36,8 @@ struct Attempt {
     acknowledged: u64,
     /// The chunks from number `acknowledged` on, each with when it was made, and how many of them have been sent.
     in_flight: VecDeque<(Chunk, Time)>,
-    in_flight_bytes: usize,
     sent: usize,
-    window: CopyWindow,
-    /// How many bytes had been logged when the scan began, and how many it has yielded.
-    logged_at_start: u64,
-    copied_bytes: u64,
-    next_block: Time,
-    rest_until: Time,
+    pace: CopyPace,
     /// When all of `in_flight` is sent again, if nothing more is acknowledged by then.
     resend_at: Time,
     /// Rises with each resending and falls with each acknowledgement, so that a slow link is not flooded.
@@ -64,9 +56,7 @@ impl Copier {
                 return;
             };
             while let Some((chunk, made_at)) = attempt.in_flight.pop_front_if(|it| it.0.number < taken) {
-                let rest = attempt.window.handle_ack(chunk.block.len(), core.now - made_at, &core.config);
-                attempt.rest_until = attempt.rest_until.max(core.now + rest);
-                attempt.in_flight_bytes -= chunk.block.len();
+                attempt.pace.note_delivered(core.now, chunk.block.len(), made_at, &core.config);
                 attempt.acknowledged += 1;
                 attempt.sent = attempt.sent.saturating_sub(1);
                 attempt.resends = attempt.resends.saturating_sub(1);
@@ -111,7 +101,7 @@ impl Copier {
             attempt.resends = MAX_DOUBLINGS.min(attempt.resends + 1);
             (attempt.sent, attempt.resend_at) = (0, core.now + backoff(attempt.resends, core));
         }
-        if attempt.sent == attempt.in_flight.len() && attempt.has_room(core) {
+        if attempt.sent == attempt.in_flight.len() {
             attempt.scan_on(core);
         }
         let (chunk, _) = attempt.in_flight.get(attempt.sent)?;
@@ -127,48 +117,26 @@ impl Attempt {
             scan: Some(scan),
             acknowledged: 0,
             in_flight: VecDeque::new(),
-            in_flight_bytes: 0,
             sent: 0,
-            window: CopyWindow::new(&core.config),
-            logged_at_start: core.log.appended_bytes,
-            copied_bytes: 0,
-            next_block: core.now,
-            rest_until: core.now,
+            pace: CopyPace::new(core.now, &core.config),
             resend_at: core.now + core.settings.failure_timeout,
             resends: 0,
         }
     }
 
-    fn block_bytes(&self, core: &Core) -> usize {
-        core.config.batch_bytes.min(self.window.bytes() / 2)
-    }
-
-    /// Training that fills the link by itself would keep the window shut, and the shard short of a copy for
-    /// long. So the copy may always keep up with a share of the log.
-    fn has_room(&self, core: &mut Core) -> bool {
-        let logged_bytes = core.log.appended_bytes - self.logged_at_start;
-        let is_starved = (self.copied_bytes as f64) < self.window.share * logged_bytes as f64;
-        if !is_starved && core.now < self.rest_until {
-            core.wake_by(self.rest_until);
-            return false;
-        }
-        let max_bytes = self.window.bytes().max(if is_starved { core.config.window_bytes } else { 0 });
-        self.in_flight_bytes + self.block_bytes(core) / 2 < max_bytes
-    }
-
+    /// Makes the next chunk, if it is time.
     fn scan_on(&mut self, core: &mut Core) {
-        let max_bytes = self.block_bytes(core);
         let (Some(scan), Some(shard)) = (&mut self.scan, core.state.shard()) else { return };
-        if core.now < self.next_block {
-            return core.wake_by(self.next_block);
+        self.pace.note_work(core.now, core.log.appended_bytes + core.reads);
+        match self.pace.next_block_at(&core.config) {
+            None => return,
+            Some(time) if core.now < time => return core.wake_by(time),
+            Some(_) => {}
         }
-        let (position, block) = (shard.applied(), shard.next_block(scan, max_bytes).unwrap_or_default());
+        let block = shard.next_block(scan, self.pace.block_bytes(&core.config)).unwrap_or_default();
+        let position = shard.applied();
         self.scan.take_if(|_| block.is_empty());
-        // Timers are too coarse for the gaps between small blocks, so a late start is made up for.
-        let earliest = Time(core.now.0.saturating_sub(TIMER_SLACK.as_nanos() as u64));
-        self.next_block = self.next_block.max(earliest) + time_for(block.len(), core.config.copy_bytes_per_s);
-        self.in_flight_bytes += block.len();
-        self.copied_bytes += block.len() as u64;
+        self.pace.note_sent(core.now, block.len(), &core.config);
         core.out.stats.bytes_copied += block.len() as u64;
         let number = self.acknowledged + self.in_flight.len() as u64;
         self.in_flight.push_back((Chunk { copy: self.copy, number, position, block }, core.now));

@@ -11,7 +11,7 @@
 
 mod caller;
 mod copy;
-mod copy_window;
+mod copy_pace;
 mod estimate;
 mod follower;
 mod growth;

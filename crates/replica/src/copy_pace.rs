@@ -1,0 +1,187 @@
+//! How fast a copy goes: it takes what training leaves of a link, and at least a set share of it.
+//!
+//! Pushes and reads wait behind whatever of the copy is queued on the link. So, as in LEDBAT, a window bounds the
+//! bytes on their way, and grows only while they are acknowledged nearly as fast as they ever were. If even the
+//! smallest window is delayed, the copy also rests. A busy processor or disk delays it too, with the same effect.
+//!
+//! By itself that rule would never end a copy on a link that is full, or merely jittery. So a copy first goes at
+//! full speed for a moment, and stops giving way whenever it has fallen below a share of the best speed that it saw.
+
+use std::time::Duration;
+
+use embank_wire::Time;
+
+use crate::interface::{ReplicaConfig, time_for};
+
+/// The queue that a copy may cause while it gives way, and while it does not.
+const GENTLE_DELAY: Duration = Duration::from_millis(1);
+const URGENT_DELAY: Duration = Duration::from_millis(100);
+/// Half a millisecond of a link of 1 Gbit/s.
+const MIN_WINDOW_BYTES: usize = 64 << 10;
+/// A rest is this many times as long as the delay that caused it.
+const REST_PER_DELAY: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_millis(50);
+/// The speed is measured over spans of this length.
+const SPAN: Duration = Duration::from_millis(150);
+/// The first spans go at full speed, until one is not this much faster than those before.
+const PROBE_GROWTH: f64 = 1.25;
+/// A shard counts as in use for this long after each request.
+const IN_USE_FOR: Duration = Duration::from_secs(1);
+/// A copy keeps one part in this many of its best speed. A lost server's eight copies then go about as fast
+/// together as one link could take them.
+const LEAST_SPEED_PART: f64 = 6.0;
+/// Timers are too coarse for the gaps between small blocks, so a start that is this late is made up for.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+pub(crate) struct CopyPace {
+    window_bytes: usize,
+    in_flight_bytes: usize,
+    shortest_round_trip: Duration,
+    /// The next block is due at this time, going by the highest pace that is allowed.
+    due: Time,
+    rest_until: Time,
+    began: Time,
+    delivered_bytes: u64,
+    /// When the current span began, and `delivered_bytes` then.
+    span: (Time, u64),
+    best_bytes_per_s: f64,
+    is_probing: bool,
+    /// The latest count of the shard's other work, and until when that counts as going on.
+    work: Option<u64>,
+    in_use_until: Time,
+}
+
+impl CopyPace {
+    pub fn new(now: Time, config: &ReplicaConfig) -> Self {
+        Self {
+            window_bytes: min_window_bytes(config),
+            in_flight_bytes: 0,
+            shortest_round_trip: Duration::MAX,
+            due: now,
+            rest_until: now,
+            began: now,
+            delivered_bytes: 0,
+            span: (now, 0),
+            best_bytes_per_s: 0.0,
+            is_probing: true,
+            work: None,
+            in_use_until: now,
+        }
+    }
+
+    /// The size of the next block.
+    pub fn block_bytes(&self, config: &ReplicaConfig) -> usize {
+        config.batch_bytes.min(self.window_bytes / 2)
+    }
+
+    /// When the next block may be sent, unless an acknowledgement has to come first.
+    pub fn next_block_at(&self, config: &ReplicaConfig) -> Option<Time> {
+        let has_room = self.in_flight_bytes + self.block_bytes(config) / 2 < self.window_bytes;
+        has_room.then(|| self.due.max(self.rest_until))
+    }
+
+    pub fn note_sent(&mut self, now: Time, bytes: usize, config: &ReplicaConfig) {
+        self.in_flight_bytes += bytes;
+        let earliest = Time(now.0.saturating_sub(TIMER_SLACK.as_nanos() as u64));
+        self.due = self.due.max(earliest) + time_for(bytes, config.copy_bytes_per_s);
+    }
+
+    /// Takes any count that grows while the shard is in use. An idle shard has nothing to give way to.
+    pub fn note_work(&mut self, now: Time, count: u64) {
+        if self.work.replace(count).is_some_and(|before| before != count) {
+            self.in_use_until = now + IN_USE_FOR;
+        }
+    }
+
+    /// Notes that a block of so many `bytes`, which was sent at `sent_at`, has been acknowledged.
+    pub fn note_delivered(&mut self, now: Time, bytes: usize, sent_at: Time, config: &ReplicaConfig) {
+        self.in_flight_bytes -= bytes;
+        self.delivered_bytes += bytes as u64;
+        if now >= self.span.0 + SPAN {
+            let (since, before) = std::mem::replace(&mut self.span, (now, self.delivered_bytes));
+            let speed = (self.delivered_bytes - before) as f64 / (now - since).as_secs_f64();
+            self.is_probing &= speed > PROBE_GROWTH * self.best_bytes_per_s;
+            self.best_bytes_per_s = self.best_bytes_per_s.max(speed);
+        }
+        let round_trip = (now - sent_at).max(Duration::from_micros(1));
+        self.shortest_round_trip = self.shortest_round_trip.min(round_trip);
+        let goal = self.shortest_round_trip + if self.gives_way(now) { GENTLE_DELAY } else { URGENT_DELAY };
+        // Over one round trip this scales the window to the goal, but no more than doubles it.
+        let growth = goal.div_duration_f64(round_trip).min(2.0) - 1.0;
+        let (wanted, least) = (self.window_bytes as f64 + growth * bytes as f64, min_window_bytes(config));
+        self.window_bytes = (wanted as usize).min(config.window_bytes).max(least);
+        if self.window_bytes == least && self.gives_way(now) {
+            let rest = round_trip.saturating_sub(goal) * REST_PER_DELAY;
+            self.rest_until = self.rest_until.max(now + rest.min(LONGEST_REST));
+        }
+    }
+
+    fn gives_way(&self, now: Time) -> bool {
+        let least_bytes = self.best_bytes_per_s / LEAST_SPEED_PART * (now - self.began).as_secs_f64();
+        now < self.in_use_until && !self.is_probing && self.delivered_bytes as f64 >= least_bytes
+    }
+}
+
+fn min_window_bytes(config: &ReplicaConfig) -> usize {
+    MIN_WINDOW_BYTES.min(8 * config.batch_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const LINK_BYTES_PER_S: u64 = 125_000_000;
+    const TICK: Duration = Duration::from_micros(50);
+
+    /// Copies for ten seconds over a link with one queue, whose acknowledgements are up to `jitter_us` late.
+    /// Training sends `burst_bytes` 20 ms after its last burst has arrived. Returns the shares of the link that
+    /// the copy and training got.
+    fn share_link(burst_bytes: usize, jitter_us: u64) -> (f64, f64) {
+        let (config, mut now) = (ReplicaConfig::default(), Time(0));
+        let (mut pace, mut acks) = (CopyPace::new(now, &config), VecDeque::new());
+        let (mut link_free_at, mut next_burst, mut trained_bytes) = (now, now, 0);
+        while now < Time(0) + Duration::from_secs(10) {
+            now = now + TICK;
+            let mut send = |bytes| {
+                link_free_at = link_free_at.max(now) + time_for(bytes, LINK_BYTES_PER_S);
+                link_free_at + Duration::from_micros(200)
+            };
+            if now >= next_burst {
+                next_burst = send(burst_bytes) + Duration::from_millis(20);
+                trained_bytes += burst_bytes as u64;
+            }
+            pace.note_work(now, trained_bytes);
+            while let Some((_, bytes, sent_at)) = acks.pop_front_if(|ack: &mut (Time, _, _)| ack.0 <= now) {
+                pace.note_delivered(now, bytes, sent_at, &config);
+            }
+            while pace.next_block_at(&config).is_some_and(|at| at <= now) {
+                let bytes = pace.block_bytes(&config);
+                let jitter = Duration::from_micros(embank_rows::mix(now.0) % (jitter_us + 1));
+                pace.note_sent(now, bytes, &config);
+                acks.push_back((send(bytes) + jitter, bytes, now));
+            }
+        }
+        let share = |bytes| bytes as f64 / (10 * LINK_BYTES_PER_S) as f64;
+        (share(pace.delivered_bytes), share(trained_bytes))
+    }
+
+    #[test]
+    fn a_copy_takes_all_of_an_idle_link_even_a_jittery_one() {
+        assert!(share_link(0, 0).0 > 0.95 && share_link(0, 20_000).0 > 0.95);
+    }
+
+    #[test]
+    fn training_that_needs_a_third_of_the_link_keeps_nine_tenths_of_its_speed() {
+        let (copy, training) = share_link(1_250_000, 0);
+        assert!(copy > 0.125 && training > 0.9 / 3.0, "{copy} {training}");
+    }
+
+    #[test]
+    fn a_copy_keeps_a_sixteenth_of_a_link_that_is_full_or_jittery() {
+        for (copy, _) in [share_link(12_000_000, 0), share_link(1000, 20_000)] {
+            assert!((0.0625..0.25).contains(&copy), "{copy}");
+        }
+    }
+}
