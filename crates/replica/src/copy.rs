@@ -118,7 +118,7 @@ impl Attempt {
             acknowledged: 0,
             in_flight: VecDeque::new(),
             sent: 0,
-            pace: CopyPace::new(core.now, &core.config),
+            pace: CopyPace::new(core.now, core.log.appended_bytes, core.reads, &core.config),
             resend_at: core.now + core.settings.failure_timeout,
             resends: 0,
         }
@@ -127,7 +127,7 @@ impl Attempt {
     /// Makes the next chunk, if it is time.
     fn scan_on(&mut self, core: &mut Core) {
         let (Some(scan), Some(shard)) = (&mut self.scan, core.state.shard()) else { return };
-        self.pace.note_work(core.now, core.log.appended_bytes + core.reads);
+        self.pace.note_work(core.now, core.log.appended_bytes, core.reads);
         match self.pace.next_block_at(&core.config) {
             None => return,
             Some(time) if core.now < time => return core.wake_by(time),

@@ -4,8 +4,9 @@
 //! bytes on their way, and grows only while they are acknowledged nearly as fast as they ever were. If even the
 //! smallest window is delayed, the copy also rests. A busy processor or disk delays it too, with the same effect.
 //!
-//! By itself that rule would never end a copy on a link that is full, or merely jittery. So a copy first goes at
-//! full speed for a moment, and stops giving way whenever it has fallen below a share of the best speed that it saw.
+//! By itself that rule would never end a copy on a link that is full, or merely jittery. So a copy stops giving way
+//! whenever it is behind either of two least speeds. One is a share of what the shard logs, which on a full link is a
+//! share of the link. The other is a share of the best speed that it has seen, so it starts with a short sprint.
 
 use std::time::Duration;
 
@@ -27,9 +28,11 @@ const SPAN: Duration = Duration::from_millis(150);
 const PROBE_GROWTH: f64 = 1.25;
 /// A shard counts as in use for this long after each request.
 const IN_USE_FOR: Duration = Duration::from_secs(1);
-/// A copy keeps one part in this many of its best speed. A lost server's eight copies then go about as fast
-/// together as one link could take them.
-const LEAST_SPEED_PART: f64 = 6.0;
+/// A copy keeps up with one part in this many of the log. A server's link carries the logs of about eight copies,
+/// and the reads of some, so on a full link that costs training a few percent for each copy.
+const LOG_PART: u64 = 3;
+/// It also keeps one part in this many of its best speed.
+const BEST_SPEED_PART: f64 = 12.0;
 /// Timers are too coarse for the gaps between small blocks, so a start that is this late is made up for.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -46,13 +49,16 @@ pub(crate) struct CopyPace {
     span: (Time, u64),
     best_bytes_per_s: f64,
     is_probing: bool,
-    /// The latest count of the shard's other work, and until when that counts as going on.
-    work: Option<u64>,
+    /// What the shard had logged when the copy began, and its latest counts.
+    logged_before: u64,
+    logged_bytes: u64,
+    reads: u64,
     in_use_until: Time,
 }
 
 impl CopyPace {
-    pub fn new(now: Time, config: &ReplicaConfig) -> Self {
+    /// The shard has logged so many bytes and taken so many reads so far.
+    pub fn new(now: Time, logged_bytes: u64, reads: u64, config: &ReplicaConfig) -> Self {
         Self {
             window_bytes: min_window_bytes(config),
             in_flight_bytes: 0,
@@ -64,7 +70,9 @@ impl CopyPace {
             span: (now, 0),
             best_bytes_per_s: 0.0,
             is_probing: true,
-            work: None,
+            logged_before: logged_bytes,
+            logged_bytes,
+            reads,
             in_use_until: now,
         }
     }
@@ -86,9 +94,10 @@ impl CopyPace {
         self.due = self.due.max(earliest) + time_for(bytes, config.copy_bytes_per_s);
     }
 
-    /// Takes any count that grows while the shard is in use. An idle shard has nothing to give way to.
-    pub fn note_work(&mut self, now: Time, count: u64) {
-        if self.work.replace(count).is_some_and(|before| before != count) {
+    /// Takes the shard's latest counts. An idle shard has nothing to give way to.
+    pub fn note_work(&mut self, now: Time, logged_bytes: u64, reads: u64) {
+        if (logged_bytes, reads) != (self.logged_bytes, self.reads) {
+            (self.logged_bytes, self.reads) = (logged_bytes, reads);
             self.in_use_until = now + IN_USE_FOR;
         }
     }
@@ -117,8 +126,9 @@ impl CopyPace {
     }
 
     fn gives_way(&self, now: Time) -> bool {
-        let least_bytes = self.best_bytes_per_s / LEAST_SPEED_PART * (now - self.began).as_secs_f64();
-        now < self.in_use_until && !self.is_probing && self.delivered_bytes as f64 >= least_bytes
+        let by_speed = self.best_bytes_per_s / BEST_SPEED_PART * (now - self.began).as_secs_f64();
+        let by_log = (self.logged_bytes - self.logged_before) / LOG_PART;
+        now < self.in_use_until && !self.is_probing && self.delivered_bytes >= by_log.max(by_speed as u64)
     }
 }
 
@@ -140,7 +150,7 @@ mod tests {
     /// the copy and training got.
     fn share_link(burst_bytes: usize, jitter_us: u64) -> (f64, f64) {
         let (config, mut now) = (ReplicaConfig::default(), Time(0));
-        let (mut pace, mut acks) = (CopyPace::new(now, &config), VecDeque::new());
+        let (mut pace, mut acks) = (CopyPace::new(now, 0, 0, &config), VecDeque::new());
         let (mut link_free_at, mut next_burst, mut trained_bytes) = (now, now, 0);
         while now < Time(0) + Duration::from_secs(10) {
             now = now + TICK;
@@ -152,7 +162,8 @@ mod tests {
                 next_burst = send(burst_bytes) + Duration::from_millis(20);
                 trained_bytes += burst_bytes as u64;
             }
-            pace.note_work(now, trained_bytes);
+            // A quarter of what the link carries is the log of this shard.
+            pace.note_work(now, trained_bytes / 4, 0);
             while let Some((_, bytes, sent_at)) = acks.pop_front_if(|ack: &mut (Time, _, _)| ack.0 <= now) {
                 pace.note_delivered(now, bytes, sent_at, &config);
             }
@@ -179,9 +190,9 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_keeps_a_sixteenth_of_a_link_that_is_full_or_jittery() {
+    fn a_copy_keeps_a_twentieth_of_a_link_that_is_full_or_jittery() {
         for (copy, _) in [share_link(12_000_000, 0), share_link(1000, 20_000)] {
-            assert!((0.0625..0.25).contains(&copy), "{copy}");
+            assert!((0.05..0.25).contains(&copy), "{copy}");
         }
     }
 }
