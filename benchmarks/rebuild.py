@@ -3,10 +3,11 @@
     python benchmarks/rebuild.py [lost] [kept] [wiped] [--servers 6] [--rows 12000000] [--link-mbit 1000]
 
 Each server gets a network namespace with a capped link. One is killed, and is then `lost` for good, or comes
-back after `--away` seconds with its disk `kept` or `wiped`. The time until every shard has two whole copies is
-set against what the slower of one link and the disk needs for that server's rows. The workers have no cache, and
-compute for `--compute-ms` in each step; with 0 they fill the links by themselves. Figures go to results/rebuild.csv.
-It needs 8 cores, nftables and etcd, and for each million rows 0.8 GB of memory and 1.2 GB of disk.
+back after `--away` seconds with its disk `kept` or `wiped`. The time until every shard has two whole copies
+is set against what the slower of one link and the disk needs for that server's rows. The workers have no
+cache, and compute for `--compute-ms` in each step; with 0 they fill the links by themselves. Figures go to
+results/rebuild.csv. It needs 8 cores, nftables and etcd, and for each million rows 0.8 GB of memory and
+1.2 GB of disk.
 """
 
 import argparse

@@ -1,6 +1,7 @@
 """A server that runs out of memory or disk refuses writes, says why, and keeps what it has."""
 
 import contextlib
+import mmap
 from pathlib import Path
 
 import numpy as np
@@ -73,6 +74,21 @@ def test_the_memory_budget(tmp_path: Path) -> None:
         assert (cluster.describe(cluster.servers[0]) or {})["usage"]["memory_bytes"] < 48 << 20
         cluster.run("tables drop", "t")
         wait_until_writable(cluster, open_table(client, "smaller"))
+
+
+def test_all_that_a_server_holds_besides_its_rows_is_taken_off_their_budget(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path, servers=1, shards=4, server_flags=["--memory", "8GiB"])
+    with cluster, embank.connect(cluster.address) as client:
+        client.import_table("t", np.ones((200_000, DIM), np.float32), optimizer=embank.Sgd(lr=1.0))
+        server, empty_buffers = cluster.servers[0], 160 << 20
+
+        def is_counted() -> bool:
+            usage = (cluster.describe(server) or {})["usage"]
+            free = usage["memory_budget_bytes"] - usage["memory_bytes"]
+            resident = int(Path(f"/proc/{server.pid}/statm").read_text().split()[1]) * mmap.PAGESIZE
+            return bool(abs((8 << 30) - free - resident - empty_buffers) < 4 << 20)
+
+        wait_until(is_counted, "the server's count is the kernel's")
 
 
 def test_a_disk_that_the_log_fills(tmp_path: Path) -> None:

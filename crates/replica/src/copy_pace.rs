@@ -5,8 +5,8 @@
 //! smallest window is delayed, the copy also rests. A busy processor or disk delays it too, with the same effect.
 //!
 //! By itself that rule would never end a copy on a link that is full, or merely jittery. So a copy stops giving way
-//! whenever it is behind either of two least speeds. One is a share of what the shard logs, which on a full link is a
-//! share of the link. The other is a share of the best speed that it has seen, so it starts with a short sprint.
+//! whenever it is behind either of two least speeds. One is that of the shard's log, which on a full link is a share
+//! of the link. The other is a share of the best speed that it has seen, which a long copy finds out by a sprint.
 
 use std::time::Duration;
 
@@ -24,15 +24,13 @@ const REST_PER_DELAY: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_millis(50);
 /// The speed is measured over spans of this length.
 const SPAN: Duration = Duration::from_millis(150);
-/// The first spans go at full speed, until one is not this much faster than those before.
-const PROBE_GROWTH: f64 = 1.25;
+/// After this long a copy sprints once, until a span is not this much faster than all before it.
+const SPRINT_AFTER: Duration = Duration::from_secs(10);
+const SPRINT_GROWTH: f64 = 1.25;
 /// A shard counts as in use for this long after each request.
 const IN_USE_FOR: Duration = Duration::from_secs(1);
-/// A copy keeps up with one part in this many of the log. A server's link carries the logs of about eight copies,
-/// and the reads of some, so on a full link that costs training a few percent for each copy.
-const LOG_PART: u64 = 3;
-/// It also keeps one part in this many of its best speed.
-const BEST_SPEED_PART: f64 = 12.0;
+/// A copy keeps one part in this many of its best speed.
+const BEST_SPEED_PART: f64 = 4.0;
 /// Timers are too coarse for the gaps between small blocks, so a start that is this late is made up for.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -48,7 +46,7 @@ pub(crate) struct CopyPace {
     /// When the current span began, and `delivered_bytes` then.
     span: (Time, u64),
     best_bytes_per_s: f64,
-    is_probing: bool,
+    has_sprinted: bool,
     /// What the shard had logged when the copy began, and its latest counts.
     logged_before: u64,
     logged_bytes: u64,
@@ -69,7 +67,7 @@ impl CopyPace {
             delivered_bytes: 0,
             span: (now, 0),
             best_bytes_per_s: 0.0,
-            is_probing: true,
+            has_sprinted: false,
             logged_before: logged_bytes,
             logged_bytes,
             reads,
@@ -109,7 +107,7 @@ impl CopyPace {
         if now >= self.span.0 + SPAN {
             let (since, before) = std::mem::replace(&mut self.span, (now, self.delivered_bytes));
             let speed = (self.delivered_bytes - before) as f64 / (now - since).as_secs_f64();
-            self.is_probing &= speed > PROBE_GROWTH * self.best_bytes_per_s;
+            self.has_sprinted |= self.is_sprinting(since) && speed < SPRINT_GROWTH * self.best_bytes_per_s;
             self.best_bytes_per_s = self.best_bytes_per_s.max(speed);
         }
         let round_trip = (now - sent_at).max(Duration::from_micros(1));
@@ -125,10 +123,16 @@ impl CopyPace {
         }
     }
 
+    fn is_sprinting(&self, at: Time) -> bool {
+        !self.has_sprinted && at >= self.began + SPRINT_AFTER
+    }
+
     fn gives_way(&self, now: Time) -> bool {
         let by_speed = self.best_bytes_per_s / BEST_SPEED_PART * (now - self.began).as_secs_f64();
-        let by_log = (self.logged_bytes - self.logged_before) / LOG_PART;
-        now < self.in_use_until && !self.is_probing && self.delivered_bytes >= by_log.max(by_speed as u64)
+        let by_log = self.logged_bytes - self.logged_before;
+        now < self.in_use_until
+            && !self.is_sprinting(now)
+            && self.delivered_bytes >= by_log.max(by_speed as u64)
     }
 }
 
@@ -145,14 +149,14 @@ mod tests {
     const LINK_BYTES_PER_S: u64 = 125_000_000;
     const TICK: Duration = Duration::from_micros(50);
 
-    /// Copies for ten seconds over a link with one queue, whose acknowledgements are up to `jitter_us` late.
+    /// Copies for a minute over a link with one queue, whose acknowledgements are up to `jitter_us` late.
     /// Training sends `burst_bytes` 20 ms after its last burst has arrived. Returns the shares of the link that
     /// the copy and training got.
     fn share_link(burst_bytes: usize, jitter_us: u64) -> (f64, f64) {
         let (config, mut now) = (ReplicaConfig::default(), Time(0));
         let (mut pace, mut acks) = (CopyPace::new(now, 0, 0, &config), VecDeque::new());
         let (mut link_free_at, mut next_burst, mut trained_bytes) = (now, now, 0);
-        while now < Time(0) + Duration::from_secs(10) {
+        while now < Time(0) + Duration::from_secs(60) {
             now = now + TICK;
             let mut send = |bytes| {
                 link_free_at = link_free_at.max(now) + time_for(bytes, LINK_BYTES_PER_S);
@@ -162,8 +166,8 @@ mod tests {
                 next_burst = send(burst_bytes) + Duration::from_millis(20);
                 trained_bytes += burst_bytes as u64;
             }
-            // A quarter of what the link carries is the log of this shard.
-            pace.note_work(now, trained_bytes / 4, 0);
+            // The link carries the logs of eight copies.
+            pace.note_work(now, trained_bytes / 8, 0);
             while let Some((_, bytes, sent_at)) = acks.pop_front_if(|ack: &mut (Time, _, _)| ack.0 <= now) {
                 pace.note_delivered(now, bytes, sent_at, &config);
             }
@@ -174,7 +178,7 @@ mod tests {
                 acks.push_back((send(bytes) + jitter, bytes, now));
             }
         }
-        let share = |bytes| bytes as f64 / (10 * LINK_BYTES_PER_S) as f64;
+        let share = |bytes| bytes as f64 / (60 * LINK_BYTES_PER_S) as f64;
         (share(pace.delivered_bytes), share(trained_bytes))
     }
 
@@ -190,9 +194,9 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_keeps_a_twentieth_of_a_link_that_is_full_or_jittery() {
+    fn a_copy_keeps_a_sixteenth_of_a_link_that_is_full_or_jittery() {
         for (copy, _) in [share_link(12_000_000, 0), share_link(1000, 20_000)] {
-            assert!((0.05..0.25).contains(&copy), "{copy}");
+            assert!((0.0625..0.3).contains(&copy), "{copy}");
         }
     }
 }

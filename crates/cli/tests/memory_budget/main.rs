@@ -181,38 +181,6 @@ async fn many_small_tables_are_counted_at_the_memory_that_they_take() {
 }
 
 #[tokio::test]
-async fn memory_that_no_count_covers_leaves_that_much_less_for_rows() {
-    const SMALL_SERVER_EXCESS_MIB: u64 = 256;
-    embank_node::host::allow_many_connections();
-    let cluster = Cluster::start([BUDGET_MIB; 2]);
-    let (table, mut link, writer) = wide_table(&cluster).await;
-    let narrow = cluster.table("narrow", 15_000, SGD).await;
-    let mut refused = narrow.push(writer, 1, Format::F32, 0..1);
-    refused.cluster.0 = 0;
-    // Each connection keeps a buffer for the next frame of this size.
-    let mut links = Vec::new();
-    for _ in 0..2000 {
-        let mut link = connect(table.primary()).await;
-        exchange(&mut link, std::slice::from_ref(&refused)).await;
-        links.push(link);
-    }
-    for sequence in 2.. {
-        let push = table.push(writer, sequence, Format::Int8, 4 * sequence..4 * sequence + 4);
-        if let ReplyBody::Refused { refusal, .. } = &exchange(&mut link, &[push]).await[0] {
-            assert!(matches!(refusal, Refusal::Full(Full::Memory(_))) && sequence > 50, "{refusal:?}");
-            break;
-        }
-    }
-    for link in &mut links[..40] {
-        link.sender.send(&vec![table.read(MOST_WIDE_ROWS, writer, 0)]).await.unwrap();
-    }
-    sleep(A_WHILE).await;
-    let peak = cluster.peak_mib().1;
-    println!("a server's peak: {peak} MiB");
-    assert!(peak < BUDGET_MIB + SMALL_SERVER_EXCESS_MIB - 64, "the pool for requests is still empty");
-}
-
-#[tokio::test]
 async fn connections_are_bounded_and_those_that_end_make_room() {
     embank_node::host::allow_many_connections();
     let cluster = Cluster::start([BUDGET_MIB; 2]);

@@ -22,10 +22,10 @@ use crate::host;
 /// The disk's reserve has to last this long at the rate of the logs.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Any server needs about this much besides its rows. A budget too small to spare that would refuse every write,
-/// so it is let off what this exceeds one part in [`OVERHEAD_PART`] of it by: nothing, from 8 GiB on.
-const USUAL_OVERHEAD_BYTES: u64 = 256 << 20;
-const OVERHEAD_PART: u64 = 32;
+/// The overhead of any server may come to this. A small budget cannot spare that, so it is let off this much, less
+/// one part in [`OVERHEAD_PART`] of itself. From 8 GiB on, nothing is let off.
+const USUAL_OVERHEAD_BYTES: u64 = 1 << 30;
+const OVERHEAD_PART: u64 = 8;
 
 pub(super) struct Capacity {
     memory_budget_bytes: u64,
