@@ -25,12 +25,12 @@ const LONGEST_REST: Duration = Duration::from_millis(50);
 /// The speed is measured over spans of this length.
 const SPAN: Duration = Duration::from_millis(150);
 /// After this long a copy sprints once, until a span is not this much faster than all before it.
-const SPRINT_AFTER: Duration = Duration::from_secs(10);
+const SPRINT_AFTER: Duration = Duration::from_secs(3);
 const SPRINT_GROWTH: f64 = 1.25;
 /// A shard counts as in use for this long after each request.
 const IN_USE_FOR: Duration = Duration::from_secs(1);
 /// A copy keeps one part in this many of its best speed.
-const BEST_SPEED_PART: f64 = 4.0;
+const BEST_SPEED_PART: f64 = 5.0;
 /// Timers are too coarse for the gaps between small blocks, so a start that is this late is made up for.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
