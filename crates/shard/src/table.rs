@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use embank_planted::planted;
 use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
 use embank_staleness::{
-    Budgets, Overlap, ShardReport, Staleness, Training, join_window, open_window, pull_precision,
+    Budgets, Overlap, PullPrecision, ShardReport, Staleness, Training, join_window, open_window,
     window_floats,
 };
 use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
@@ -157,6 +157,8 @@ impl ShardTable {
     pub fn read(&self, wanted: &WantedRows, noise: u64) -> FoundRows {
         let budgets = self.budgets();
         let probe = self.rows.probe(wanted.ids());
+        let precision =
+            PullPrecision::new(&self.staleness.tuning, &self.spec, self.push_stats.training.caches);
         let mut found = FoundRowsBuilder::new(wanted.format(), &self.spec, wanted.ids().len());
         for (i, WantedRow { id, held, with_state, is_used_once }) in wanted.iter().enumerate() {
             let Some(slot) = self.rows.find(&probe, i, id) else {
@@ -173,15 +175,9 @@ impl ShardTable {
                     true => FoundState::Whole(state),
                     false => FoundState::MeanSquare(self.spec.optimizer.squares(state)),
                 };
-                let precision = pull_precision(&self.staleness.tuning, &self.spec, is_used_once);
-                found.row(
-                    (id, version),
-                    budgets.terms(version, usage),
-                    values,
-                    state,
-                    precision,
-                    mix(noise ^ id.0),
-                );
+                let terms = budgets.terms(version, usage);
+                let precision = precision.of_row(usage, terms, is_used_once);
+                found.row((id, version), terms, values, state, precision, mix(noise ^ id.0));
             }
         }
         found.finish()

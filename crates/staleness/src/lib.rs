@@ -21,7 +21,7 @@ pub use alarm::Alarm;
 pub use budget::{Budgets, CopyTerms, HeldCopy};
 pub use cache_policy::{CachePolicy, Merge, ProbePlan};
 pub use config::Staleness;
-pub use precision::{TypicalGradient, pull_precision};
+pub use precision::{PullPrecision, TypicalGradient};
 pub use steering::{CostReading, Steering};
 pub use training::{CacheReport, ShardReport, Training};
 pub use tuning::Tuning;

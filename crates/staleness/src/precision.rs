@@ -2,7 +2,9 @@
 
 use embank_rows::{Basis, Batch, Optimizer, Precision, RowUpdate, TableSpec, Version, mean_square};
 
+use crate::budget::CopyTerms;
 use crate::tuning::Tuning;
+use crate::usage::RowUsage;
 
 /// A step's typical gradient is judged from about this many of its rows.
 const SAMPLED_ROWS: usize = 512;
@@ -13,13 +15,31 @@ const BASIS_STRIDE: usize = 8;
 /// A row counts as ordinary if its updates' mean square has been at least this share of the typical one.
 const ORDINARY_SHARE: f32 = 0.25;
 
-/// The precision of a pulled row. SGD's steps never shrink, and with coarse rows its loss wandered.
-#[inline]
-pub fn pull_precision(tuning: &Tuning, spec: &TableSpec, is_used_once: bool) -> Precision {
-    match () {
-        () if spec.dim < MIN_COARSE_DIM || spec.optimizer.is_linear() => Precision::FINEST,
-        () if is_used_once => Precision::relative(tuning.compact_passing_error),
-        () => Precision::relative(tuning.compact_kept_error),
+/// How finely a shard sends one table's rows.
+#[derive(Clone, Copy, Debug)]
+pub struct PullPrecision {
+    /// Of a copy that serves one sample.
+    error: f32,
+    /// Of every copy that is kept, if the table has one cache. That never reads a row again while it has room.
+    lone_error: Option<f32>,
+}
+
+impl PullPrecision {
+    /// For a table that has so many `caches` now.
+    pub fn new(tuning: &Tuning, spec: &TableSpec, caches: u32) -> Self {
+        // SGD's steps never shrink, and with coarse rows its loss wandered.
+        let is_coarse = spec.dim >= MIN_COARSE_DIM && !spec.optimizer.is_linear();
+        let error = if is_coarse { tuning.compact_pull_error } else { 0.0 };
+        Self { error, lone_error: (caches <= 1).then_some(tuning.compact_kept_error.min(error)) }
+    }
+
+    /// The precision of a copy on these `terms`. Its error harms every sample that it serves, so the best use of
+    /// the bytes is to divide its square by their number.
+    #[inline]
+    pub fn of_row(self, usage: RowUsage, terms: CopyTerms, is_used_once: bool) -> Precision {
+        let batches = if is_used_once { 1 } else { terms.hold.max(1) };
+        let error = self.error / (usage.occurrences() * f32::from(batches)).sqrt();
+        Precision::relative(self.lone_error.filter(|_| !is_used_once).unwrap_or(error))
     }
 }
 

@@ -162,9 +162,9 @@ tuning! {
     compact_push_error: f32 = 0.15,
     /// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
     compact_max_error: f32 = 0.2,
-    /// The error of a row that is pulled for one batch only, as a share of its own size.
-    compact_passing_error: f32 = 0.09,
-    /// The same for a row that the cache keeps.
+    /// The error of a row that is pulled for one sample, as a share of its own size. A row that serves more gets less.
+    compact_pull_error: f32 = 0.09,
+    /// The error of a row that a lone cache keeps.
     compact_kept_error: f32 = 0.03,
 }
 

@@ -213,7 +213,7 @@ impl ReadPath {
                 let mut rows = WantedRowsBuilder::new(slots.len());
                 for &slot in slots {
                     let with_state = needs_state(core, &core.directory[slot]);
-                    let is_used_once = is_used_once(core, &core.directory[slot]);
+                    let is_used_once = !core.is_caching();
                     let entry = &mut core.directory[slot];
                     let is_usable = if with_state { entry.has_exact_state() } else { entry.has_copy() };
                     let is_awaited =
@@ -244,11 +244,4 @@ fn needs_state(core: &Core, entry: &CacheEntry) -> bool {
     core.policy.caches() <= 1
         && core.spec.state_floats() > 1
         && (entry.is_cached() || entry.pins > 1 || entry.has_pending())
-}
-
-/// Whether a coarse copy of the row will do. A lone cache keeps any row while it has room, and never reads it
-/// again. Among several, a row that turns out to be worth keeping is read finely at its next refresh.
-#[inline]
-fn is_used_once(core: &Core, entry: &CacheEntry) -> bool {
-    !entry.is_cached() && (core.policy.caches() > 1 || !core.is_caching())
 }
