@@ -70,18 +70,24 @@ pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32) -> f32 {
     sums.iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>() / floats.len() as f32
 }
 
-/// The sum of the floats' products, in an order that is the same on every processor. Call it in [`vectorised`] code.
+/// The sum of the floats' products. Call it in [`vectorised`] code.
 #[inline(always)]
 pub(crate) fn dot(a: &[f32], b: &[f32]) -> f32 {
-    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<{ 2 * LANES }>(), b.as_chunks::<{ 2 * LANES }>());
-    let mut sums = [0.0; 2 * LANES];
+    sum_of_pairs(a, b, |a, b| a * b)
+}
+
+/// The sum of `term` over pairs of floats, in an order that is the same on every processor.
+#[inline(always)]
+pub(crate) fn sum_of_pairs(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32) -> f32 {
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());
+    let mut sums = [-0.0; LANES];
     for (a, b) in a.iter().zip(b) {
-        sums = std::array::from_fn(|i| sums[i] + a[i] * b[i]);
+        sums = std::array::from_fn(|i| sums[i] + term(a[i], b[i]));
     }
     // Without this, the compiler works on vectors as narrow as the last of the additions below.
-    let sums = std::hint::black_box(sums);
-    let sums: [f32; 4] = std::array::from_fn(|i| (sums[i] + sums[i + 8]) + (sums[i + 4] + sums[i + 12]));
-    a_rest.iter().zip(b_rest).fold((sums[0] + sums[2]) + (sums[1] + sums[3]), |sum, (a, b)| sum + a * b)
+    let [s0, s1, s2, s3, s4, s5, s6, s7] = *std::hint::black_box(&sums);
+    let sum = ((s0 + s4) + (s2 + s6)) + ((s1 + s5) + (s3 + s7));
+    a_rest.iter().zip(b_rest).fold(sum, |sum, (&a, &b)| sum + term(a, b))
 }
 
 /// [`accumulate`], for code that is [`vectorised`] already.

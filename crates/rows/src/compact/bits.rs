@@ -180,7 +180,9 @@ static RUNS_OF_ZEROS: [[u8; 8]; 256] = {
 /// The order that is best for the ranks of normal floats, or as much more as makes each unary part fit in a byte.
 #[inline(always)]
 fn best_order(ranks: &[u32]) -> u32 {
-    let (sum, all_bits) = ranks.iter().fold((0, 0), |(sum, all_bits), rank| (sum + rank, all_bits | rank));
+    // A loop of unknown length is vectorised, where one that can be unrolled takes the ranks one by one.
+    let (sum, all_bits) =
+        std::hint::black_box(ranks).iter().fold((0, 0), |(sum, all), rank| (sum + rank, all | rank));
     let mean = (sum + ranks.len() as u32 / 2) / ranks.len() as u32;
     (mean | all_bits >> 7 | 1).ilog2().min(MAX_ORDER)
 }

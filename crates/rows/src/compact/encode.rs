@@ -5,7 +5,7 @@ use super::bits::BitWriter;
 use super::grid::{Noise, Precision, Step, zigzag};
 use super::{MAX_FLOAT, for_width, max_row_bytes};
 use crate::block::RowAt;
-use crate::simd::{add_scaled, dot, largest_magnitude, vectorised};
+use crate::simd::{add_scaled, dot, largest_magnitude, sum_of_pairs, vectorised};
 
 /// A residual takes a bit a float however small it is. So one whose root mean square is less than so many steps is
 /// scaled up to that, and sent with a probability that keeps its mean.
@@ -95,13 +95,14 @@ impl BlockEncoder {
         precision: Precision,
         offset: usize,
     ) -> (usize, u16) {
-        let [mut row, mut residual, mut from_key] = [[0.0; CAPACITY]; 3];
-        let (row, residual, from_key) = (&mut row[..dim], &mut residual[..dim], &mut from_key[..dim]);
-        for (i, (x, key)) in floats[..dim].iter().zip(&self.key.floats[..dim]).enumerate() {
-            row[i] = x.clamp(-MAX_FLOAT, MAX_FLOAT);
-            (residual[i], from_key[i]) = (row[i], row[i] - key);
+        let (mut row, mut saturated) = (&floats[..dim], Vec::new());
+        let mut squares = dot(row, row);
+        if squares > MAX_FLOAT * MAX_FLOAT {
+            saturated.extend(row.iter().map(|x| x.clamp(-MAX_FLOAT, MAX_FLOAT)));
+            row = &saturated[..dim];
+            squares = dot(row, row);
         }
-        let (squares, squares_from_key) = (dot(row, row), dot(from_key, from_key));
+        let squares_from_key = sum_of_pairs(row, &self.key.floats[..dim], |x, key| (x - key) * (x - key));
         if squares == 0.0 {
             self.key.step = f32::INFINITY;
             return (0, 0);
@@ -111,7 +112,9 @@ impl BlockEncoder {
         let per_step = step.0.recip();
 
         // The directions are nearly orthogonal, so no coefficient need wait for the one before.
-        let mut coefficients = [0.0; MAX_DIRECTIONS];
+        let (mut coefficients, mut residual) = ([0.0; MAX_DIRECTIONS], [0.0; CAPACITY]);
+        let residual = &mut residual[..dim];
+        residual.copy_from_slice(row);
         for (coefficient, direction) in coefficients.iter_mut().zip(&self.directions) {
             *coefficient = dot(row, &direction.floats[..dim]);
             add_scaled(residual, &direction.floats[..dim], -*coefficient);
@@ -127,7 +130,10 @@ impl BlockEncoder {
 
         let mut bits = BitWriter::new(&mut self.scratch);
         bits.exp_golomb(zigzag(shift), 0);
-        if !follows {
+        if follows {
+            residual.copy_from_slice(row);
+            add_scaled(residual, &self.key.floats[..dim], -1.0);
+        } else {
             for (i, (coefficient, direction)) in coefficients.iter().zip(&self.directions).enumerate() {
                 let rank = noise.of_coefficient(i).rank(coefficient * per_step);
                 bits.exp_golomb(rank, coefficient_order(&direction.bytes, step));
@@ -135,8 +141,7 @@ impl BlockEncoder {
             self.key.floats[..dim].copy_from_slice(row);
             (self.key.offset, self.key.step) = (offset, step.0);
         }
-        let (residual, squares) =
-            if follows { (from_key, squares_from_key) } else { (residual, squares_left) };
+        let squares = if follows { squares_from_key } else { squares_left };
         let chance = (squares / dim as f32).sqrt() * per_step / MIN_RESIDUAL_STEPS;
         if noise.draw() < chance {
             let (mut ranks, scale) = ([0; CAPACITY], per_step / chance.min(1.0));
