@@ -176,7 +176,7 @@ def main():
     parser.add_argument("--rows", type=int, default=20_000_000)
     parser.add_argument("--updates", type=float, default=3, help="how many to make, for each row")
     parser.add_argument("--ids", choices=["zipf", "even"], default="zipf")
-    parser.add_argument("--wire", choices=["f32", "int8"], default="f32")
+    parser.add_argument("--wire", choices=["f32", "int8", "compact"], default="f32")
     parser.add_argument("--data", help="where the servers keep their files")
     args = parser.parse_args()
     multiprocessing.set_start_method("spawn")

@@ -117,6 +117,11 @@ impl Cluster {
         self.pids().filter_map(usage::child_cpu_s).sum()
     }
 
+    /// What they have written to disks so far.
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.pids().filter_map(usage::child_written_bytes).sum()
+    }
+
     /// The most memory that any one server has held.
     pub(crate) fn peak_memory_bytes(&self) -> u64 {
         self.nodes.pids("server").map(|pid| usage::peak_memory(&pid.to_string())).max().unwrap_or(0)

@@ -50,6 +50,7 @@ pub(crate) struct Totals {
     pub samples: u64,
     pub workers: Cpu,
     pub server_cpu_s: Option<f64>,
+    pub disk_bytes: Option<u64>,
     pub bytes: Option<ByteCounts>,
 }
 
@@ -63,7 +64,12 @@ impl Totals {
     /// The part that does not come from the workers.
     pub(crate) fn of(cluster: Option<&Cluster>) -> Result<Self> {
         let bytes = cluster.map(|cluster| cluster.network.bytes_sent()).transpose()?;
-        Ok(Self { server_cpu_s: cluster.map(Cluster::cpu_s), bytes, ..Self::default() })
+        Ok(Self {
+            server_cpu_s: cluster.map(Cluster::cpu_s),
+            disk_bytes: cluster.map(Cluster::written_bytes),
+            bytes,
+            ..Self::default()
+        })
     }
 }
 

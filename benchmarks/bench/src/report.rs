@@ -34,6 +34,8 @@ pub(crate) struct Report {
     /// The same as a share of what the links can carry. Headers that the kernel adds late make 0.95 full.
     pub server_link_use: Option<Directions>,
     pub bytes_counted_at: Option<&'static str>,
+    /// What the servers wrote to logs and extents, unless those were on a RAM disk.
+    pub disk_bytes_per_sample: Option<f64>,
     pub server_cpu_s: Option<f64>,
     pub worker_cpu_s: f64,
     /// The part of `worker_cpu_s` that made samples and gradients.
@@ -138,6 +140,10 @@ impl Report {
             server_bytes_per_sample: per_sample(|bytes| bytes.into_servers)
                 .zip(per_sample(|bytes| bytes.out_of_servers))
                 .map(|(inward, outward)| Directions { inward, outward }),
+            disk_bytes_per_sample: closing
+                .disk_bytes
+                .zip(opening.disk_bytes)
+                .map(|(after, before)| after.saturating_sub(before) as f64 / samples as f64),
             server_cpu_s: closing
                 .server_cpu_s
                 .zip(opening.server_cpu_s)

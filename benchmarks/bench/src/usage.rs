@@ -21,6 +21,12 @@ pub(crate) fn child_cpu_s(pid: u32) -> Option<f64> {
     Some(ticks as f64 / TICKS_PER_SECOND)
 }
 
+/// The bytes that a child has had written to disks. A RAM disk does not count.
+pub(crate) fn child_written_bytes(pid: u32) -> Option<u64> {
+    let io = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    io.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
+}
+
 /// The most memory that a process, named as in `/proc`, has held.
 pub(crate) fn peak_memory(process: &str) -> u64 {
     kilobytes_in(&format!("/proc/{process}/status"), "VmHWM:").unwrap_or(0)

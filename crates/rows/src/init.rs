@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{RowId, mix};
 use crate::invalid::Invalid;
 use crate::require;
-use crate::simd::{random_bits, unit, vectorised};
+use crate::simd::{dot, random_bits, unit, vectorised};
 
 /// How the rows of a table start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +55,24 @@ impl Init {
     #[inline]
     pub fn fill(&self, id: RowId, values: &mut [f32]) {
         self.combine(id, values, |_, first| first);
+    }
+
+    /// If row `id` is still near its first values, writes its `change` since then, and returns the root mean square of
+    /// its `values`.
+    #[inline]
+    pub fn change_of(&self, id: RowId, values: &[f32], change: &mut [f32]) -> Option<f32> {
+        /// Taking the first values off a row with more than so many times their squares saves under a fifth of a bit a float.
+        const MOST_GROWTH: f32 = 4.0;
+        let first_square = match *self {
+            Self::Zeros => return None,
+            Self::Uniform { low, high, .. } => (low * low + low * high + high * high) / 3.0,
+            Self::Normal { mean, std, .. } => mean * mean + std * std,
+        };
+        let mean_square = |floats: &[f32]| vectorised!({ dot(floats, floats) }) / floats.len() as f32;
+        let square = Some(mean_square(values)).filter(|&square| square < MOST_GROWTH * first_square)?;
+        change.copy_from_slice(values);
+        self.combine(id, change, |value, first| value - first);
+        (mean_square(change) < square).then(|| square.sqrt())
     }
 
     /// Adds the first values of row `id` to `values`.

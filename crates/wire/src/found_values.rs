@@ -3,12 +3,8 @@
 //! The compact format predicts them in two ways. A young row is sent as its change since its first values, which the
 //! worker can compute. And the first rows of a large answer wait until the directions of all have been fitted to them.
 
-use embank_rows::{
-    Basis, Block, BlockBuilder, Format, Init, Precision, RowAt, RowId, TableSpec, Version, mean_square,
-};
+use embank_rows::{Basis, Block, BlockBuilder, Format, Init, Precision, RowAt, RowId, TableSpec};
 
-/// After this many updates, a row has left its first values too far behind for them to be worth computing.
-const YOUNG_VERSIONS: u64 = 4096;
 /// No directions pay in a smaller answer.
 const MIN_ROWS_FOR_BASIS: usize = 100;
 const SAMPLE_ROWS: usize = Basis::SAMPLE_ROWS / 2;
@@ -64,28 +60,23 @@ impl ValuesBuilder {
         } else {
             Stage::Encoding(BlockBuilder::new(format, dim, rows_wanted, &Basis::default()))
         };
-        Self { init, change: vec![0.0; if is_compact && init != Init::Zeros { dim } else { 0 }], stage }
+        Self { init, change: vec![0.0; if is_compact { dim } else { 0 }], stage }
     }
 
     /// Adds the first of the `rows_left` to answer for. Returns whether it is sent as a change.
     #[inline]
     pub fn add(
         &mut self,
-        (id, version): (RowId, Version),
+        id: RowId,
         values: &[f32],
         precision: Precision,
         noise: u64,
         rows_left: usize,
     ) -> bool {
-        let mut change = None;
-        if !self.change.is_empty() && version.0 < YOUNG_VERSIONS {
-            self.init.fill(id, &mut self.change);
-            self.change.iter_mut().zip(values).for_each(|(change, value)| *change = value - *change);
-            let squares = mean_square(values);
-            change = (mean_square(&self.change) < squares)
-                .then(|| (&self.change[..], precision.as_for(squares.sqrt())));
-        }
-        let (floats, precision) = change.unwrap_or((values, precision));
+        let size =
+            if self.change.is_empty() { None } else { self.init.change_of(id, values, &mut self.change) };
+        let (floats, precision) =
+            size.map_or((values, precision), |size| (&self.change, precision.as_for(size)));
         match &mut self.stage {
             Stage::Encoding(block) => _ = block.add(floats, precision, noise),
             Stage::Sampling(sample) => {
@@ -97,7 +88,7 @@ impl ValuesBuilder {
                 }
             }
         }
-        change.is_some()
+        size.is_some()
     }
 
     pub fn finish(self) -> Vec<u8> {
@@ -119,5 +110,51 @@ impl Sample {
             .zip(&self.rounding)
             .for_each(|(floats, &(precision, noise))| _ = block.add(floats, precision, noise));
         block
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::{Optimizer, accumulate, mean_square, mix};
+
+    use super::*;
+
+    const INIT: Init = Init::Normal { mean: 0.0, std: 1.0, seed: 0 };
+
+    /// Sends rows that have moved so far from their first values, all in one direction. Returns the bytes of each.
+    fn send(rows: u64, moved: f32) -> usize {
+        let spec = TableSpec { dim: 64, optimizer: Optimizer::Sgd { lr: 1.0 }, init: INIT };
+        let first = |id| {
+            let mut values = vec![0.0; 64];
+            INIT.fill(RowId(id), &mut values);
+            values
+        };
+        let (mut builder, mut sent) = (ValuesBuilder::new(Format::Compact, &spec, rows as usize), Vec::new());
+        for id in 0..rows {
+            let mut values = first(id);
+            accumulate(&mut values, &first(u64::MAX), moved);
+            let is_change =
+                builder.add(RowId(id), &values, Precision::relative(0.09), mix(id), (rows - id) as usize);
+            sent.push((RowId(id), values, is_change));
+        }
+        let block = Block { format: Format::Compact, bytes: &builder.finish() };
+        assert!(block.is_whole(sent.len(), 64));
+        for (at, (id, values, is_change)) in block.rows(64).zip(sent) {
+            let mut error = vec![0.0; 64];
+            FoundValues { block, at, is_change }.decode(&INIT, id, &mut error);
+            accumulate(&mut error, &values, -1.0);
+            assert!(mean_square(&error) < 0.04 * mean_square(&values));
+        }
+        block.bytes.len() / rows as usize
+    }
+
+    #[test]
+    fn young_rows_and_rows_of_a_large_answer_take_fewer_bytes() {
+        let (young, young_among_many, old, old_among_many) =
+            (send(1, 0.2), send(1000, 0.2), send(1, 3.0), send(1000, 3.0));
+        assert!(
+            young + 10 < old && young_among_many < 4 && old_among_many < 22,
+            "{young} {young_among_many} {old} {old_among_many}"
+        );
     }
 }

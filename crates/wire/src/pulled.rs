@@ -242,7 +242,7 @@ impl FoundRowsBuilder {
         precision: Precision,
         noise: u64,
     ) {
-        let is_change = self.values.add((id, version), values, precision, noise, self.rows_left);
+        let is_change = self.values.add(id, values, precision, noise, self.rows_left);
         let has_state = matches!(state, FoundState::Whole(_));
         self.written(
             version,
