@@ -135,6 +135,7 @@ bench-restart: setup ## Measure peak disk, disk writes, a restart and a rebuild 
 .PHONY: bench-late-reads
 bench-late-reads: setup ## Measure how long a late read takes on idle, busy and full links
 	$(PY) benchmarks/late_reads.py $(ARGS)
+
 .PHONY: bench-wire
 bench-wire: setup ## Compare the compact wire with int8: bytes, loss, speed with no cap, and disk writes
 	cargo bench -p embank-rows
