@@ -8,10 +8,7 @@ use zerocopy::IntoBytes;
 
 use crate::compact;
 use crate::invalid::Invalid;
-use crate::simd::{largest_magnitude, random_bits, unit, vectorised};
-
-/// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
-pub(crate) const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+use crate::simd::{ROUNDER, largest_magnitude, random_bits, unit, vectorised};
 
 /// The encoding of a row of floats. Shards always keep `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

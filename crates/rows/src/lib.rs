@@ -14,11 +14,12 @@ mod init;
 mod invalid;
 mod local_steps;
 mod optimizer;
+mod row_at;
 mod simd;
 mod table;
 
 pub use batch::Batch;
-pub use block::{Block, BlockBuilder, BlockRows, RowAt};
+pub use block::{Block, BlockBuilder, BlockRows};
 pub use compact::{Basis, Precision};
 pub use format::{Format, decode_int8, encode_int8};
 pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
@@ -28,5 +29,6 @@ pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
+pub use row_at::RowAt;
 pub use simd::{accumulate, largest_magnitude, mean_square, prefetch};
 pub use table::{MAX_DIM, TableSpec};

@@ -20,6 +20,9 @@ pub(crate) fn dispatch<T>(body: impl FnOnce() -> T) -> T {
     pulp::Arch::new().dispatch(body)
 }
 
+/// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
+pub(crate) const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
+
 const LANES: usize = 8;
 const CACHE_LINE_BYTES: usize = 64;
 

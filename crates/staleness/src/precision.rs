@@ -76,19 +76,22 @@ impl TypicalGradient {
         update: &RowUpdate<'_>,
         (version, state): (Version, &[f32]),
     ) -> Precision {
-        let may_skip = match spec.optimizer {
-            _ if spec.dim < MIN_COARSE_DIM => return Precision::FINEST,
+        let is_one_step = update.steps == 1;
+        let relative = match spec.optimizer {
+            _ if spec.dim < MIN_COARSE_DIM => 0.0,
             // Its held steps travel as a move, which is not in a gradient's units.
-            Optimizer::Adam { .. } if !update.state.is_empty() => return Precision::FINEST,
-            Optimizer::Sgd { .. } => true,
+            Optimizer::Adam { .. } if !update.state.is_empty() => 0.0,
+            Optimizer::Adagrad { .. } | Optimizer::Adam { .. } => tuning.compact_column_error,
+            Optimizer::Sgd { .. } if is_one_step => f32::INFINITY,
             // It scales a row's small gradients up again, but cannot make up for those that never came.
-            Optimizer::RowwiseAdagrad { .. } => {
-                state[0] >= ORDINARY_SHARE * self.size * self.size * (version.0 as f32 + 1.0)
+            Optimizer::RowwiseAdagrad { .. }
+                if is_one_step
+                    && state[0] >= ORDINARY_SHARE * self.size * self.size * (version.0 as f32 + 1.0) =>
+            {
+                f32::INFINITY
             }
-            // The same holds for each column.
-            Optimizer::Adagrad { .. } | Optimizer::Adam { .. } => false,
-        } && update.steps == 1;
-        let relative = if may_skip { f32::INFINITY } else { tuning.compact_max_error };
+            Optimizer::Sgd { .. } | Optimizer::RowwiseAdagrad { .. } => tuning.compact_max_error,
+        };
         Precision { absolute: tuning.compact_push_error * self.size, relative }
     }
 }

@@ -158,10 +158,12 @@ tuning! {
     harmful_cost_factor: f32 = 3.0,
 
     /// The compact wire gives a gradient an error of this share of a typical one-sample gradient, as root mean
-    /// squares. `journal/compact-wire.md` has the runs behind this and the next three.
+    /// squares. `journal/compact-wire.md` has the runs behind this and the next four.
     compact_push_error: f32 = 0.15,
     /// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
     compact_max_error: f32 = 0.2,
+    /// The same under Adagrad and Adam, which scale each column up. With 0.2, Adagrad on MovieLens cost 0.07%, not 0.02%.
+    compact_column_error: f32 = 0.1,
     /// The error of a row that is pulled for one sample, as a share of its own size. A row that serves more gets less.
     compact_pull_error: f32 = 0.09,
     /// The error of a row that a lone cache keeps.

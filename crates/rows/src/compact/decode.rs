@@ -4,7 +4,7 @@ use super::basis::{MAX_DIRECTIONS, coefficient_order, direction_bytes, scale};
 use super::bits::BitReader;
 use super::grid::{Noise, Step, unzigzag};
 use super::{FIXED_HEADER_BYTES, MAX_DECODED, for_width};
-use crate::block::RowAt;
+use crate::row_at::RowAt;
 use crate::simd::vectorised;
 
 /// Where the first row starts, unless the header is cut short or has too many directions.

@@ -4,7 +4,7 @@ use super::basis::{Basis, Direction, MAX_DIRECTIONS, coefficient_order};
 use super::bits::BitWriter;
 use super::grid::{Noise, Precision, Step, zigzag};
 use super::{MAX_FLOAT, for_width, max_row_bytes};
-use crate::block::RowAt;
+use crate::row_at::RowAt;
 use crate::simd::{add_scaled, dot, largest_magnitude, sum_of_pairs, vectorised};
 
 /// A residual takes a bit a float however small it is. So one whose root mean square is less than so many steps is

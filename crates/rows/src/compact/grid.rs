@@ -2,9 +2,8 @@
 
 use super::MAX_WIDTH;
 use super::basis::MAX_DIRECTIONS;
-use crate::format::ROUNDER;
 use crate::ids::mix;
-use crate::simd::unit;
+use crate::simd::{ROUNDER, unit};
 
 /// An error that is uniform over one step has a root mean square of the step over this.
 const SQRT_12: f32 = 3.464_101_6;
