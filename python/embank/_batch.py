@@ -25,10 +25,18 @@ class Batch:
         ids: Integers of any shape. A negative id is the uint64 with the same bits.
     """
 
+    __slots__ = ("_native", "shape")
+
     def __init__(self, ids: ArrayLike) -> None:
         array = as_ids(ids)
         self.shape: tuple[int, ...] = array.shape
         self._native = _native.Batch(array.reshape(-1))
+
+    @classmethod
+    def _of(cls, native: _native.Batch, shape: tuple[int, ...]) -> "Batch":
+        batch = cls.__new__(cls)
+        batch._native, batch.shape = native, shape
+        return batch
 
     @property
     def distinct(self) -> NDArray[np.uint64]:

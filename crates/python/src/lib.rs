@@ -9,6 +9,7 @@ mod client;
 mod config;
 mod errors;
 mod pooling;
+mod spread;
 mod table;
 
 use std::ffi::OsString;
@@ -38,11 +39,11 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        batch::Batch,
+        batch::{Batch, deduplicate},
         checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
         config::{check_lr, default_table, defaults},
-        pooling::sum_by_row,
+        pooling::{gather, sum_by_row},
         run_command,
         table::{Table, counters, flush, lookup, prefetch, read, update},
     };

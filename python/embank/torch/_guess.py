@@ -17,14 +17,12 @@ import torch
 from torch import Tensor, nn
 
 from embank.torch._gradients import is_in_backward
-from embank.torch._lookup import ID_TYPES, Ids, Key, fetch, ids_of, key_of
-from embank.torch._table_module import TableModule
+from embank.torch._lookup import ID_TYPES, Ids, fetch, ids_of, key_of
+from embank.torch._pooling import expand_ahead
+from embank.torch._table_module import Request, TableModule, begin_calls
 
 Path = tuple[Any, ...]
 """The keys that lead from a batch to one of its parts."""
-
-Request = tuple[TableModule, Key]
-"""A module, and its ids for each of its tables."""
 
 # Runs of columns are searched for only in a tensor that is narrow enough to hold one column for each field.
 _MAX_COLUMNS = 1024
@@ -135,21 +133,26 @@ class FetchTogether:
         self._guesser.start_watching()
         served = {module for module in self._modules if module._calls.ready}
         for training in True, False:
-            calls = [
-                (module, module._begin_call(key))
-                for module, key in self._guessed
-                if module not in served and module._is_training_call() == training
+            wanted = [
+                it for it in self._guessed if it[0] not in served and it[0]._is_training_call() == training
             ]
-            if calls:
-                first, lookups = calls[0][0], [it for _, call in calls for it in call.lookups]
-                fetch(first.tables[0].client, lookups, for_training=training, pinned=first.anchor.is_cuda)
-            for module, call in calls:
-                module._calls.ready.append((id(self), training, call))
+            if wanted:
+                self._fetch(wanted, training)
+
+    def _fetch(self, wanted: list[Request], training: bool) -> None:
+        calls, first = begin_calls(wanted), wanted[0][0]
+        lookups = [it for call in calls for it in call.lookups]
+        fetch(first.tables[0].client, lookups, for_training=training, pinned=first.anchor.is_cuda)
+        for (module, _), call in zip(wanted, calls, strict=True):
+            module._calls.ready.append((id(self), training, call))
+        expand_ahead([(module, call) for (module, _), call in zip(wanted, calls, strict=True)])
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self, args: Any, kwargs: Any) -> None:
         for module in self._modules:
             if module._calls.ready:
+                for owner, _, call in module._calls.ready:
+                    call.output = None if owner == id(self) else call.output
                 module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
         guessed, self._guessed = self._guessed, None
         if guessed is not None:

@@ -3,23 +3,24 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from embank import Batch, Client, Table
+from embank import Batch, Client, Table, _native
 from embank._batch import Values
 from embank.torch import _steps
 
 Ids = NDArray[np.int64]
-Key = list[bytes]
+Key = tuple[bytes, ...]
 """A call is recognised by its flat ids for each table. They are copied: a loader may reuse its buffer."""
 ID_TYPES = torch.int32, torch.int64, torch.uint64
 
 
+@dataclass(eq=False, slots=True)
 class Lookup:
     """What one call of a module needs from one table.
 
@@ -27,25 +28,17 @@ class Lookup:
     will use it, so a prefetch cannot race with it and a remembered call takes no GPU memory.
     """
 
-    __slots__ = ("_pinned", "batch", "has_padding", "indices", "rows", "table")
-
-    def __init__(self, table: Table, ids: Ids, padding_idx: int | None) -> None:
-        self.table, self.has_padding = table, padding_idx is not None
-        self.batch: Batch
-        """The ids without padding, deduplicated."""
-        self.indices: Ids
-        """For each id, its index in ``rows``."""
-        self.rows: Values
-        """Set by :func:`fetch`. The padding's row comes after the batch's, and is zero."""
-        self._pinned: Tensor | None = None
-        if padding_idx is None:
-            self.batch = Batch(ids)
-            self.indices = self.batch.inverse
-        else:
-            real = ids.view(np.uint64) != padding_idx % 2**64
-            self.batch = Batch(ids[real])
-            self.indices = np.full(len(ids), len(self.batch), dtype=np.int64)
-            self.indices[real] = self.batch.inverse
+    table: Table
+    batch: Batch
+    """The ids without padding, deduplicated."""
+    size: int
+    """How many rows that batch has."""
+    indices: Ids
+    """For each id, its index in ``rows``."""
+    has_padding: bool
+    rows: Values = field(init=False)
+    """Set by :func:`fetch`. The padding's row comes after the batch's, and is zero."""
+    _pinned: Tensor | None = None
 
     def tensor(self) -> Tensor:
         """``rows`` as a tensor."""
@@ -53,7 +46,7 @@ class Lookup:
 
     def allocate(self, pinned: bool) -> Values:
         """Makes ``rows``, and returns the part that is to be fetched."""
-        shape = len(self.batch) + self.has_padding, self.table.dim
+        shape = self.size + self.has_padding, self.table.dim
         if pinned:
             self._pinned = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=True)
         self.rows = np.empty(shape, np.float32) if self._pinned is None else self._pinned.numpy()
@@ -63,20 +56,42 @@ class Lookup:
         return self.rows[:-1]
 
 
-@dataclass(eq=False)
 class Call:
     """One call of a module: a lookup in each of its tables."""
 
-    key: Key
-    lookups: list[Lookup]
+    __slots__ = ("__weakref__", "key", "lookups", "output")
+
+    def __init__(self, key: Key, lookups: list[Lookup]) -> None:
+        self.key, self.lookups = key, lookups
+        self.output: Tensor | None = None
+        """What the module is expected to return, if that has been worked out together with other modules'."""
 
 
 def key_of(ids_by_table: Sequence[Ids]) -> Key:
-    return [ids.tobytes() for ids in ids_by_table]
+    return tuple(map(np.ndarray.tobytes, ids_by_table))
 
 
 def ids_of(key: Key) -> list[Ids]:
     return [np.frombuffer(ids, np.int64) for ids in key]
+
+
+def deduplicate(wanted: Sequence[tuple[Sequence[Table], Key, int | None]]) -> list[Call]:
+    """Makes a call of each module's tables, its ids for them, and the id that it takes for padding."""
+    calls, parts = [], []
+    for tables, key, padding in wanted:
+        calls.append(call := Call(key, []))
+        for table, as_bytes in zip(tables, key, strict=True):
+            ids = np.frombuffer(as_bytes, np.int64)
+            real = None if padding is None else ids.view(np.uint64) != padding % 2**64
+            parts.append((ids if real is None else ids[real], call, table, real))
+    batches = _native.deduplicate([it[0] for it in parts], torch.get_num_threads())
+    for (ids, call, table, real), (batch, inverse) in zip(parts, batches, strict=True):
+        indices = inverse
+        if real is not None:
+            indices = np.full(len(real), len(batch), dtype=np.int64)
+            indices[real] = inverse
+        call.lookups.append(Lookup(table, Batch._of(batch, ids.shape), len(batch), indices, real is not None))
+    return calls
 
 
 def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:

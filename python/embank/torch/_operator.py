@@ -14,7 +14,7 @@ from torch import Tensor
 from embank.torch._gradients import anchor_gradient, will_accumulate
 from embank.torch._lookup import host_ids, key_of, to_device
 from embank.torch._pooling import bag_lengths
-from embank.torch._table_module import MODULES, TableModule
+from embank.torch._table_module import MODULES, TableModule, new_calls
 
 # A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.
 _OPTIONS: dict[str, Any] = (
@@ -73,7 +73,7 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype
     module, flat = MODULES[key], key_of([host_ids(ids)])
     inputs = (node for node, _ in torch._C._current_autograd_node().next_functions)
     if all(will_accumulate(node) for node in inputs if getattr(node, "variable", None) is module.anchor):
-        [lookup] = (module._calls.find_earlier(flat) or module._deduplicate(flat)).lookups
+        [lookup] = (module._calls.find_earlier(flat) or new_calls([(module, flat)])[0]).lookups
         indices = to_device(torch.from_numpy(lookup.indices), gradient.device)
         of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
             0, indices, gradient

@@ -1,13 +1,14 @@
 """From a batch's distinct rows to a module's output, and from its gradient back to the rows.
 
-On the CPU that is one autograd node for each call, whose backward pass is native code. A model may have
-hundreds of tables, and each further operation would cost more than their arithmetic (see
+On the CPU that is one autograd node in native code, which modules that are fetched together share. A model may
+have hundreds of tables, and each operation on each of them would cost more than their arithmetic (see
 `journal/pytorch-step.md`). All is computed in float32, since a popular row's gradient has thousands of terms.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import math
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -41,8 +42,26 @@ def expand(rows: Rows, shape: tuple[int, ...]) -> Tensor:
     if not rows.anchor.is_cpu:
         values, indices = _on_device(rows)
         return values.index_select(0, indices).view(*shape, values.shape[1])
-    values_here, indices_here = rows.lookup.rows, rows.lookup.indices
-    return _on_cpu(rows, lambda: torch.from_numpy(values_here.take(indices_here.reshape(shape), axis=0)))
+    output, rows.call.output = rows.call.output, None
+    if len(rows.call.lookups) == 1:
+        rows.module._calls.expanded_to = shape
+    if output is None or output.shape[:-1] != shape:
+        [output] = _expand_on_cpu([(rows, shape)])
+    return output
+
+
+def expand_ahead(calls: Sequence[tuple[Any, Call]]) -> None:
+    """Works out together what these calls of these modules will return, if that is a row for each id again."""
+    wanted = []
+    for module, call in calls:
+        shape, module._calls.expanded_to = module._calls.expanded_to, None
+        if shape and math.prod(shape) == len(call.lookups[0].indices):
+            anchor = module.anchor
+            if anchor.requires_grad and anchor.is_cpu:
+                wanted.append((Rows(module, anchor, call, 0), shape))
+    if len(wanted) > 1:
+        for (rows, _), output in zip(wanted, _expand_on_cpu(wanted), strict=True):
+            rows.call.output = output
 
 
 def bag_lengths(input: Tensor, offsets: Tensor | None, include_last_offset: bool) -> Ids | None:
@@ -75,7 +94,7 @@ def pool(rows: Rows, lengths: Ids | None, *, mode: str, weights: Tensor | None) 
         return expand(rows, (count,))
     lengths = np.ones(count, np.int64) if lengths is None else lengths
     weights = None if weights is None else weights.float()
-    padding = len(lookup.batch) if lookup.has_padding else None
+    padding = lookup.size if lookup.has_padding else None
     offsets = to_device(torch.from_numpy(np.cumsum(lengths) - lengths), rows.anchor.device)
 
     def bags(values: Tensor, indices: Tensor) -> Tensor:
@@ -91,15 +110,22 @@ def pool(rows: Rows, lengths: Ids | None, *, mode: str, weights: Tensor | None) 
         real = bag_of_id if padding is None else bag_of_id[lookup.indices != padding]
         sizes = np.bincount(real, minlength=len(lengths))
         scales = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bag_of_id])
-    return _on_cpu(rows, lambda: bags(lookup.tensor(), torch.from_numpy(lookup.indices)), lengths, scales)
-
-
-def _on_cpu(
-    rows: Rows, compute: Callable[[], Tensor], lengths: Ids | None = None, scales: Tensor | None = None
-) -> Tensor:
-    """Returns ``compute()``, which sums bags of these ``lengths`` with each id's row times its scale."""
-    output: Tensor = _Sums.apply(rows.anchor, (rows, compute, lengths, scales))
+    with torch.no_grad():
+        pooled = bags(lookup.tensor(), torch.from_numpy(lookup.indices))
+    output: Tensor = _Sums.apply(_Parts([rows], [pooled], lengths, scales), rows.anchor)[0]
     return output
+
+
+def _expand_on_cpu(wanted: Sequence[tuple[Rows, tuple[int, ...]]]) -> Sequence[Tensor]:
+    lookups = [rows.lookup for rows, _ in wanted]
+    copies = [
+        (it.rows, it.indices, np.empty((*shape, it.rows.shape[1]), np.float32))
+        for it, (_, shape) in zip(lookups, wanted, strict=True)
+    ]
+    _native.gather(copies, torch.get_num_threads())
+    parts = _Parts([rows for rows, _ in wanted], [torch.from_numpy(it[2]) for it in copies])
+    outputs: Sequence[Tensor] = _Sums.apply(parts, *[rows.anchor for rows in parts.rows])
+    return outputs
 
 
 def _on_device(rows: Rows) -> tuple[Tensor, Tensor]:
@@ -109,27 +135,45 @@ def _on_device(rows: Rows) -> tuple[Tensor, Tensor]:
     )
 
 
+class _Parts(NamedTuple):
+    """Each of the ``outputs`` sums some ``rows`` in bags of these ``lengths``, each id's times its scale."""
+
+    rows: list[Rows]
+    outputs: list[Tensor]
+    lengths: Ids | None = None
+    scales: Tensor | None = None
+
+
 class _Sums(torch.autograd.Function):
     @staticmethod
-    def forward(ctx: Any, _anchor: Tensor, arguments: tuple[Any, ...]) -> Tensor:
-        ctx.rows, compute, ctx.lengths, scales = arguments
-        if scales is not None:
-            ctx.save_for_backward(scales)
-        output: Tensor = compute()
-        return output
+    def forward(ctx: Any, parts: _Parts, *_anchors: Tensor) -> tuple[Tensor, ...]:
+        ctx.rows, ctx.lengths = parts.rows, parts.lengths
+        ctx.set_materialize_grads(False)
+        if parts.scales is not None:
+            ctx.save_for_backward(parts.scales)
+        return tuple(parts.outputs)
 
     @staticmethod
-    def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None]:
-        module, anchor, call, number = ctx.rows
-        lookup, saved = call.lookups[number], ctx.saved_tensors
-        of_bags = gradient.numpy(force=True).reshape(-1, gradient.shape[-1])
-        scales = saved[0].contiguous().numpy() if saved else None
-        sums, is_finite = _native.sum_by_row(len(lookup.batch), of_bags, lookup.indices, ctx.lengths, scales)
-        of_rows = torch.from_numpy(sums)
-        if will_accumulate(ctx.next_functions[0][0]):
-            module._gradients.accumulate(module, number, lookup.batch, of_rows)
-        dtype = anchor.dtype
-        return finite_anchor_gradient(dtype) if is_finite else anchor_gradient(of_rows, dtype), None
+    def backward(ctx: Any, *gradients: Tensor | None) -> tuple[Tensor | None, ...]:
+        scales = ctx.saved_tensors[0].contiguous().numpy() if ctx.saved_tensors else None
+        used, wanted = [], []
+        for position, (rows, gradient) in enumerate(zip(ctx.rows, gradients, strict=True)):
+            if gradient is not None:
+                lookup, of_bags = rows.lookup, gradient.numpy(force=True)
+                of_bags = of_bags if of_bags.ndim == 2 else of_bags.reshape(-1, of_bags.shape[-1])
+                used.append(position)
+                wanted.append((lookup.size, of_bags, lookup.indices, ctx.lengths, scales))
+        results: list[Tensor | None] = [None] * len(gradients)
+        nodes, sums = ctx.next_functions, _native.sum_by_row(wanted, torch.get_num_threads())
+        for position, (array, is_finite) in zip(used, sums, strict=True):
+            (module, anchor, call, number), of_rows = ctx.rows[position], torch.from_numpy(array)
+            if will_accumulate(nodes[position][0]):
+                module._gradients.accumulate(module, number, call.lookups[number].batch, of_rows)
+            dtype = anchor.dtype
+            results[position] = (
+                finite_anchor_gradient(dtype) if is_finite else anchor_gradient(of_rows, dtype)
+            )
+        return None, *results
 
 
 class _Values(torch.autograd.Function):

@@ -9,9 +9,9 @@ from typing import Any, Generic, TypeVar
 
 from torch import nn
 
-from embank.torch._guess import Guesser, Request
+from embank.torch._guess import Guesser
 from embank.torch._lookup import Ids, key_of
-from embank.torch._table_module import MAX_PREFETCH_DEPTH, TableModule, table_modules
+from embank.torch._table_module import MAX_PREFETCH_DEPTH, Request, TableModule, prefetch_calls, table_modules
 
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)
@@ -72,10 +72,8 @@ class Prefetching(Generic[T]):
     def _prefetch(self, batch: T) -> _Ahead[T]:
         given = [(it, it._ids_by_table(select(batch))) for it, select in self._inputs.items() if it.training]
         requests = [(module, ids) for module, ids in given or self._guesser.guess(batch) if module.training]
-        calls = [module._expect(key_of(ids)) for module, ids in requests]
-        if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
-            wanted[0][0].client.prefetch_many(wanted)
-        copies = [(it, call.key) for (it, _), call in zip(requests, calls, strict=True)]
+        copies = [(module, key_of(ids)) for module, ids in requests]
+        prefetch_calls(copies)
         return _Ahead(batch, copies, requests[0][1][0] if requests else None)
 
     def _use(self, ahead: _Ahead[T]) -> Iterator[T]:

@@ -16,7 +16,7 @@ from torch import Tensor, nn
 from embank import Batch, Table
 from embank.torch import _fingerprint
 from embank.torch._gradients import PendingGradients, is_in_backward
-from embank.torch._lookup import Call, Ids, Key, Lookup, fetch, ids_of, key_of
+from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._pooling import Rows
 
 MAX_PREFETCH_DEPTH = 8
@@ -71,8 +71,7 @@ class TableModule(nn.Module):
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            call = self._expect(key_of(self._ids_by_table(input)))
-            self.tables[0].client.prefetch_many([(it.table, it.batch) for it in call.lookups])
+            prefetch_calls([(self, key_of(self._ids_by_table(input)))])
 
     def reset_parameters(self) -> None:
         """Resets the anchor, as after ``to_empty()``. The rows' first values are the table's ``init``."""
@@ -158,7 +157,7 @@ class TableModule(nn.Module):
         if call is None:
             call = calls.take_ready(key, training)
             if call is None:
-                call = self._begin_call(key)
+                [call] = begin_calls([(self, key)])
                 fetch(self.tables[0].client, call.lookups, for_training=training, pinned=self.anchor.is_cuda)
             calls.remember(call, self.training, has_graph)
             for seen in list(calls.watchers.values()):
@@ -167,17 +166,6 @@ class TableModule(nn.Module):
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()
-
-    def _begin_call(self, key: Key) -> Call:
-        return self._calls.take_expected(key) or self._deduplicate(key)
-
-    def _expect(self, key: Key) -> Call:
-        self._calls.expected.append(call := self._deduplicate(key))
-        return call
-
-    def _deduplicate(self, key: Key) -> Call:
-        padding = self.padding_idx if self._pads_with_zeros else None
-        return Call(key, [Lookup(it, ids, padding) for it, ids in zip(self.tables, ids_of(key), strict=True)])
 
     def _fingerprints(self) -> list[_fingerprint.Fingerprint]:
         pairs = zip(self.tables, self._calls.recent, strict=True)
@@ -208,6 +196,8 @@ class _Calls:
         """Calls whose rows are fetched already: who fetched them, whether for training, and the call."""
         self.watchers: dict[int, list[Any]] = {}
         """Lists that each call is added to, for those who are learning to guess them."""
+        self.expanded_to: tuple[int, ...] | None = None
+        """If the latest call gave a row for each id, on the CPU: the shape of those ids."""
         self.recent: list[Batch | None] = [None] * tables
         """For each table, ids that are in use, for its fingerprint."""
         self._earlier: list[ref[Call]] = []
@@ -235,7 +225,7 @@ class _Calls:
         if is_training and not has_graph:
             self._without_graph.append(call)
         for index, lookup in enumerate(call.lookups):
-            if len(lookup.batch) and (is_training or self.recent[index] is None):
+            if lookup.size and (is_training or self.recent[index] is None):
                 self.recent[index] = lookup.batch
 
     def find_earlier(self, key: Key) -> Call | None:
@@ -243,6 +233,32 @@ class _Calls:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Calls, (len(self.recent),)
+
+
+Request = tuple[TableModule, Key]
+"""A module, and its ids for each of its tables."""
+
+
+def new_calls(requests: Sequence[Request]) -> list[Call]:
+    return deduplicate(
+        [(it.tables, key, it.padding_idx if it._pads_with_zeros else None) for it, key in requests]
+    )
+
+
+def begin_calls(requests: Sequence[Request]) -> list[Call]:
+    """The call of each request, which has no rows yet. It is the one that was prefetched, if there is one."""
+    found = [module._calls.take_expected(key) for module, key in requests]
+    missing = [request for request, call in zip(requests, found, strict=True) if call is None]
+    made = iter(new_calls(missing) if missing else ())
+    return [call or next(made) for call in found]
+
+
+def prefetch_calls(requests: Sequence[Request]) -> None:
+    calls = new_calls(requests)
+    for (module, _), call in zip(requests, calls, strict=True):
+        module._calls.expected.append(call)
+    if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
+        wanted[0][0].client.prefetch_many(wanted)
 
 
 def table_modules(model: nn.Module) -> list[TableModule]:
