@@ -1,7 +1,7 @@
 """From a batch's distinct rows to a module's output, and from its gradient back to the rows.
 
-On the CPU that is one autograd node in native code, which modules that are fetched together share. A model may
-have hundreds of tables, and each operation on each of them would cost more than their arithmetic (see
+On the CPU that is one autograd node in native code, which modules that are fetched together share. A model
+may have hundreds of tables, and each operation on each of them would cost more than their arithmetic (see
 `journal/pytorch-step.md`). All is computed in float32, since a popular row's gradient has thousands of terms.
 """
 
@@ -45,19 +45,21 @@ def expand(rows: Rows, shape: tuple[int, ...]) -> Tensor:
     output, rows.call.output = rows.call.output, None
     if len(rows.call.lookups) == 1:
         rows.module._calls.expanded_to = shape
-    if output is None or output.shape[:-1] != shape:
+    needs_graph = rows.anchor.requires_grad and torch.is_grad_enabled()
+    if output is None or output.shape[:-1] != shape or output.requires_grad != needs_graph:
         [output] = _expand_on_cpu([(rows, shape)])
     return output
 
 
 def expand_ahead(calls: Sequence[tuple[Any, Call]]) -> None:
-    """Works out together what these calls of these modules will return, if that is a row for each id again."""
+    """Works out together what these modules' calls will return, if that is a row for each id again."""
     wanted = []
     for module, call in calls:
         shape, module._calls.expanded_to = module._calls.expanded_to, None
         if shape and math.prod(shape) == len(call.lookups[0].indices):
             anchor = module.anchor
-            if anchor.requires_grad and anchor.is_cpu:
+            # FSDP replaces a sharded anchor when its module is called.
+            if type(anchor) is torch.nn.Parameter and anchor.requires_grad and anchor.is_cpu:
                 wanted.append((Rows(module, anchor, call, 0), shape))
     if len(wanted) > 1:
         for (rows, _), output in zip(wanted, _expand_on_cpu(wanted), strict=True):
