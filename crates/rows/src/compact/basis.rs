@@ -6,11 +6,9 @@
 use zerocopy::IntoBytes;
 
 use super::grid::Step;
-use super::{MAX_FLOAT, MAX_WIDTH};
+use super::{MAX_DIRECTIONS, MAX_FLOAT, MAX_WIDTH};
 use crate::simd::{add_scaled, dot, largest_magnitude, vectorised};
 
-/// More directions seldom pay for their coefficients.
-pub(super) const MAX_DIRECTIONS: usize = 4;
 /// From fewer rows, the directions would be mostly chance.
 const MIN_SAMPLE_ROWS: usize = 16;
 /// Halving a residual's squares saves half a bit a float in theory, and less where few bits are spent anyway.

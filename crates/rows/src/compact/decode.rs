@@ -1,9 +1,9 @@
 //! Reading a compact block.
 
-use super::basis::{MAX_DIRECTIONS, coefficient_order, direction_bytes, scale};
+use super::basis::{coefficient_order, direction_bytes, scale};
 use super::bits::BitReader;
 use super::grid::{Noise, Step, unzigzag};
-use super::{FIXED_HEADER_BYTES, MAX_DECODED, for_width};
+use super::{FIXED_HEADER_BYTES, MAX_DECODED, MAX_DIRECTIONS, for_width};
 use crate::row_at::RowAt;
 use crate::simd::vectorised;
 

@@ -1,9 +1,9 @@
 //! Writing a compact block.
 
-use super::basis::{Basis, Direction, MAX_DIRECTIONS, coefficient_order};
+use super::basis::{Basis, Direction, coefficient_order};
 use super::bits::BitWriter;
 use super::grid::{Noise, Precision, Step, zigzag};
-use super::{MAX_FLOAT, for_width, max_row_bytes};
+use super::{MAX_DIRECTIONS, MAX_FLOAT, for_width, max_row_bytes};
 use crate::row_at::RowAt;
 use crate::simd::{add_scaled, dot, largest_magnitude, sum_of_pairs, vectorised};
 

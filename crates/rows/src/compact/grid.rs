@@ -1,7 +1,6 @@
 //! The grid that floats are rounded on: the choice of its step, and the dither that makes rounding unbiased.
 
-use super::MAX_WIDTH;
-use super::basis::MAX_DIRECTIONS;
+use super::{MAX_DIRECTIONS, MAX_WIDTH};
 use crate::ids::mix;
 use crate::simd::{ROUNDER, unit};
 

@@ -25,7 +25,7 @@ mod grid;
 mod tests;
 
 pub use self::basis::Basis;
-use self::basis::{MAX_DIRECTIONS, direction_bytes};
+use self::basis::direction_bytes;
 pub(crate) use self::decode::{decode, header_bytes, take_row};
 pub(crate) use self::encode::BlockEncoder;
 pub use self::grid::Precision;
@@ -33,6 +33,8 @@ use crate::optimizer::MAX_PUSHED_GRADIENT;
 
 /// Wider rows are sent as `int8`.
 pub(crate) const MAX_WIDTH: usize = 1024;
+/// More directions seldom pay for their coefficients.
+const MAX_DIRECTIONS: usize = 4;
 /// Larger floats saturate, so that no sum of squares overflows. It is above the sum of 64 of the largest gradients.
 const MAX_FLOAT: f32 = 1e14;
 /// Decoded floats saturate here, which only damaged rows reach.
