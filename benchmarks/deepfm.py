@@ -121,7 +121,7 @@ def train_synchronously(options):
 def train_rank(options, rank, meeting_place, report):
     dist.init_process_group("gloo", f"file://{meeting_place}", rank=rank, world_size=options.workers)
     cache_bytes = 0 if options.no_cache else embank.CacheConfig.bytes
-    cache = embank.CacheConfig(cache_bytes, shared=options.share_cache and "deepfm")
+    cache = embank.CacheConfig(cache_bytes, options.wire, shared=options.share_cache and "deepfm")
     cluster = embank.local(cache=cache) if rank == 0 else None
     address = [cluster and cluster.address]
     dist.broadcast_object_list(address)
@@ -175,6 +175,7 @@ def main():
     add("--peer", choices=["synchronous"])
     add("--no-cache", action="store_true")
     add("--share-cache", action="store_true", help="one cache for all ranks, in place of one each")
+    add("--wire", choices=["f32", "int8", "compact"], default="f32")
     add("--prefetch", type=int, default=1)
     add("--max-cost", type=float, default=embank.Staleness.max_cost)
     add("--warmup-rounds", type=int, default=embank.Staleness.warmup_rounds)
