@@ -18,7 +18,7 @@ use embank_wire::{
 const TABLE: TableId = TableId(1);
 const DIM: usize = 64;
 const BATCH: u64 = 2048;
-const BATCHES: u64 = 2000;
+const BATCHES: u64 = 500;
 
 fn main() {
     let rows = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000) / BATCH * BATCH;
@@ -42,12 +42,18 @@ fn main() {
 
     let (fresh, stale) = (Version(u64::MAX), Version(0));
     println!("{:36} {:>6} {:>6} {:>6} {:>6}   ns a row", "push", "check", "encode", "decode", "apply");
-    pushes("new rows, f32", &mut shard, rows / BATCH, Format::F32, fresh, |n| n);
+    pushes("new rows, f32", &mut shard, rows / BATCH, Format::F32, |n| (n, fresh));
     let bytes_a_row = shard.memory_bytes() as f64 / rows as f64;
     for format in [Format::F32, Format::Int8, Format::Compact] {
-        pushes(&format!("any row, {format}"), &mut shard, BATCHES, format, fresh, |n| mix(n) % rows);
-        pushes(&format!("50,000 rows, all in windows, {format}"), &mut shard, BATCHES, format, stale, |n| {
-            n * 7919 % 50_000
+        pushes(&format!("any row, {format}"), &mut shard, BATCHES, format, |n| (mix(n) % rows, fresh));
+        pushes(&format!("50,000 rows, all in windows, {format}"), &mut shard, BATCHES, format, |n| {
+            (n * 7919 % 50_000, stale)
+        });
+        // The shares are those of `standin` with four caches.
+        pushes(&format!("as in training, {format}"), &mut shard, BATCHES, format, |n| match mix(!n) % 100 {
+            0..18 => (u64::MAX - n, fresh),
+            18..46 => (mix(n) % rows.min(50_000), stale),
+            _ => (mix(n) % rows, fresh),
         });
     }
     for format in [Format::F32, Format::Int8, Format::Compact] {
@@ -71,8 +77,7 @@ fn pushes(
     shard: &mut Shard,
     batches: u64,
     format: Format,
-    read_at: Version,
-    row: impl Fn(u64) -> u64,
+    row_and_read_at: impl Fn(u64) -> (u64, Version),
 ) {
     let gradient: Vec<_> = (0..DIM).map(|lane| (lane as f32).sin()).collect();
     let mut spent = [0.0; 4];
@@ -80,7 +85,8 @@ fn pushes(
         let mut rows = PushedRowsBuilder::new(format, DIM, 0.05, BATCH as usize);
         let sequence = Sequence(shard.applied().0 - 1);
         for n in (sequence.0 - 1) * BATCH..sequence.0 * BATCH {
-            rows.add(PushedRow { id: RowId(mix(row(n))), updates: 1, samples: 1, read_at }, &gradient, n);
+            let (row, read_at) = row_and_read_at(n);
+            rows.add(PushedRow { id: RowId(mix(row)), updates: 1, samples: 1, read_at }, &gradient, n);
         }
         let push = Push { writer: WriterId(2), sequence, report: Default::default(), rows: rows.finish() };
         let entry = LogEntry::Push { table: TABLE, push };
