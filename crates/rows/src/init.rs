@@ -1,7 +1,5 @@
 //! A row's first value: a function of the table's seed and the id, so it never crosses the wire.
 
-use std::sync::LazyLock;
-
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{RowId, mix};
@@ -22,18 +20,6 @@ pub enum Init {
 }
 
 const MAX_PARAMETER: f32 = 1e12;
-const QUANTILE_BITS: u32 = 12;
-
-/// Evenly spaced quantiles of the standard normal. Interpolating in them is many times faster than
-/// Box-Muller, and half of all lookups can be of rows that were never written.
-static QUANTILES: LazyLock<Vec<f32>> = LazyLock::new(|| {
-    let count = (1 << QUANTILE_BITS) + 1;
-    let quantile = |share: f64| {
-        let below = |x: f64| libm::erfc(-x / std::f64::consts::SQRT_2) / 2.0 < share;
-        (0..26).fold(0.0, |x, halving| x + if below(x) { 2.0 } else { -2.0 } / f64::from(1 << halving))
-    };
-    (0..count).map(|i| quantile((f64::from(i) + 0.5) / f64::from(count)) as f32).collect()
-});
 
 impl Init {
     /// The standard deviation of the default first values. Rows at zero never learn in a model that multiplies
@@ -86,15 +72,10 @@ impl Init {
         match *self {
             Self::Zeros => values.iter_mut().for_each(|value| *value = with(*value, 0.0)),
             Self::Uniform { low, high, seed } => {
-                draw(id.salted(seed), values, with, |bits| low + (high - low) * unit(bits));
+                draw(id.salted(seed), values, with, move |bits| low + (high - low) * unit(bits));
             }
             Self::Normal { mean, std, seed } => {
-                let quantiles = QUANTILES.as_slice();
-                draw(id.salted(seed), values, with, |bits| {
-                    let i = (bits >> (32 - QUANTILE_BITS)) as usize;
-                    let (from, to) = (quantiles[i], quantiles[i + 1]);
-                    mean + std * (from + (to - from) * unit(bits << QUANTILE_BITS))
-                });
+                draw(id.salted(seed), values, with, move |bits| mean + std * normal_quantile(unit(bits)));
             }
         }
     }
@@ -116,11 +97,27 @@ impl Init {
 #[inline(always)]
 fn draw(key: u64, values: &mut [f32], with: impl Fn(f32, f32) -> f32, shape: impl Fn(u32) -> f32) {
     vectorised!({
+        // Copies, because the loop is not vectorised if its floats might overwrite the originals.
+        let (key, shape) = (key, shape);
         values
             .iter_mut()
             .enumerate()
             .for_each(|(lane, value)| *value = with(*value, shape(random_bits(key, lane))))
     })
+}
+
+/// The standard normal's quantile at `share`, to within 0.002, with one part in 4,097 cut off its two tails.
+///
+/// Half of all lookups can be of rows that were never written. So this takes only sums and products, which are
+/// vectorised and give the same bits everywhere. Both polynomials are least-squares fits.
+#[inline(always)]
+fn normal_quantile(share: f32) -> f32 {
+    let x = (share - 0.5) * (2.0 * 4096.0 / 4097.0);
+    let bits = (1.0 - x * x).to_bits();
+    let fraction = f32::from_bits(1f32.to_bits() | (bits & 0x7f_ffff)) - 1.0;
+    let log2 = ((bits >> 23) as i32 - 127) as f32
+        + fraction * (1.0 + (1.0 - fraction) * (0.4209 - 0.1564 * fraction));
+    x * (1.25181 + log2 * (-0.230572 + log2 * (0.00662349 + log2 * (0.00114512 + log2 * 0.0000413372))))
 }
 
 #[cfg(test)]
@@ -142,6 +139,15 @@ mod tests {
             for (found, expected) in moments(init).into_iter().zip(expected) {
                 assert!((found - expected).abs() < 0.005 + 0.02 * expected, "{init:?}: {found}");
             }
+        }
+    }
+
+    #[test]
+    fn the_quantiles_are_those_of_a_normal_distribution() {
+        let share_below = |x: f32| libm::erfc(-f64::from(x) / std::f64::consts::SQRT_2) / 2.0;
+        for share in (0..1 << 16).map(|i| unit(i << 16)) {
+            let (x, wanted) = (normal_quantile(share), (f64::from(share) * 4096.0 + 0.5) / 4097.0);
+            assert!((share_below(x - 0.002)..share_below(x + 0.002)).contains(&wanted), "{share}: {x}");
         }
     }
 

@@ -30,5 +30,5 @@ pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
 pub use row_at::RowAt;
-pub use simd::{accumulate, largest_magnitude, mean_square, prefetch};
+pub use simd::{accumulate, largest_magnitude, mean_square, prefetch, prefetch_at};
 pub use table::{MAX_DIM, TableSpec};

@@ -48,18 +48,36 @@ pub fn mean_square(floats: &[f32]) -> f32 {
 /// Asks the processor to start loading `items`, so that a batch's cache misses overlap.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T]) {
+    prefetch_lines::<true>(items.as_ptr().cast(), size_of_val(items));
+}
+
+/// Asks for so many `bytes` at any address, valid or not, that are probably in no cache.
+///
+/// They go to the second-level cache, which can wait for three times as many lines at once as the first.
+#[inline(always)]
+pub fn prefetch_at(start: *const u8, bytes: usize) {
+    prefetch_lines::<false>(start, bytes);
+}
+
+/// The number of instructions does not depend on the address, since a branch on it would be mispredicted.
+#[inline(always)]
+fn prefetch_lines<const TO_FIRST_LEVEL: bool>(start: *const u8, bytes: usize) {
     #[cfg(target_arch = "x86_64")]
     if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
-        let start = items.as_ptr().cast::<i8>();
-        let misaligned = start.addr() % CACHE_LINE_BYTES;
-        for offset in (0..misaligned + size_of_val(items)).step_by(CACHE_LINE_BYTES) {
-            sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
-                start.wrapping_sub(misaligned).wrapping_add(offset),
-            );
+        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1};
+        let line = |offset| match TO_FIRST_LEVEL {
+            true => sse._mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(offset).cast()),
+            false => sse._mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset).cast()),
+        };
+        let (mut offset, last) = (0, bytes.saturating_sub(1));
+        while offset < last {
+            line(offset);
+            offset += CACHE_LINE_BYTES;
         }
+        line(last);
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = (items, CACHE_LINE_BYTES);
+    let _ = (start, bytes, CACHE_LINE_BYTES);
 }
 
 /// The mean of `term` over the floats, summed in an order that is the same on every processor.
