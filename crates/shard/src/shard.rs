@@ -18,6 +18,8 @@ use crate::writers::{WriterState, Writers, is_repeated_push};
 
 /// One push in this many gets a digest. Arithmetic that drifts does so on most rows, and stays drifted.
 const DIGEST_ONE_IN: u64 = 32;
+/// The digest covers so many of that push's rows at most.
+const MAX_DIGEST_ROWS: usize = 256;
 
 /// Budgets follow a new count of a table's workers after this many pushes, and whenever one comes or goes.
 const RECOUNT_EVERY: u64 = 64;
@@ -156,7 +158,10 @@ impl Shard {
             LogEntry::Push { table, push } => {
                 self.push(at, *table, push);
                 if !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN) {
-                    return self.tables.get(table).map(|table| table.digest(push.rows.ids()));
+                    return self
+                        .tables
+                        .get(table)
+                        .map(|table| table.digest(push.rows.ids().take(MAX_DIGEST_ROWS)));
                 }
             }
             LogEntry::Close { writer } => self.close(*writer),

@@ -12,17 +12,13 @@ use embank_staleness::{
 };
 use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
 use embank_wire::{
-    FoundRows, FoundRowsBuilder, FoundState, LogIndex, Push, PushedRow, WantedRow, WantedRows, frame,
+    FoundRows, FoundRowsBuilder, FoundState, LogIndex, Push, PushedRow, WantedRow, WantedRows,
 };
 use serde::{Deserialize, Serialize};
-use zerocopy::IntoBytes;
 
 pub(crate) use self::stored::Tombstone;
 use crate::config::ShardConfig;
 use crate::feed::FeedRing;
-
-/// Fewer than the rows that are prefetched ahead, so that the header that names the window has arrived.
-const WINDOWS_AHEAD: usize = 4;
 
 /// What the log has brought a table, apart from its rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -113,14 +109,8 @@ impl ShardTable {
             if done.get(i) == Some(&true) {
                 continue;
             }
+            self.rows.prefetch_for_change(&probe, i, &self.windows);
             let (slot, is_new) = self.rows.find_or_insert(&probe, i, pushed.id);
-            if let Some(burst) = probe.burst(i) {
-                self.windows
-                    .prefetch_pages(burst.iter().flatten().map(|&slot| self.rows.row(slot).header.window));
-            }
-            if let Some(ahead) = probe.guess(i + WINDOWS_AHEAD) {
-                self.windows.prefetch(self.rows.row(ahead).header.window);
-            }
             if is_new {
                 self.spec.create(pushed.id, self.rows.row_mut(slot).floats);
             } else {
@@ -189,13 +179,17 @@ impl ShardTable {
         let slots = ids.enumerate().filter_map(|(i, id)| self.rows.find(&probe, i, id));
         slots.fold(0, |sum, slot| {
             let Row { header, floats } = self.rows.row(slot);
-            let window = self.window(slot).map_or([0; 2], |(header, floats)| {
-                [header.as_bytes(), floats.as_bytes()].map(frame::checksum)
+            let window = self.window(slot).map_or([0; 4], |(header, floats)| {
+                [header.opened.0, header.lapses_at, header.lr.to_bits().into(), weighted_sum(floats)]
             });
-            let counts =
-                [header.id.0, header.version.0, zerocopy::transmute!(header.usage), header.changed_at.0];
-            let checksums = [frame::checksum(floats.as_bytes()), window[0], window[1]].map(u64::from);
-            sum.wrapping_add(counts.into_iter().chain(checksums).fold(0, |hash, part| mix(hash ^ part)))
+            let row = [
+                header.id.0,
+                header.version.0,
+                zerocopy::transmute!(header.usage),
+                header.changed_at.0,
+                weighted_sum(floats),
+            ];
+            sum.wrapping_add(row.into_iter().chain(window).fold(0, |hash, part| mix(hash ^ part)))
         })
     }
 
@@ -292,4 +286,13 @@ impl ShardTable {
             .get(at, slot, self.push_stats.rows_pushed)
             .map(|header| (header, self.windows.floats(at)))
     }
+}
+
+/// Changes if any one of the floats does, or if two change places.
+fn weighted_sum(floats: &[f32]) -> u64 {
+    let weighted = floats
+        .iter()
+        .zip(0u32..)
+        .map(|(x, i)| u64::from(x.to_bits()) * u64::from((2 * i + 1).wrapping_mul(0x9e37_79b9)));
+    weighted.fold(0, u64::wrapping_add)
 }

@@ -2,7 +2,7 @@
 //!
 //! This takes two bytes a row and lies apart from the rows, so that finding the rows to save reads no others.
 
-use embank_rows::prefetch;
+use embank_rows::prefetch_at;
 
 const CHUNK_SLOTS: usize = 1 << 16;
 
@@ -109,7 +109,10 @@ impl Homes {
 
     #[inline(always)]
     pub fn prefetch(&self, slot: u32) {
-        prefetch(&self.chunks[slot as usize / CHUNK_SLOTS][slot as usize % CHUNK_SLOTS..][..1]);
+        prefetch_at(
+            std::ptr::from_ref(&self.chunks[slot as usize / CHUNK_SLOTS][slot as usize % CHUNK_SLOTS]).cast(),
+            1,
+        );
     }
 
     /// The row's copy on disk stays where it is, since a replay starts from it.

@@ -5,11 +5,16 @@
 //! the index grows with no pause and no second copy. Ids live only in the rows: the caller tells a true
 //! match from a false one, on a cache line that it is about to read anyway.
 
-use embank_rows::prefetch;
+use std::hint::select_unpredictable;
+
+use embank_rows::prefetch_at;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::BURST;
 use super::slab::Slab;
+
+/// Stands for a tag that is not in the index.
+pub(super) const NO_SLOT: u32 = u32::MAX;
 
 const LANES: usize = 8;
 const BUCKETS: usize = 256;
@@ -73,16 +78,38 @@ impl Index {
         }
     }
 
-    /// Starts loading the buckets of up to a [`BURST`] of tags.
-    #[inline(never)]
-    pub fn prefetch(&self, tags: &[Tag]) {
-        let mut burst = [&[][..]; BURST];
-        for (buckets, &tag) in burst.iter_mut().zip(tags) {
-            // With the next bucket, into which many spill.
-            *buckets = &self.partition(self.partition_of(tag))[tag.home()..BUCKETS.min(tag.home() + 2)];
+    /// Appends the first slot that is filed under each of `tags`, or [`NO_SLOT`].
+    ///
+    /// A burst's buckets are asked for before the previous burst's are read, so there is no wait in between.
+    #[inline(always)]
+    pub fn guess_all(&self, tags: &[Tag], slots: &mut Vec<u32>) {
+        let mut bursts = tags.chunks(BURST);
+        let mut next = [self.partition(0); BURST];
+        self.prefetch(bursts.next().unwrap_or_default(), &mut next);
+        for tags in tags.chunks(BURST) {
+            let partitions = next;
+            self.prefetch(bursts.next().unwrap_or_default(), &mut next);
+            slots.extend(tags.iter().zip(partitions).map(|(&tag, partition)| guess(partition, tag)));
         }
-        burst[..tags.len()].iter().for_each(|buckets| prefetch(&buckets[0].tags[..1]));
-        burst[..tags.len()].iter().for_each(|buckets| prefetch(&buckets[buckets.len() - 1].tags[..1]));
+    }
+
+    /// Starts loading the bucket that `tag` would be filed in.
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, tag: Tag) {
+        prefetch_at(std::ptr::from_ref(&self.partition(self.partition_of(tag))[tag.home()]).cast(), 1);
+    }
+
+    #[inline(always)]
+    fn prefetch<'a>(&'a self, tags: &[Tag], partitions: &mut [&'a Partition; BURST]) {
+        for (partition, &tag) in partitions.iter_mut().zip(tags) {
+            *partition = self.partition(self.partition_of(tag));
+        }
+        // With the next bucket, into which many spill.
+        for spill in 0..2 {
+            for (partition, tag) in partitions.iter().zip(tags) {
+                prefetch_at(std::ptr::from_ref(&partition[(tag.home() + spill) % BUCKETS]).cast(), 1);
+            }
+        }
     }
 
     /// The first slot filed under `tag` that `is_match` accepts.
@@ -203,6 +230,24 @@ impl Index {
     #[inline(always)]
     fn partition_mut(&mut self, number: u32) -> &mut Partition {
         Partition::mut_from_bytes(self.partitions.get_mut(number)).expect("a slot is one partition")
+    }
+}
+
+/// Whether the tag is there cannot be predicted, so only a spill takes a branch.
+#[inline(always)]
+fn guess(partition: &Partition, tag: Tag) -> u32 {
+    let mut at = tag.home();
+    loop {
+        let bucket = &partition[at];
+        let lanes = bucket.lanes_holding(tag.0);
+        if lanes | u32::from(!bucket.is_full()) != 0 {
+            return select_unpredictable(
+                lanes != 0,
+                bucket.slots[lanes.trailing_zeros() as usize % LANES],
+                NO_SLOT,
+            );
+        }
+        at = (at + 1) % BUCKETS;
     }
 }
 

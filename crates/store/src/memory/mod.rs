@@ -18,7 +18,7 @@ mod windows;
 
 use std::mem::offset_of;
 
-use embank_rows::{RowId, Version, mix, prefetch};
+use embank_rows::{RowId, Version, mix, prefetch_at};
 use embank_staleness::RowUsage;
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -27,7 +27,7 @@ pub use self::cursor::RowCursor;
 pub use self::freeing::drop_in_background;
 pub use self::homes::{ExtentId, Selection};
 use self::homes::{Home, Homes};
-use self::index::{Index, Tag};
+use self::index::{Index, NO_SLOT, Tag};
 use self::slab::Slab;
 pub use self::windows::{WindowHeader, WindowSlot, Windows};
 
@@ -79,22 +79,25 @@ pub struct RowMut<'a> {
 
 /// The likely slots of a batch of ids.
 pub struct SlotGuesses {
-    guesses: Vec<Option<Slot>>,
+    tags: Vec<Tag>,
+    slots: Vec<u32>,
+    /// Where those rows lie. The first row stands in for one that is missing, so that prefetching takes no branch.
+    addresses: Vec<*const u8>,
 }
 
 impl SlotGuesses {
-    /// The likely slot of the batch's id at `i`. Good for prefetching only.
+    /// The likely slot of the batch's id at `i`.
     #[inline(always)]
-    pub fn guess(&self, i: usize) -> Option<Slot> {
-        *self.guesses.get(i)?
+    fn guess(&self, i: usize) -> Option<Slot> {
+        Some(Slot(self.slots[i])).filter(|slot| slot.0 != NO_SLOT)
     }
+}
 
-    /// The likely slots of the burst that begins at `i`, if one does.
-    #[inline(always)]
-    pub fn burst(&self, i: usize) -> Option<&[Option<Slot>]> {
-        let guesses = self.guesses.get(i..).filter(|_| i.is_multiple_of(BURST))?;
-        Some(&guesses[..guesses.len().min(BURST)])
-    }
+/// The burst that begins at `i`, which is empty unless one does.
+#[inline(always)]
+fn burst_at<T>(items: &[T], i: usize) -> &[T] {
+    let rest = items.get(i..).filter(|_| i.is_multiple_of(BURST)).unwrap_or_default();
+    &rest[..rest.len().min(BURST)]
 }
 
 /// Rows of one width, by id. Rows never move, and every id is allowed. A new row takes the slot of one that
@@ -160,13 +163,15 @@ impl RowStore {
         let window = cursor.slots.clone().take(MAX_SLOTS_SELECTED_FROM);
         let end = cursor.slots.start + window.len() as u32;
         let mut selected = window.filter(|&slot| selection.takes(self.homes.get(slot))).map(Slot).peekable();
-        let mut burst = Vec::with_capacity(BURST);
+        let (mut burst, mut addresses) = (Vec::with_capacity(BURST), Vec::with_capacity(BURST));
         while selected.peek().is_some() {
             burst.clear();
             burst.extend(selected.by_ref().take(BURST));
-            self.rows.prefetch_pages(burst.iter().map(|slot| slot.0), 0);
+            addresses.clear();
+            addresses.extend(burst.iter().map(|slot| self.rows.address(slot.0)));
+            prefetch_pages(&addresses);
             for (i, &slot) in burst.iter().enumerate() {
-                burst.get(i + ROWS_AHEAD).inspect(|&&ahead| self.prefetch_row(ahead));
+                self.prefetch_row(&addresses, i + ROWS_AHEAD);
                 if !visit(slot, self.row(slot)) {
                     cursor.slots.start = slot.0 + 1;
                     return;
@@ -186,23 +191,30 @@ impl RowStore {
     /// and remove no row meanwhile.
     pub fn probe(&self, ids: impl Iterator<Item = RowId>) -> SlotGuesses {
         let tags: Vec<Tag> = ids.map(|id| self.tag(id)).collect();
-        let mut probe = SlotGuesses { guesses: Vec::with_capacity(tags.len()) };
-        for tags in tags.chunks(BURST) {
-            self.index.prefetch(tags);
-            probe.guesses.extend(tags.iter().map(|&tag| self.index.find(tag, |_| true).map(Slot)));
+        let mut slots = Vec::with_capacity(tags.len());
+        self.index.guess_all(&tags, &mut slots);
+        let addresses = match self.rows.len() {
+            0 => Vec::new(),
+            _ => slots.iter().map(|&slot| self.rows.address(or_first(slot))).collect(),
+        };
+        prefetch_pages(burst_at(&addresses, 0));
+        (0..ROWS_AHEAD).for_each(|i| self.prefetch_row(&addresses, i));
+        SlotGuesses { tags, slots, addresses }
+    }
+
+    /// If a burst begins at `i` in the probed batch, starts loading what a change to its rows needs besides them.
+    #[inline(always)]
+    pub fn prefetch_for_change(&self, probe: &SlotGuesses, i: usize, windows: &Windows) {
+        if i.is_multiple_of(BURST) && self.rows.len() > 0 {
+            self.prefetch_burst_for_change(burst_at(&probe.tags, i), burst_at(&probe.slots, i), windows);
         }
-        self.prefetch_pages(&probe.guesses[..tags.len().min(BURST)]);
-        (0..ROWS_AHEAD).for_each(|i| self.prefetch(&probe, i));
-        probe
     }
 
     /// The slot that `id`, which was at `i` in the probed batch, had at the time of the probe.
     #[inline(always)]
     pub fn find(&self, probe: &SlotGuesses, i: usize, id: RowId) -> Option<Slot> {
-        if let Some(burst) = probe.burst(i + BURST) {
-            self.prefetch_pages(burst);
-        }
-        self.prefetch(probe, i + ROWS_AHEAD);
+        prefetch_pages(burst_at(&probe.addresses, i + BURST));
+        self.prefetch_row(&probe.addresses, i + ROWS_AHEAD);
         let guess = probe.guess(i)?;
         if self.holds(guess, id) { Some(guess) } else { self.search(id) }
     }
@@ -212,9 +224,6 @@ impl RowStore {
     /// The row counts as unsaved from now on, so this is how to look up a row that is to be changed.
     #[inline(always)]
     pub fn find_or_insert(&mut self, probe: &SlotGuesses, i: usize, id: RowId) -> (Slot, bool) {
-        if let Some(burst) = probe.burst(i) {
-            burst.iter().flatten().for_each(|slot| self.homes.prefetch(slot.0));
-        }
         // The search finds a row that an earlier id in this batch made.
         if let Some(slot) = self.find(probe, i, id).or_else(|| self.search(id)) {
             self.homes.mark_unsaved(slot.0);
@@ -280,23 +289,18 @@ impl RowStore {
         self.rows.get(slot.0)
     }
 
-    #[inline(never)]
-    fn prefetch_pages(&self, burst: &[Option<Slot>]) {
-        // A push reads the windows of a whole burst before it comes to the rows.
-        self.rows.prefetch_pages(burst.iter().flatten().map(|slot| slot.0), offset_of!(RowHeader, window));
+    fn prefetch_burst_for_change(&self, tags: &[Tag], slots: &[u32], windows: &Windows) {
+        slots.iter().for_each(|&slot| self.homes.prefetch(or_first(slot)));
+        let new = slots.iter().zip(0..).map(|(&slot, i)| (i, slot == NO_SLOT));
+        for_each_wanted(new, |i| self.index.prefetch_bucket(tags[i as usize]));
+        windows.prefetch_all(slots.iter().map(|&slot| self.row(Slot(or_first(slot))).header.window));
     }
 
     #[inline(always)]
-    fn prefetch(&self, probe: &SlotGuesses, i: usize) {
-        if let Some(slot) = probe.guess(i) {
-            self.prefetch_row(slot);
+    fn prefetch_row(&self, rows: &[*const u8], i: usize) {
+        if let Some(&row) = rows.get(i) {
+            prefetch_at(row, self.rows.slot_bytes().min(MAX_PREFETCH_BYTES));
         }
-    }
-
-    #[inline(always)]
-    fn prefetch_row(&self, slot: Slot) {
-        let row = self.raw(slot);
-        prefetch(&row[..row.len().min(MAX_PREFETCH_BYTES)]);
     }
 
     #[inline(always)]
@@ -308,6 +312,29 @@ impl RowStore {
     fn tag(&self, id: RowId) -> Tag {
         Tag::from_hash(mix(id.0 ^ self.hash_key))
     }
+}
+
+/// Asks for one line of each row. The fewer instructions lie between two prefetches, the more of them overlap.
+#[inline(always)]
+fn prefetch_pages(rows: &[*const u8]) {
+    // A push reads the windows of a whole burst before it comes to the rows.
+    rows.iter().for_each(|row| prefetch_at(row.wrapping_add(offset_of!(RowHeader, window)), 1));
+}
+
+/// Visits the numbers that are wanted, of up to a burst. They are gathered first, with no branch to mispredict.
+#[inline(always)]
+fn for_each_wanted(numbers: impl Iterator<Item = (u32, bool)>, visit: impl FnMut(u32)) {
+    let (mut wanted, mut count) = ([0; BURST], 0);
+    for (number, is_wanted) in numbers {
+        wanted[count % BURST] = number;
+        count += usize::from(is_wanted);
+    }
+    wanted[..count].iter().copied().for_each(visit);
+}
+
+#[inline(always)]
+fn or_first(slot: u32) -> u32 {
+    std::hint::select_unpredictable(slot == NO_SLOT, 0, slot)
 }
 
 #[cfg(test)]

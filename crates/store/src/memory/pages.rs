@@ -19,7 +19,7 @@ pub(super) const SMALL_PAGE_BYTES: usize = 4096;
 const MAX_CHUNKS_AHEAD: usize = 4;
 
 /// Huge pages are used unless they cost over this many times as much as small ones.
-const HUGE_PAGES_WORTH: u64 = 4;
+const HUGE_PAGES_WORTH: u64 = 2;
 /// While they do, one chunk in this many tries them again.
 const RETRY_EVERY: u64 = 32;
 
@@ -43,16 +43,19 @@ pub(super) struct ChunkAllocator {
 }
 
 impl ChunkAllocator {
-    /// The next chunk of a slab that has so many `chunks`.
+    /// The next chunk of a slab whose `chunks` are full.
     ///
     /// Those that are made ready ahead add at most a quarter to the slab. So a small table pays only for the
     /// pages that it uses, and a hundred small tables take no more than one large one.
-    pub fn next(&mut self, chunks: usize) -> MmapMut {
+    pub fn next(&mut self, chunks: &[MmapMut]) -> MmapMut {
+        if let Some(full) = chunks.last() {
+            move_to_huge_pages(full, !self.is_last_touched && choose() == Pages::Huge);
+        }
         // The lead grows while chunks are needed before they are ready, and shrinks back to one otherwise.
         let is_late = self.ahead.front().is_some_and(|next| !next.is_finished());
         let lead = if is_late { self.ahead.len() + 2 } else { self.ahead.len().saturating_sub(1) };
         let next = self.ahead.pop_front();
-        for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD).min(chunks / 4) {
+        for _ in self.ahead.len()..lead.clamp(1, MAX_CHUNKS_AHEAD).min(chunks.len() / 4) {
             // Mapped here, one after the other, so that the kernel can merge the mappings.
             let pages = choose();
             let chunk = map(pages);
@@ -92,6 +95,25 @@ fn map(_pages: Pages) -> MmapMut {
     });
     chunk
 }
+
+/// Lets the kernel move a full chunk to huge pages at its leisure, or has it do so `at_once`, on another thread.
+///
+/// A slab starts on small pages, and its first slots are its hottest: the whole index, and the most common rows.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no safe wrapper has this advice")]
+fn move_to_huge_pages(chunk: &MmapMut, at_once: bool) {
+    const MADV_COLLAPSE: libc::c_int = 25;
+    let _ = chunk.advise(memmap2::Advice::HugePage);
+    if at_once {
+        let start = chunk.as_ptr().addr();
+        // SAFETY: this advice changes no byte of any mapping, so it does no harm even if the chunk has been freed.
+        let collapse = move || unsafe { libc::madvise(start as *mut _, CHUNK_BYTES, MADV_COLLAPSE) };
+        let _ = std::thread::Builder::new().name("touch-pages".into()).spawn(collapse);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn move_to_huge_pages(_chunk: &MmapMut, _at_once: bool) {}
 
 /// Runs on a new thread, all of whose time is therefore the cost of these pages.
 fn touch(mut chunk: MmapMut, pages: Pages) -> MmapMut {

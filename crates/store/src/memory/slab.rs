@@ -1,15 +1,15 @@
 //! Fixed-size slots that never move.
 
-use embank_rows::prefetch;
 use memmap2::MmapMut;
 
-use super::BURST;
 use super::pages::{CHUNK_BYTES, ChunkAllocator, SMALL_PAGE_BYTES};
 
 /// A growing array of zeroed slots, each aligned to the largest power of two that divides its size.
 pub(crate) struct Slab {
     slot_bytes: usize,
     slots_a_chunk: u32,
+    /// 2^64 / `slots_a_chunk`, rounded up: multiplying by it divides any slot exactly, and several times as fast.
+    reciprocal: u64,
     len: u32,
     chunks: Vec<MmapMut>,
     allocator: ChunkAllocator,
@@ -18,7 +18,15 @@ pub(crate) struct Slab {
 impl Slab {
     pub fn new(slot_bytes: usize) -> Self {
         let slots_a_chunk = (CHUNK_BYTES / slot_bytes) as u32;
-        Self { slot_bytes, slots_a_chunk, len: 0, chunks: Vec::new(), allocator: ChunkAllocator::default() }
+        let reciprocal = u64::MAX / u64::from(slots_a_chunk) + 1;
+        Self {
+            slot_bytes,
+            slots_a_chunk,
+            reciprocal,
+            len: 0,
+            chunks: Vec::new(),
+            allocator: ChunkAllocator::default(),
+        }
     }
 
     pub fn len(&self) -> u32 {
@@ -31,7 +39,7 @@ impl Slab {
         let slot = self.len;
         self.len = slot.checked_add(1).expect("a slab holds fewer than 2^32 slots");
         if slot.is_multiple_of(self.slots_a_chunk) {
-            self.chunks.push(self.allocator.next(self.chunks.len()));
+            self.chunks.push(self.allocator.next(&self.chunks));
         }
         slot
     }
@@ -48,18 +56,16 @@ impl Slab {
         &mut self.chunks[chunk][offset..offset + self.slot_bytes]
     }
 
-    /// Prefetches two bytes of up to a [`BURST`] of slots: the one at `offset`, and the last, which may be on another page.
-    ///
-    /// The addresses are found first. The fewer instructions lie between two prefetches, the more of them overlap.
+    /// Where a slot starts, for prefetching.
     #[inline(always)]
-    pub fn prefetch_pages(&self, slots: impl Iterator<Item = u32>, offset: usize) {
-        let mut burst = [&[][..]; BURST];
-        let count =
-            burst.iter_mut().zip(slots).map(|(bytes, slot)| *bytes = &self.get(slot)[offset..]).count();
-        for bytes in &burst[..count] {
-            prefetch(&bytes[..1]);
-            prefetch(&bytes[bytes.len() - 1..]);
-        }
+    pub fn address(&self, slot: u32) -> *const u8 {
+        let (chunk, offset) = self.locate(slot);
+        self.chunks[chunk].as_ptr().wrapping_add(offset)
+    }
+
+    #[inline(always)]
+    pub fn slot_bytes(&self) -> usize {
+        self.slot_bytes
     }
 
     /// The memory taken, with the chunks that wait for slots.
@@ -80,6 +86,7 @@ impl Slab {
     #[inline(always)]
     fn locate(&self, slot: u32) -> (usize, usize) {
         debug_assert!(slot < self.len);
-        ((slot / self.slots_a_chunk) as usize, (slot % self.slots_a_chunk) as usize * self.slot_bytes)
+        let chunk = ((u128::from(slot) * u128::from(self.reciprocal)) >> u64::BITS) as u32;
+        (chunk as usize, (slot - chunk * self.slots_a_chunk) as usize * self.slot_bytes)
     }
 }

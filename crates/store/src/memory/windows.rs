@@ -5,12 +5,12 @@
 //! without their results differing. A CLOCK hand reuses lapsed slots, so the table stays within
 //! about 8/7 of the most windows that were open at once.
 
-use embank_rows::{Version, prefetch};
+use embank_rows::{Version, prefetch_at};
 use embank_staleness::Window;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::slab::Slab;
-use super::{MAX_PREFETCH_BYTES, Slot};
+use super::{MAX_PREFETCH_BYTES, Slot, for_each_wanted};
 
 /// How many slots the hand tries before the table grows instead.
 const CLOCK_TRIES: usize = 8;
@@ -104,22 +104,21 @@ impl Windows {
         FromBytes::mut_from_bytes(self.floats.get_mut(at.0 - 1)).expect("slots are aligned")
     }
 
-    /// Asks for the pages of a burst of windows.
-    #[inline(never)]
-    pub fn prefetch_pages(&self, windows: impl Iterator<Item = WindowSlot>) {
-        let slots = windows.filter_map(WindowSlot::slot);
-        let slots = slots.inspect(|&slot| prefetch(&self.headers[slot as usize].1.as_bytes()[..1]));
-        self.floats.prefetch_pages(slots, 0);
+    /// Starts loading the windows of up to a burst of rows.
+    #[inline]
+    pub(super) fn prefetch_all(&self, windows: impl Iterator<Item = WindowSlot>) {
+        for_each_wanted(windows.map(|WindowSlot(at)| (at.wrapping_sub(1), at != 0)), |slot| {
+            self.prefetch(slot)
+        });
     }
 
-    /// Starts loading a window that is about to be used.
-    #[inline]
-    pub fn prefetch(&self, at: WindowSlot) {
-        if let Some(slot) = at.slot() {
-            prefetch(self.headers[slot as usize].1.as_bytes());
-            let floats = self.floats.get(slot);
-            prefetch(&floats[..floats.len().min(MAX_PREFETCH_BYTES)]);
-        }
+    #[inline(always)]
+    fn prefetch(&self, slot: u32) {
+        prefetch_at(
+            std::ptr::from_ref(&self.headers[slot as usize]).cast(),
+            size_of::<(Slot, WindowHeader)>(),
+        );
+        prefetch_at(self.floats.address(slot), self.floats.slot_bytes().min(MAX_PREFETCH_BYTES));
     }
 
     #[inline]
@@ -132,7 +131,7 @@ impl Windows {
         if self.hand + CLOCK_TRIES < self.headers.len()
             && self.headers[self.hand + CLOCK_TRIES].1.lapses_at <= rows_pushed
         {
-            self.prefetch(WindowSlot((self.hand + CLOCK_TRIES) as u32 + 1));
+            self.prefetch((self.hand + CLOCK_TRIES) as u32);
         }
         for _ in 0..CLOCK_TRIES.min(self.headers.len()) {
             self.hand = if self.hand + 1 < self.headers.len() { self.hand + 1 } else { 0 };
