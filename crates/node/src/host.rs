@@ -51,6 +51,20 @@ pub(crate) fn free_disk_bytes(path: &Path) -> io::Result<u64> {
     Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
+/// Has the allocator keep up to `bytes` of freed memory for each thread, and use it for large buffers too.
+///
+/// By default it returns most buffers of a megabyte to the kernel, which then has to find and clear every page anew.
+pub(crate) fn keep_freed_buffers(_bytes: u64) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "no safe wrapper has these settings")]
+    // SAFETY: `mallopt` takes the allocator's lock, and ignores a value that it does not support.
+    unsafe {
+        let bytes = _bytes.min(64 << 20) as libc::c_int;
+        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, bytes.min(4 << 20));
+    }
+}
+
 /// Lifts the limit on open files as far as is allowed. The usual 1,024 is less than one large job.
 pub fn allow_many_connections() {
     let maximum = getrlimit(Resource::Nofile).maximum;

@@ -55,6 +55,8 @@ use crate::pings::Pinger;
 use crate::{RunState, RunStateReceiver, http, run_state_reaches};
 
 const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each thread may keep this fraction of the memory budget in freed buffers.
+const KEPT_BUFFERS_SHARE: u64 = 128;
 
 /// How to run a server.
 pub struct ServerConfig {
@@ -116,6 +118,7 @@ pub async fn run(
     run_state: RunStateReceiver,
     ready: impl FnOnce(&str),
 ) -> Result<()> {
+    crate::host::keep_freed_buffers(settings.memory_budget_bytes / KEPT_BUFFERS_SHARE);
     // Nothing is gained by tearing the threads down, and dropping terabytes of rows takes long.
     let runtime: &Runtime = Box::leak(Box::new(
         tokio::runtime::Builder::new_multi_thread()
