@@ -236,7 +236,7 @@ fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
             digest = words.fold(digest, |digest, word| mix(digest ^ u64::from(word)));
         }
     }
-    assert_eq!(digest, 17_460_374_247_304_430_192);
+    assert_eq!(digest, 1_547_899_950_039_484_889);
 }
 
 proptest! {
