@@ -8,6 +8,7 @@
 use embank_rows::{RowId, mix, prefetch};
 
 use crate::directory::{Directory, Slot};
+use crate::pages::Pages;
 
 /// What the memory of sightings spends for each row of the cache.
 pub(crate) const BYTES_PER_ROW: usize = size_of::<u16>();
@@ -19,7 +20,7 @@ const MAX_SIGHTINGS: usize = 1 << 24;
 pub(crate) struct Eviction {
     /// Fingerprints of rows that were turned away. Each replaces any one of its set: with a fixed
     /// victim, rows that come in turn could wipe each other out for ever.
-    sightings: Vec<[u16; WAYS]>,
+    sightings: Pages<[u16; WAYS]>,
     turned_away: u64,
     hand: usize,
     cached: usize,
@@ -28,7 +29,7 @@ pub(crate) struct Eviction {
 
 impl Eviction {
     pub fn new(seed: u64) -> Self {
-        Self { sightings: Vec::new(), turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
+        Self { sightings: Pages::new(0), turned_away: 0, hand: 0, cached: 0, seed: mix(seed) }
     }
 
     /// Starts the memory of sightings, or starts it anew if it is too large for the `capacity` or far too small.
@@ -45,7 +46,7 @@ impl Eviction {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(self.sightings.as_slice())
+        size_of_val(&*self.sightings)
     }
 
     #[inline]
@@ -108,8 +109,8 @@ impl Eviction {
     }
 }
 
-fn no_sightings(capacity: usize) -> Vec<[u16; WAYS]> {
-    vec![[0; WAYS]; sets(capacity)]
+fn no_sightings(capacity: usize) -> Pages<[u16; WAYS]> {
+    Pages::filled(sets(capacity), [0; WAYS])
 }
 
 fn sets(capacity: usize) -> usize {

@@ -37,7 +37,7 @@ pub use cache::{Cache, Scope};
 pub use config::CacheConfig;
 pub use embank_wire::Histogram;
 pub use embank_wire::{Error, Lost};
-pub use lookup::{ExactRead, Lookup};
+pub use lookup::{ExactRead, Lookup, ServedRows};
 pub use memory::share_bytes;
 pub use stats::{Combine, Counter, Stats};
 pub use update::{Flush, StepLoss};

@@ -1,22 +1,28 @@
 //! A cache's calls that read: prefetches, lookups and exact reads.
 
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
 use embank_planted::planted;
-use embank_rows::{Batch, Version};
+use embank_rows::{Batch, Version, prefetch};
 use embank_wire::{Error, Time};
 
 use crate::cache::Cache;
-use crate::directory::AHEAD;
+use crate::core::Core;
 use crate::steps::{self, CallId, Step};
 use crate::write::After;
 
-/// A lookup under way. It pins its rows until it is ready or given to [`Cache::cancel_lookup`].
+/// A lookup under way. It pins its rows until it is given to [`Cache::end_lookup`].
 #[must_use]
 pub struct Lookup {
     step: CallId,
     began: Time,
+}
+
+/// A view of a served lookup's rows in the cache.
+pub struct ServedRows<'a> {
+    core: &'a Core,
+    step: &'a Step,
 }
 
 /// An exact read under way, until it is ready or given to [`Cache::cancel_read`].
@@ -60,9 +66,43 @@ impl Cache {
         lookup
     }
 
-    /// Once the rows are good to serve, writes the `values` and the version of each.
-    ///
-    /// The values include the worker's own updates. The versions count only what the shard had applied.
+    /// Ready once the rows are good to serve. From then on [`Self::rows`] has them.
+    pub fn poll_served(&mut self, now: Time, lookup: &Lookup) -> Poll<Result<(), Error>> {
+        self.check_readable()?;
+        let waited = self.tick(now) - lookup.began;
+        let mut step = self.steps.take_pending(lookup.step).expect("a lookup is not polled after its end");
+        if !step.is_served {
+            step.is_served = self.reads.is_servable(&mut self.core, &mut step, &self.writes, lookup.began);
+            planted!(Bug::DefaultRowOnTimeout if waited.as_millis() > 300, crate::planted_bugs::serve_zeroes(&mut self.core, &mut step));
+            if step.is_served {
+                self.serve(&step);
+                self.core.stats.lookup_wait_us.record(waited.as_micros() as u64);
+            }
+        }
+        let is_served = step.is_served;
+        self.steps.pending.push(step);
+        if is_served { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// The rows of a lookup that has been served and has not ended, as they are now.
+    pub fn rows(&self, lookup: &Lookup) -> ServedRows<'_> {
+        let step = self.steps.pending.iter().find(|step| step.id == lookup.step && step.is_served);
+        ServedRows { core: &self.core, step: step.expect("the lookup has been served") }
+    }
+
+    /// Ends a lookup, or gives up on it. Does nothing if it has ended.
+    pub fn end_lookup(&mut self, lookup: Lookup) {
+        match self.steps.take_pending(lookup.step) {
+            Some(step) if step.is_served => {
+                self.steps.served.push_back(step);
+                self.release_abandoned();
+            }
+            Some(step) => self.reads.release(&mut self.core, step),
+            None => {}
+        }
+    }
+
+    /// Once the rows are good to serve, writes the `values` and the version of each, and ends the lookup.
     ///
     /// # Panics
     /// If the outputs are of the wrong size, or the lookup was ready before.
@@ -71,34 +111,19 @@ impl Cache {
         now: Time,
         lookup: &mut Lookup,
         values: &mut [f32],
-        versions: Option<&mut [Version]>,
+        mut versions: Option<&mut [Version]>,
     ) -> Poll<Result<(), Error>> {
-        if let Err(error) = self.check_readable() {
-            self.cancel_lookup(Lookup { ..*lookup });
-            return Poll::Ready(Err(error));
-        }
-        let waited = self.tick(now) - lookup.began;
-        let mut step = self.steps.take_pending(lookup.step).expect("a lookup is not polled once it is ready");
-        assert_eq!(values.len(), step.slots.len() * self.core.spec.dim, "values for each distinct row");
-        let is_ready = self.reads.is_servable(&mut self.core, &mut step, &self.writes, lookup.began);
-        planted!(Bug::DefaultRowOnTimeout, let is_ready = is_ready || waited.as_millis() > 300);
-        if !is_ready {
-            self.steps.pending.push(step);
-            return Poll::Pending;
-        }
-        self.serve(&step, values, versions);
-        planted!(Bug::DefaultRowOnTimeout if waited.as_millis() > 300, values.fill(0.0));
-        self.core.stats.lookup_wait_us.record(waited.as_micros() as u64);
-        self.steps.served.push_back(step);
-        self.release_abandoned();
-        Poll::Ready(Ok(()))
-    }
-
-    /// Gives up on a lookup. Does nothing if it was ready.
-    pub fn cancel_lookup(&mut self, lookup: Lookup) {
-        if let Some(step) = self.steps.take_pending(lookup.step) {
-            self.reads.release(&mut self.core, step);
-        }
+        let result = ready!(self.poll_served(now, lookup)).map(|()| {
+            let (rows, dim) = (self.rows(lookup), self.core.spec.dim);
+            assert_eq!(values.len(), rows.step.slots.len() * dim, "values for each distinct row");
+            for (i, out) in values.chunks_exact_mut(dim).enumerate() {
+                let (row, version) = rows.get(i).expect("it has just been served");
+                out.copy_from_slice(row);
+                versions.iter_mut().for_each(|versions| versions[i] = version);
+            }
+        });
+        self.end_lookup(Lookup { ..*lookup });
+        Poll::Ready(result)
     }
 
     /// Starts to read the batch's distinct rows from their shards. Buffered updates are not in them.
@@ -142,25 +167,20 @@ impl Cache {
         }
     }
 
-    fn serve(&mut self, step: &Step, values: &mut [f32], mut versions: Option<&mut [Version]>) {
+    fn serve(&mut self, step: &Step) {
         for (shard, read) in self.meter.draw(&mut self.core, &self.writes, step) {
             self.reads.send(&mut self.core, shard, read);
         }
         let core = &mut self.core;
-        let is_shared = core.policy.caches() > 1;
+        let (is_shared, checks_oscillation) = (core.policy.caches() > 1, core.policy.checks_oscillation());
         let mut had_late_rows = false;
-        for (i, (&slot, row)) in step.slots.iter().zip(values.chunks_exact_mut(core.spec.dim)).enumerate() {
-            core.values.prefetch_copy(step.slots.get(i + AHEAD));
-            row.copy_from_slice(&core.values.copy(slot)[..row.len()]);
-            let (entry, count) = (&mut core.directory[slot], step.batch.counts()[i]);
+        for (&slot, &count) in step.slots.iter().zip(step.batch.counts()) {
+            let entry = &mut core.directory[slot];
             entry.mark_served();
             had_late_rows |= is_shared && core.policy.needs_late_read(entry.terms(), entry.version, count);
-            if self.oscillation.wants(count) && core.policy.checks_oscillation() {
+            if self.oscillation.wants(count) && checks_oscillation {
+                let row = &core.values.copy(slot)[..core.spec.dim];
                 self.oscillation.served(entry, count, row, core.policy.caches());
-            }
-            if let Some(versions) = &mut versions {
-                versions[i] = entry.version;
-                planted!(Bug::VersionFalls if step.id.0.is_multiple_of(7), versions[i].0 -= versions[i].0.min(1));
             }
         }
         core.stats.lookups += step.batch.occurrences();
@@ -169,5 +189,26 @@ impl Cache {
         self.steps.had_late_rows = had_late_rows;
         self.oscillation.end_step(step.batch.counts(), &mut core.stats);
         self.record_uses(step);
+    }
+}
+
+impl<'a> ServedRows<'a> {
+    /// The values of the batch's `i`th distinct row, with the worker's own updates in them, and a version that
+    /// counts only what the shard had applied. `None` if the cache has dropped its copy since the lookup was served.
+    #[inline]
+    pub fn get(&self, i: usize) -> Option<(&'a [f32], Version)> {
+        let slot = self.step.slots[i];
+        let entry = &self.core.directory[slot];
+        let version = entry.version;
+        planted!(Bug::VersionFalls, let version = Version(version.0.saturating_sub(self.step.id.0.is_multiple_of(7).into())));
+        entry.has_copy().then(|| (&self.core.values.copy(slot)[..self.core.spec.dim], version))
+    }
+
+    /// Starts loading what [`Self::get`] will read.
+    #[inline]
+    pub fn prefetch(&self, i: usize) {
+        let slot = self.step.slots[i];
+        self.core.directory.prefetch_entry(Some(&slot));
+        prefetch(&self.core.values.copy(slot)[..self.core.spec.dim]);
     }
 }

@@ -18,11 +18,13 @@ use std::ptr::NonNull;
 use memmap2::{MmapMut, MmapOptions};
 
 const SMALL_PAGE_BYTES: usize = 4 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Address space costs nothing, so even a small array gets this much.
 const FIRST_BYTES: usize = 256 << 10;
 /// At this size an array moves for the last time, to all the address space that it is expected to need. Moving a
-/// larger one would pause the trainer, and for a moment hold it twice.
-const LARGE_BYTES: usize = 4 << 20;
+/// larger one would pause the trainer, and for a moment hold it twice. From then on it asks for huge pages, without
+/// which finding a row's page takes longer than reading the row.
+const LARGE_BYTES: usize = 2 << 20;
 
 /// An array that is expected to reach some length, and may go beyond it.
 pub(crate) struct Pages<T> {
@@ -52,7 +54,9 @@ impl<T: Copy> Pages<T> {
 
     /// The most memory that it takes besides its items: the rest of its last page.
     pub fn slack_bytes(&self) -> usize {
-        if self.map.is_some() { SMALL_PAGE_BYTES } else { 0 }
+        self.map
+            .as_ref()
+            .map_or(0, |map| if map.len() > LARGE_BYTES { HUGE_PAGE_BYTES } else { SMALL_PAGE_BYTES })
     }
 
     /// Makes it at least `len` long.
@@ -72,8 +76,7 @@ impl<T: Copy> Pages<T> {
     pub fn truncate(&mut self, len: usize) {
         self.len = self.len.min(len);
         let Some(map) = &self.map else { return };
-        // A multiple of any system's page size.
-        let kept = size_of_val::<[T]>(self).next_multiple_of(FIRST_BYTES);
+        let kept = size_of_val::<[T]>(self).next_multiple_of(HUGE_PAGE_BYTES);
         if self.len * size_of::<T>() < LARGE_BYTES {
             self.remap(self.len);
         } else if kept < map.len() {
@@ -103,6 +106,13 @@ impl<T: Copy> Pages<T> {
             () => map_anon(needed.saturating_mul(2)),
         };
         let mut map = map.expect("out of address space");
+        // Either kind of page works, so the advice may fail.
+        #[cfg(target_os = "linux")]
+        let _ = map.advise(if needed > LARGE_BYTES && std::env::var_os("SMALL").is_none() {
+            memmap2::Advice::HugePage
+        } else {
+            memmap2::Advice::NoHugePage
+        });
         let start = NonNull::from(&mut map[..]).cast::<T>();
         // SAFETY: the new map has room for the items, and does not overlap the old one.
         unsafe { start.copy_from_nonoverlapping(self.start, self.len) };

@@ -42,11 +42,13 @@ pub(crate) struct Step {
     pub hits: usize,
     /// Whether its rows have been asked for.
     pub is_requested: bool,
+    /// Whether its rows have been found good to serve.
+    pub is_served: bool,
 }
 
 impl Step {
     pub fn new(id: CallId, batch: Arc<Batch>, slots: Vec<Slot>) -> Self {
-        Self { id, batch, slots, awaited: Vec::new(), hits: 0, is_requested: false }
+        Self { id, batch, slots, awaited: Vec::new(), hits: 0, is_requested: false, is_served: false }
     }
 }
 
@@ -54,7 +56,7 @@ impl Step {
 #[derive(Default)]
 pub(crate) struct Steps {
     pub prefetched: VecDeque<Step>,
-    /// Those whose lookup has begun, and is not ready yet.
+    /// Those whose lookup has begun, and has not ended.
     pub pending: Vec<Step>,
     pub served: VecDeque<Step>,
     /// The most distinct rows that a batch has had lately.

@@ -37,7 +37,7 @@ impl Cache {
         lr: Option<f32>,
     ) -> Poll<Result<(), Error>> {
         ready!(self.poll_admit(now, batch, gradients, lr))?;
-        self.accept(now, batch, gradients, lr, None);
+        self.accept(now, batch, &Vec::from_iter(gradients.chunks_exact(self.core.spec.dim)), lr, None);
         Poll::Ready(Ok(()))
     }
 
@@ -79,7 +79,7 @@ impl Cache {
         &mut self,
         now: Time,
         batch: &Arc<Batch>,
-        gradients: &[f32],
+        gradients: &[&[f32]],
         lr: Option<f32>,
         loss: Option<StepLoss>,
     ) {
@@ -99,6 +99,11 @@ impl Cache {
     /// All the loss that this cache's stale copies have added to its steps, as far as the meter has measured.
     pub fn metered_cost(&self) -> f64 {
         self.meter.cost()
+    }
+
+    /// How many updates are buffered or in flight.
+    pub fn updates_pending(&self) -> u64 {
+        self.core.stats.updates_pending()
     }
 
     /// Starts to send every update that has been accepted so far.
@@ -155,7 +160,7 @@ impl Cache {
     fn begin_blind_step(&mut self, batch: &Arc<Batch>) -> Step {
         let step = self.begin_step(batch);
         // Otherwise it sums the gradients of several lookups, which have seen to this.
-        if self.steps.served.is_empty() {
+        if self.steps.served.is_empty() && !self.steps.pending.iter().any(|step| step.is_served) {
             step.slots.iter().for_each(|&slot| self.core.directory[slot].flags -= Flags::SERVED);
             self.record_uses(&step);
         }
@@ -163,10 +168,10 @@ impl Cache {
     }
 
     /// Shows the gradients of probed rows to the meter, and those of the hottest to the check for oscillation.
-    fn measure(&mut self, step: &Step, batch: &Batch, gradients: &[f32], lr: f32) {
-        let (core, dim) = (&mut self.core, gradients.len() / step.slots.len().max(1));
+    fn measure(&mut self, step: &Step, batch: &Batch, gradients: &[&[f32]], lr: f32) {
+        let (dim, core) = (self.core.spec.dim, &mut self.core);
         for (i, (&slot, &count)) in step.slots.iter().zip(batch.counts()).enumerate() {
-            let (entry, gradient) = (&mut core.directory[slot], &gradients[i * dim..][..dim]);
+            let (entry, gradient) = (&mut core.directory[slot], gradients[i]);
             if entry.is(Flags::PROBED) {
                 entry.flags -= Flags::PROBED;
                 self.meter.handle_gradient(entry.id, gradient);

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::Lost;
-use embank_host::{Flush, Gradients, Handle, Host, Lookup, ServedRows, Signal, Step, TrainerId};
+use embank_host::{Flush, Gradients, Handle, Host, Lookup, Output, Signal, Step, TrainerId};
 use embank_rows::{Batch, TableId, TableSpec};
 use embank_wire::{Staleness, TableInfo, Time};
 use rustix::time::{ClockId, clock_gettime};
@@ -57,20 +57,20 @@ impl Trainer {
         shared.wait(&mut shared.state.lock(), timeout, |state, now| poll(state.usable_host()?, now))
     }
 
-    fn look_up(&self, wanted: Vec<(Handle, Arc<Batch>)>) -> Result<Vec<ServedRows>> {
+    fn look_up(&self, wanted: Vec<(Handle, Arc<Batch>)>, outputs: &mut [Output<'_>]) -> Result<()> {
         let mut lookup = Lookup::new(self.host.shared.now(), self.id, wanted);
-        self.wait(self.timeout, |host, now| host.poll_lookup(now, &mut lookup)).inspect_err(|_| {
+        self.wait(self.timeout, |host, now| host.poll_lookup(now, &mut lookup, outputs)).inspect_err(|_| {
             self.end(|host| host.cancel_lookup(lookup));
         })
     }
 
-    fn read(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<Vec<ServedRows>> {
+    fn read(&self, wanted: &[(Handle, Arc<Batch>)], outputs: &mut [Output<'_>]) -> Result<()> {
         let mut read = None;
         let rows = self.wait(self.timeout, |host, now| match &mut read {
-            Some(read) => host.poll_read(read),
+            Some(read) => host.poll_read(read, outputs),
             None => {
                 let begun = host.begin_read(now, self.id, wanted)?;
-                host.poll_read(read.insert(begun))
+                host.poll_read(read.insert(begun), outputs)
             }
         });
         read.into_iter().for_each(|read| self.end(|host| host.cancel_read(read)));
@@ -106,11 +106,10 @@ impl Session for Trainer {
 
     fn fetch(&self, source: Source, wanted: &mut [Wanted<'_>]) -> Result<()> {
         let batches = Vec::from_iter(wanted.iter().map(|it| (it.table, it.batch.clone())));
-        let served = if source == Source::Cache { self.look_up(batches)? } else { self.read(&batches)? };
-        for (rows, wanted) in served.iter().zip(wanted) {
-            rows.copy_to(wanted.values, wanted.versions.as_deref_mut(), &self.host.threads);
-        }
-        Ok(())
+        let outputs =
+            wanted.iter_mut().map(|it| Output { values: it.values, versions: it.versions.as_deref_mut() });
+        let outputs = &mut Vec::from_iter(outputs);
+        if source == Source::Cache { self.look_up(batches, outputs) } else { self.read(&batches, outputs) }
     }
 
     fn update(&self, gradients: Vec<Gradients<'_>>, loss: Option<f32>, step: Option<u64>) -> Result<()> {

@@ -201,7 +201,7 @@ impl Host {
     pub fn updates_settled(&mut self, trainer: TrainerId, handle: Handle) -> u64 {
         let Ok(table) = self.tables.get(handle) else { return 0 };
         table.collect_losses();
-        table.accounts.updates_settled(trainer, table.partitions.stats().updates_pending())
+        table.accounts.updates_settled(trainer, table.updates_pending())
     }
 
     /// The counts of all trainers together, for every table that was ever opened.

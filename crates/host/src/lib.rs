@@ -26,7 +26,7 @@ mod writing;
 
 pub use accounts::Shares;
 pub use host::{Host, HostConfig};
-pub use joint::ServedRows;
+pub use joint::Output;
 pub use lockstep::Signal;
 pub use reading::{Lookup, Read};
 pub use threads::Threads;

@@ -1,10 +1,10 @@
 //! One table's joint lookups, from the first trainer's prefetch until the last has taken its rows.
 //!
 //! A joint lookup is served whole as soon as one trainer wants its part, so the others may find their rows
-//! waiting. Such rows are handed out only if the trainer could have been served them just then: see
-//! [`Lookups::is_still_good`].
+//! waiting. Each copies them out of the caches as they are just then, and so with all its updates in them and no
+//! older than any that it has seen. Only the check against the read bound ages: see [`Lookups::is_still_good`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use embank_planted::planted;
 use embank_rows::Batch;
 use embank_wire::{Error, Time};
 
-use crate::joint::{JointBatch, PieceRows, ServedRows, is_same};
+use crate::joint::{JointBatch, Output, is_same};
 use crate::partitions::Partitions;
 use crate::threads::Spread;
 use crate::{Handle, TrainerId};
@@ -35,10 +35,6 @@ pub(crate) struct Lookups {
     joints: VecDeque<JointLookup>,
     clock: Tick,
     updated_at: Tick,
-    /// When the newest rows that each trainer has been shown were served.
-    shown: BTreeMap<TrainerId, Tick>,
-    /// The rows of the latest lookups, whose memory is used again once every trainer has copied them.
-    spare: VecDeque<Arc<Vec<PieceRows>>>,
 }
 
 struct JointLookup {
@@ -65,8 +61,9 @@ enum Stage {
     ToPrefetch,
     Prefetched,
     ToServe,
-    Serving(Began, Vec<(Option<embank_cache::Lookup>, PieceRows)>),
-    Served(Began, Tick, Arc<Vec<PieceRows>>),
+    /// With the lookup of each partition.
+    Serving(Began, Vec<embank_cache::Lookup>),
+    Served(Began, Vec<embank_cache::Lookup>),
     Failed(Error),
 }
 
@@ -104,14 +101,15 @@ impl Lookups {
         (trainer, batch): (TrainerId, &Arc<Batch>),
         (began, early): (Time, Duration),
         group: &BTreeSet<TrainerId>,
+        partitions: &mut Partitions,
     ) -> (Tick, Option<Round>) {
         let is_mine = |it: &Part| it.trainer == trainer && !it.is_claimed && is_same(&it.batch, batch);
         let part = Part { trainer, batch: batch.clone(), is_claimed: true };
         let Some(i) = self.joints.iter().position(|joint| joint.parts.iter().any(is_mine)) else {
             return (self.add(part, Stage::ToServe, group), None);
         };
-        self.joints[i].renew_if_older(began, early);
-        let is_good = self.is_still_good(&self.joints[i].stage, trainer, began, early);
+        self.joints[i].renew_if_older(began, early, partitions);
+        let is_good = self.is_still_good(&self.joints[i].stage, began, early);
         let joint = &mut self.joints[i];
         joint.parts.retain(|it| it.trainer != trainer);
         if !is_good {
@@ -127,10 +125,17 @@ impl Lookups {
     }
 
     /// Has the trainer's oldest prefetch of this `round` served, before any call asks for it.
-    pub fn anticipate(&mut self, now: Time, trainer: TrainerId, round: &Round, early: Duration) {
+    pub fn anticipate(
+        &mut self,
+        now: Time,
+        trainer: TrainerId,
+        round: &Round,
+        early: Duration,
+        partitions: &mut Partitions,
+    ) {
         let is_of_round = |it: &JointLookup| it.round.as_ref().is_some_and(|of| Arc::ptr_eq(of, round));
         if let Some(joint) = self.joints.iter_mut().find(|it| is_of_round(it) && it.has(trainer)) {
-            joint.renew_if_older(now, early / 2);
+            joint.renew_if_older(now, early / 2, partitions);
             if matches!(joint.stage, Stage::Prefetched) {
                 joint.stage = Stage::ToServe;
             }
@@ -164,7 +169,6 @@ impl Lookups {
 
     /// Hands the caches the batches that may go ahead.
     pub fn start(&mut self, now: Time, start: Start<'_>, partitions: &mut Partitions, spread: Spread) {
-        let dim = partitions.recipe.table.spec.dim;
         for joint in self.joints.iter_mut().filter(|joint| joint.is_complete(start.group)) {
             match (&joint.stage, start.round) {
                 (Stage::ToPrefetch, Some(round)) => {
@@ -177,14 +181,8 @@ impl Lookups {
                 }
                 (Stage::ToServe, _) => {
                     let batch = joint.seal(partitions, spread);
-                    let free = self.spare.iter().position(|rows| Arc::strong_count(rows) == 1);
-                    let mut spare =
-                        free.and_then(|i| Arc::into_inner(self.spare.remove(i)?)).unwrap_or_default();
-                    spare.resize_with(partitions.all.len(), PieceRows::default);
-                    let pieces = partitions.caches().zip(batch.pieces()).zip(spare);
-                    let pieces = spread.map(pieces, |((cache, piece), rows)| {
-                        (Some(cache.begin_lookup(now, piece)), rows.resized(piece.distinct().len(), dim))
-                    });
+                    let pieces = partitions.caches().zip(batch.pieces());
+                    let pieces = spread.map(pieces, |(cache, piece)| cache.begin_lookup(now, piece));
                     self.clock += 1;
                     joint.stage = Stage::Serving(Began(now, self.clock), pieces);
                 }
@@ -203,22 +201,16 @@ impl Lookups {
         let mut ended = Vec::new();
         for joint in &mut self.joints {
             let Stage::Serving(began, pieces) = &mut joint.stage else { continue };
-            let failures = spread.map(partitions.caches().zip(&mut *pieces), |(cache, (lookup, rows))| {
-                let polled =
-                    cache.poll_lookup(now, lookup.as_mut()?, &mut rows.values, Some(&mut rows.versions));
-                let Poll::Ready(result) = polled else { return None };
-                *lookup = None;
-                result.err()
-            });
-            if let Some(error) = failures.into_iter().flatten().next() {
-                joint.cancel(partitions);
+            let polled = spread
+                .map(partitions.caches().zip(&*pieces), |(cache, lookup)| cache.poll_served(now, lookup));
+            let is_ready = polled.iter().all(Poll::is_ready);
+            if let Some(Poll::Ready(Err(error))) =
+                polled.into_iter().find(|it| matches!(it, Poll::Ready(Err(_))))
+            {
+                joint.end(partitions);
                 joint.stage = Stage::Failed(error);
-            } else if pieces.iter().all(|(lookup, _)| lookup.is_none()) {
-                let rows = Arc::new(pieces.drain(..).map(|(_, rows)| rows).collect::<Vec<_>>());
-                self.clock += 1;
-                joint.stage = Stage::Served(*began, self.clock, rows.clone());
-                self.spare.push_back(rows);
-                self.spare.drain(..self.spare.len().saturating_sub(self.shown.len() + 1));
+            } else if is_ready {
+                joint.stage = Stage::Served(*began, std::mem::take(pieces));
             } else {
                 continue;
             }
@@ -237,25 +229,28 @@ impl Lookups {
         }
     }
 
-    /// Ends a claim, and returns the trainer's rows if they have been served.
-    pub fn take(&mut self, id: Tick, trainer: TrainerId, partitions: &mut Partitions) -> Option<ServedRows> {
-        let joint = self.joints.iter_mut().find(|joint| joint.id == id)?;
-        joint.parts.retain(|part| part.trainer != trainer);
-        let mut rows = None;
-        if let (Stage::Served(_, at, pieces), Some(batch)) = (&joint.stage, &joint.batch) {
-            let shown = self.shown.entry(trainer).or_default();
-            *shown = (*shown).max(*at);
-            let dim = partitions.recipe.table.spec.dim;
-            rows = Some(ServedRows { batch: batch.clone(), pieces: pieces.clone(), trainer, dim });
-        }
-        self.tidy(partitions);
-        rows
+    /// Writes a trainer's rows from a joint lookup that has been served. Says whether they were all still there.
+    pub fn copy_out(
+        &self,
+        (id, trainer): (Tick, TrainerId),
+        output: &mut Output<'_>,
+        partitions: &Partitions,
+        spread: Spread,
+    ) -> bool {
+        let joint = self.joints.iter().find(|joint| joint.id == id);
+        let Some(JointLookup { stage: Stage::Served(_, lookups), batch: Some(batch), .. }) = joint else {
+            return false;
+        };
+        let pieces =
+            Vec::from_iter(partitions.all.iter().zip(lookups).map(|(it, lookup)| it.cache.rows(lookup)));
+        batch.copy_out(trainer, &pieces, partitions.recipe.table.spec.dim, output, spread)
     }
 
-    /// Notes that a trainer has been shown rows by an exact read.
-    pub fn note_read(&mut self, trainer: TrainerId) {
-        self.clock += 1;
-        self.shown.insert(trainer, self.clock);
+    pub fn end_claim(&mut self, id: Tick, trainer: TrainerId, partitions: &mut Partitions) {
+        if let Some(joint) = self.joints.iter_mut().find(|joint| joint.id == id) {
+            joint.parts.retain(|part| part.trainer != trainer);
+            self.tidy(partitions);
+        }
     }
 
     pub fn note_update(&mut self) {
@@ -265,7 +260,6 @@ impl Lookups {
 
     /// Forgets a trainer's parts.
     pub fn remove(&mut self, trainer: TrainerId, partitions: &mut Partitions) {
-        self.shown.remove(&trainer);
         self.joints.iter_mut().for_each(|joint| joint.parts.retain(|part| part.trainer != trainer));
         self.tidy(partitions);
     }
@@ -279,21 +273,20 @@ impl Lookups {
                 || !(joint.parts.is_empty() || is_outdated || excess > 0);
             if !is_wanted {
                 excess = excess.saturating_sub(1);
-                joint.cancel(partitions);
+                joint.end(partitions);
             }
             is_wanted
         });
     }
 
-    /// Whether rows that were looked up before the trainer asked keep every promise to it: they have all its
-    /// updates, they are no older than any that it has seen, and they are within `max_read_delay` of its call.
-    fn is_still_good(&self, stage: &Stage, trainer: TrainerId, asked: Time, early: Duration) -> bool {
+    /// Whether rows that were looked up before the trainer asked are within `max_read_delay` of its call, and
+    /// have had their late reads since the table's last step.
+    fn is_still_good(&self, stage: &Stage, asked: Time, early: Duration) -> bool {
         planted!(Bug::ServesEarlyRows, return true);
-        let (Stage::Serving(Began(time, tick), _) | Stage::Served(Began(time, tick), ..)) = *stage else {
+        let (Stage::Serving(Began(time, tick), _) | Stage::Served(Began(time, tick), _)) = *stage else {
             return true;
         };
-        let shown = self.shown.get(&trainer).copied().unwrap_or(0);
-        tick > self.updated_at && tick > shown && asked - time <= early
+        tick > self.updated_at && asked - time <= early
     }
 
     /// Adds a part to the oldest joint lookup that is gathering the group's, or else to a new one.
@@ -330,10 +323,11 @@ impl JointLookup {
     }
 
     /// Has rows that have waited for over `age` looked up again, for all who have yet to take them.
-    fn renew_if_older(&mut self, now: Time, age: Duration) {
+    fn renew_if_older(&mut self, now: Time, age: Duration, partitions: &mut Partitions) {
         planted!(Bug::ServesEarlyRows, return);
         let is_old = matches!(self.stage, Stage::Served(Began(time, _), ..) if now - time > age);
         if is_old && !age.is_zero() && !self.parts.iter().any(|part| part.is_claimed) {
+            self.end(partitions);
             self.stage = Stage::Prefetched;
         }
     }
@@ -344,11 +338,9 @@ impl JointLookup {
         self.batch.get_or_insert_with(|| partitions.join(parts.collect(), spread)).clone()
     }
 
-    fn cancel(&mut self, partitions: &mut Partitions) {
-        if let Stage::Serving(_, pieces) = &mut self.stage {
-            for (cache, (lookup, _)) in partitions.caches().zip(pieces.drain(..)) {
-                lookup.into_iter().for_each(|lookup| cache.cancel_lookup(lookup));
-            }
+    fn end(&mut self, partitions: &mut Partitions) {
+        if let Stage::Serving(_, lookups) | Stage::Served(_, lookups) = &mut self.stage {
+            partitions.caches().zip(lookups.drain(..)).for_each(|(cache, lookup)| cache.end_lookup(lookup));
         }
     }
 }

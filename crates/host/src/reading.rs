@@ -6,12 +6,13 @@ use std::task::{Poll, ready};
 
 use embank_cache::ExactRead;
 use embank_planted::planted;
-use embank_rows::Batch;
+use embank_rows::{Batch, Version};
 use embank_wire::{Error, Time};
 
 use crate::host::Host;
-use crate::joint::{JointBatch, PieceRows, ServedRows};
+use crate::joint::{JointBatch, Output, PieceRows};
 use crate::lookups::{MAX_LOOKUPS, Round, Start, Tick};
+use crate::table::Table;
 use crate::threads::ROWS_WORTH_A_THREAD;
 use crate::{Handle, TrainerId};
 
@@ -37,7 +38,21 @@ pub struct Read {
 struct TableRead {
     handle: Handle,
     batch: Arc<JointBatch>,
-    pieces: Vec<(Option<ExactRead>, PieceRows)>,
+    pieces: Vec<PieceRead>,
+}
+
+struct PieceRead {
+    /// Until its rows have come.
+    read: Option<ExactRead>,
+    values: Vec<f32>,
+    versions: Vec<Version>,
+    dim: usize,
+}
+
+impl PieceRows for PieceRead {
+    fn get(&self, row: usize) -> Option<(&[f32], Version)> {
+        Some((&self.values[row * self.dim..][..self.dim], self.versions[row]))
+    }
 }
 
 impl Lookup {
@@ -75,40 +90,46 @@ impl Host {
         Ok(())
     }
 
-    /// Once they are good to serve, returns each table's rows. They include the trainer's own updates.
-    pub fn poll_lookup(&mut self, now: Time, lookup: &mut Lookup) -> Poll<Result<Vec<ServedRows>, Error>> {
-        let is_waiting = lookup.claims.is_empty() && self.must_wait(now, lookup.trainer);
-        planted!(Bug::LookupOvertakesStep, let is_waiting = false);
-        if lookup.claims.is_empty() {
-            if is_waiting {
-                return Poll::Pending;
+    /// Once they are good to serve, writes each table's rows to its output. They include the trainer's own updates.
+    ///
+    /// # Panics
+    /// If an output is of the wrong size.
+    pub fn poll_lookup(
+        &mut self,
+        now: Time,
+        lookup: &mut Lookup,
+        outputs: &mut [Output<'_>],
+    ) -> Poll<Result<(), Error>> {
+        // It is repeated if a cache has dropped one of the rows since they were served, as after an exact read.
+        loop {
+            if lookup.claims.is_empty() {
+                let is_waiting = self.must_wait(now, lookup.trainer);
+                planted!(Bug::LookupOvertakesStep, let is_waiting = false);
+                if is_waiting {
+                    return Poll::Pending;
+                }
+                self.begin_lookup(now, lookup)?;
             }
-            self.begin_lookup(now, lookup)?;
-        }
-        planted!(Bug::DefaultRowOnTimeout, self.gathering.extend(lookup.claims.iter().map(|it| it.0)));
-        planted!(Bug::DefaultRowOnTimeout, self.start_batches(now, false));
-        let result = ready!(self.poll_claims(lookup));
-        let (trainer, mut served) = (lookup.trainer, Vec::new());
-        for ((handle, id), (_, batch)) in lookup.claims.drain(..).zip(&lookup.wanted) {
-            let table = &mut self.tables[handle];
-            served.extend(table.lookups.take(id, trainer, &mut table.partitions));
-            if let (Ok(account), Ok(())) = (table.accounts.get(trainer), &result) {
-                account.lookups += batch.occurrences();
-                account.distinct_rows += batch.distinct().len() as u64;
-                account.wait_us.record((now - lookup.began).as_micros() as u64);
+            planted!(Bug::DefaultRowOnTimeout, self.gathering.extend(lookup.claims.iter().map(|it| it.0)));
+            planted!(Bug::DefaultRowOnTimeout, self.start_batches(now, false));
+            let is_copied = ready!(self.poll_claims(lookup)).map(|()| self.copy_out(lookup, outputs));
+            self.end_claims(lookup);
+            if is_copied? {
+                break;
             }
         }
-        // Another of the trainer's threads may have closed a table since its rows were served.
-        let is_whole = served.len() == lookup.wanted.len();
-        Poll::Ready(result.and(if is_whole { Ok(served) } else { Err(Error::Closed) }))
+        for (handle, batch) in &lookup.wanted {
+            let account = self.tables[*handle].accounts.get(lookup.trainer)?;
+            account.lookups += batch.occurrences();
+            account.distinct_rows += batch.distinct().len() as u64;
+            account.wait_us.record((now - lookup.began).as_micros() as u64);
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Gives up on a lookup. Does nothing if it was ready.
-    pub fn cancel_lookup(&mut self, lookup: Lookup) {
-        for (handle, id) in lookup.claims {
-            let table = &mut self.tables[handle];
-            table.lookups.take(id, lookup.trainer, &mut table.partitions);
-        }
+    pub fn cancel_lookup(&mut self, mut lookup: Lookup) {
+        self.end_claims(&mut lookup);
     }
 
     /// Starts to read rows from their shards. Buffered updates are not in them.
@@ -125,10 +146,9 @@ impl Host {
                 let batch = table.partitions.join(vec![(trainer, batch)], spread);
                 let dim = table.partitions.recipe.table.spec.dim;
                 let pieces = table.partitions.caches().zip(batch.pieces()).map(|(cache, piece)| {
-                    (
-                        Some(cache.begin_read(now, piece)),
-                        PieceRows::default().resized(piece.distinct().len(), dim),
-                    )
+                    let rows = piece.distinct().len();
+                    let (values, versions) = (vec![0.0; rows * dim], vec![Version(0); rows]);
+                    PieceRead { read: Some(cache.begin_read(now, piece)), values, versions, dim }
                 });
                 table.reads += 1;
                 TableRead { handle, pieces: pieces.collect(), batch }
@@ -137,25 +157,25 @@ impl Host {
         Ok(Read { trainer, tables: tables.collect() })
     }
 
-    /// Once every row has come, returns each table's. Afterwards, call [`Self::cancel_read`] in any case.
-    pub fn poll_read(&mut self, read: &mut Read) -> Poll<Result<Vec<ServedRows>, Error>> {
+    /// Once every row has come, writes each table's to its output. Afterwards, call [`Self::cancel_read`] in any case.
+    pub fn poll_read(&mut self, read: &mut Read, outputs: &mut [Output<'_>]) -> Poll<Result<(), Error>> {
         let trainer = read.trainer;
         (self.is_urgent, self.wants_replies) = (true, true);
         for TableRead { handle, pieces, .. } in &mut read.tables {
-            for (cache, (read, rows)) in self.tables.of(trainer, *handle)?.partitions.caches().zip(pieces) {
-                if let Some(under_way) = read {
-                    ready!(cache.poll_read(under_way, &mut rows.values, Some(&mut rows.versions)))?;
-                    *read = None;
+            for (cache, piece) in self.tables.of(trainer, *handle)?.partitions.caches().zip(pieces) {
+                if let Some(under_way) = &piece.read {
+                    ready!(cache.poll_read(under_way, &mut piece.values, Some(&mut piece.versions)))?;
+                    piece.read = None;
                 }
             }
         }
-        let served = read.tables.iter_mut().map(|TableRead { handle, batch, pieces }| {
-            let table = &mut self.tables[*handle];
-            table.lookups.note_read(trainer);
-            let pieces = Arc::new(pieces.drain(..).map(|(_, rows)| rows).collect());
-            ServedRows { batch: batch.clone(), pieces, trainer, dim: table.partitions.recipe.table.spec.dim }
-        });
-        Poll::Ready(Ok(served.collect()))
+        for (TableRead { batch, pieces, .. }, output) in read.tables.iter().zip(outputs) {
+            let rows = pieces.iter().map(|piece| piece.versions.len()).sum();
+            self.tables
+                .threads
+                .run(rows, |spread| batch.copy_out(trainer, pieces, pieces[0].dim, output, spread));
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Ends an exact read, whether or not it was ready.
@@ -163,8 +183,8 @@ impl Host {
         for TableRead { handle, pieces, .. } in read.tables {
             let table = &mut self.tables[handle];
             table.reads -= 1;
-            for (cache, (read, _)) in table.partitions.caches().zip(pieces) {
-                read.into_iter().for_each(|read| cache.cancel_read(read));
+            for (cache, piece) in table.partitions.caches().zip(pieces) {
+                piece.read.into_iter().for_each(|read| cache.cancel_read(read));
             }
         }
     }
@@ -208,12 +228,16 @@ impl Host {
         self.lockstep.note_lookup(trainer);
         let mut rounds = Vec::<Round>::new();
         for (handle, batch) in &lookup.wanted {
-            let lookups = &mut self.tables[*handle].lookups;
+            let Table { lookups, partitions, .. } = &mut self.tables[*handle];
             if lookups.is_full() {
                 return Err(Error::Invalid(format!("a table takes at most {MAX_LOOKUPS} lookups at a time")));
             }
-            let (id, round) =
-                lookups.claim((trainer, batch), (lookup.began, self.early), self.lockstep.group());
+            let (id, round) = lookups.claim(
+                (trainer, batch),
+                (lookup.began, self.early),
+                self.lockstep.group(),
+                partitions,
+            );
             lookup.claims.push((*handle, id));
             rounds.extend(round.filter(|new| !rounds.iter().any(|old| Arc::ptr_eq(old, new))));
             self.gathering.insert(*handle);
@@ -222,7 +246,8 @@ impl Host {
         let claimed: BTreeSet<_> = lookup.claims.iter().map(|&(handle, _)| handle).collect();
         for round in rounds.iter().filter(|_| !self.early.is_zero()) {
             for &handle in round.iter().filter(|handle| !claimed.contains(handle)) {
-                self.tables[handle].lookups.anticipate(now, trainer, round, self.early);
+                let Table { lookups, partitions, .. } = &mut self.tables[handle];
+                lookups.anticipate(now, trainer, round, self.early, partitions);
                 self.gathering.insert(handle);
             }
         }
@@ -257,6 +282,26 @@ impl Host {
             lookup.served += 1;
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn copy_out(&self, lookup: &Lookup, outputs: &mut [Output<'_>]) -> bool {
+        assert_eq!(outputs.len(), lookup.claims.len(), "an output for each table");
+        let rows = lookup.wanted.iter().map(|(_, batch)| batch.distinct().len()).sum();
+        let copied = self.tables.threads.run(rows, |spread| {
+            spread.map(lookup.claims.iter().zip(outputs), |(&(handle, id), output)| {
+                let Table { lookups, partitions, .. } = &self.tables[handle];
+                lookups.copy_out((id, lookup.trainer), output, partitions, spread)
+            })
+        });
+        !copied.contains(&false)
+    }
+
+    fn end_claims(&mut self, lookup: &mut Lookup) {
+        lookup.served = 0;
+        for (handle, id) in lookup.claims.drain(..) {
+            let Table { lookups, partitions, .. } = &mut self.tables[handle];
+            lookups.end_claim(id, lookup.trainer, partitions);
+        }
     }
 
     fn prepare(&mut self, trainer: TrainerId, wanted: &[(Handle, Arc<Batch>)]) -> Result<(), Error> {

@@ -110,14 +110,19 @@ impl Table {
         spread.map(
             self.partitions.all.iter_mut().zip(batch.pieces()).enumerate(),
             |(i, (partition, piece))| {
-                let sums = batch.gradients(i, &gradients, dim, &mut partition.sums);
+                let gradients = batch.gradients(i, &gradients, dim, &mut partition.sums);
                 partition.cache.set_trainers(steps_under_way);
-                partition.cache.accept(now, piece, sums, lr, loss);
+                partition.cache.accept(now, piece, &gradients, lr, loss);
             },
         );
         self.served.iter_mut().for_each(|(_, has_room)| *has_room = false);
         self.lookups.note_update();
         self.lookups.tidy(&mut self.partitions);
+    }
+
+    /// How many updates its caches have buffered or in flight.
+    pub fn updates_pending(&self) -> u64 {
+        self.partitions.all.iter().map(|partition| partition.cache.updates_pending()).sum()
     }
 
     /// Passes what the caches have lost on to the trainers' accounts.

@@ -27,7 +27,7 @@ fn after_a_joint_step(trainers: usize) -> (Host, Vec<TrainerId>, TrainerId) {
     }
     for &trainer in &group {
         host.signal(NOW, trainer, Signal::Join(String::new()));
-        assert!(host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, Vec::new())).is_ready());
+        assert!(host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, Vec::new()), &mut []).is_ready());
     }
     for &trainer in &group {
         let mut skipped = Step::new(Vec::new(), None, Some(0), &Threads::new(1)).unwrap();
@@ -43,7 +43,7 @@ fn batches(trainer: TrainerId, step: u64) -> Vec<(Handle, Arc<Batch>)> {
 }
 
 fn look_up(host: &mut Host, trainer: TrainerId) {
-    assert!(host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, batches(trainer, 1))).is_pending());
+    assert!(host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, batches(trainer, 1)), &mut []).is_pending());
 }
 
 /// How many rows the frame that is due now asks for.
@@ -96,7 +96,7 @@ fn a_lookup_is_not_held_for_a_trainer_that_waits_for_its_step() {
     assert_eq!(host.poll_update(NOW, group[0], &mut skipped), Poll::Ready(Ok(())));
 
     let mut one_more = Lookup::new(NOW, group[1], batches(group[1], 2));
-    assert!(host.poll_lookup(NOW, &mut one_more).is_pending());
+    assert!(host.poll_lookup(NOW, &mut one_more, &mut []).is_pending());
     assert_eq!(rows_asked(&mut host, NOW + Duration::from_millis(100)), 2 * TABLES as usize);
 }
 
@@ -104,7 +104,7 @@ fn a_lookup_is_not_held_for_a_trainer_that_waits_for_its_step() {
 fn a_call_with_too_many_batches_of_one_table_is_refused_and_harms_no_later_one() {
     let (mut host, _, free) = after_a_joint_step(1);
     let mut lookup = Lookup::new(NOW, free, vec![batches(free, 1).remove(0); 40_000]);
-    assert!(matches!(host.poll_lookup(NOW, &mut lookup), Poll::Ready(Err(Error::Invalid(_)))));
+    assert!(matches!(host.poll_lookup(NOW, &mut lookup, &mut []), Poll::Ready(Err(Error::Invalid(_)))));
     host.cancel_lookup(lookup);
     look_up(&mut host, free);
     assert_eq!(rows_asked(&mut host, NOW), 2 * TABLES as usize);

@@ -25,7 +25,7 @@ fn host_of<const N: usize>(groups: [&str; N]) -> (Host, [TrainerId; N]) {
 }
 
 fn can_look_up(host: &mut Host, trainer: TrainerId) -> bool {
-    host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, Vec::new())).is_ready()
+    host.poll_lookup(NOW, &mut Lookup::new(NOW, trainer, Vec::new()), &mut []).is_ready()
 }
 
 fn hand_over(host: &mut Host, trainer: TrainerId, number: u64) {

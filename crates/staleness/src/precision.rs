@@ -55,15 +55,15 @@ pub struct TypicalGradient {
 
 impl TypicalGradient {
     /// Measures one step's `gradients`. No earlier step counts, so a change in the loss's scale does no harm.
-    pub fn of(batch: &Batch, gradients: &[f32], dim: usize) -> Self {
-        let rows = gradients.chunks_exact(dim).zip(batch.counts());
+    pub fn of(batch: &Batch, gradients: &[&[f32]], dim: usize) -> Self {
+        let rows = gradients.iter().zip(batch.counts());
         let sampled = rows.step_by(batch.counts().len().div_ceil(SAMPLED_ROWS).max(1));
         let singles = sampled.filter(|(_, samples)| **samples == 1);
         let (sum, count) =
             singles.fold((0.0, 0.0), |(sum, count), (row, _)| (sum + mean_square(row), count + 1.0));
         let size: f32 = (sum / count).sqrt();
         let stride = batch.counts().len().div_ceil(Basis::SAMPLE_ROWS).max(BASIS_STRIDE);
-        let basis = Basis::fit(gradients.chunks_exact(dim).step_by(stride), dim);
+        let basis = Basis::fit(gradients.iter().copied().step_by(stride), dim);
         Self { size: if size.is_finite() { size } else { 0.0 }, basis }
     }
 

@@ -61,7 +61,7 @@ impl Session for Trainer {
             }
             let mut lookup = Lookup::new(now, me, batches);
             let result = at_once(host.poll_lookup(now, &mut lookup));
-            host.cancel_lookup(lookup);
+            host.end_lookup(lookup);
             result
         })
     }

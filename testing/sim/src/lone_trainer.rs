@@ -122,7 +122,13 @@ impl LoneTrainer {
                 self.cache.poll_admit(now, batch, gradients, None).map_ok(|()| {
                     // A made-up cost, so that the budgets are steered up and down.
                     let loss = StepLoss { loss: 1.0, job_cost: (mix(now.0) % 100) as f64 / 1e3 };
-                    self.cache.accept(now, batch, gradients, None, Some(loss));
+                    self.cache.accept(
+                        now,
+                        batch,
+                        &Vec::from_iter(gradients.chunks(worker.table.spec.dim)),
+                        None,
+                        Some(loss),
+                    );
                 })
             }
             Step::Flush { flush, .. } => self.cache.poll_flush(flush),

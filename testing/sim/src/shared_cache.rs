@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use embank_cache::{Error, Lost};
 use embank_host::{
-    Flush, Gradients, Handle, Host, HostConfig, Lookup, Read, ServedRows, Signal, Step, Threads, TrainerId,
+    Flush, Gradients, Handle, Host, HostConfig, Lookup, Output, Read, Signal, Step, Threads, TrainerId,
 };
 use embank_rows::{Batch, ShardId, Version};
 use embank_wire::{History, Reply, RequestBody, Time};
@@ -177,17 +177,18 @@ impl SharedCache {
         let is_held_up = self.has_barrier && self.trainers.iter().any(is_behind);
         let (host, now, trainer) = (&mut self.host, self.now, &mut self.trainers[i]);
         let (me, lost) = (trainer.id.0 as usize, worker.lost.refused + worker.lost.unknown);
+        let dim = worker.table.spec.dim;
         let polled = match &mut trainer.call {
             Call::Done => return false,
             Call::Barrier(_) if is_held_up => return false,
             Call::None | Call::Barrier(_) => Poll::Ready(Ok(())),
-            Call::Lookup(batch, lookup) => host.poll_lookup(now, lookup).map_ok(|rows| {
-                let (values, versions) = copy(&rows[0], batch, worker);
-                let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
-                // Free-running trainers' updates during the call may be in some partitions' rows and not in others'.
-                let earlier = (!self.has_barrier).then_some(&trainer.accepted_before[..]);
-                worker.promises.check_lookup(me, &served, trainer.began, earlier, lost, env);
-            }),
+            Call::Lookup(batch, lookup) => fetch(batch, dim, |output| host.poll_lookup(now, lookup, output))
+                .map_ok(|(values, versions)| {
+                    let served = Served { ids: batch.distinct(), values: &values, versions: &versions };
+                    // Free-running trainers' updates during the call may be in some partitions' rows and not in others'.
+                    let earlier = (!self.has_barrier).then_some(&trainer.accepted_before[..]);
+                    worker.promises.check_lookup(me, &served, trainer.began, earlier, lost, env);
+                }),
             Call::Update(batch, step) => host.poll_update(now, trainer.id, step).map_ok(|()| {
                 worker.promises.check_update(me, batch.distinct(), lost);
                 env.oracle.accept(worker.number, worker.table.id, batch.distinct());
@@ -197,9 +198,11 @@ impl SharedCache {
                 (worker.steps, trainer.step) = (worker.steps + 1, trainer.step + 1);
             }),
             Call::Flush(flush, _) => host.poll_flush(now, flush),
-            Call::Read(batch, read) => host.poll_read(read).map_ok(|rows| {
-                worker.promises.check_rising(me, batch.distinct(), &copy(&rows[0], batch, worker).1, env);
-            }),
+            Call::Read(batch, read) => {
+                fetch(batch, dim, |output| host.poll_read(read, output)).map_ok(|(_, versions)| {
+                    worker.promises.check_rising(me, batch.distinct(), &versions, env);
+                })
+            }
         };
         let Poll::Ready(result) = polled else { return false };
         // What a trainer would report if its agent died now.
@@ -301,9 +304,13 @@ impl Trainer {
     }
 }
 
-fn copy(rows: &ServedRows, batch: &Batch, worker: &WorkerRecord) -> (Vec<f32>, Vec<Version>) {
+/// Polls a lookup or a read of `batch`, and returns its values and versions.
+fn fetch(
+    batch: &Batch,
+    dim: usize,
+    poll: impl FnOnce(&mut [Output<'_>]) -> Poll<Result<(), Error>>,
+) -> Poll<Result<(Vec<f32>, Vec<Version>), Error>> {
     let count = batch.distinct().len();
-    let (mut values, mut versions) = (vec![0.0; count * worker.table.spec.dim], vec![Version(0); count]);
-    rows.copy_to(&mut values, Some(&mut versions), &Threads::new(1));
-    (values, versions)
+    let (mut values, mut versions) = (vec![0.0; count * dim], vec![Version(0); count]);
+    poll(&mut [Output { values: &mut values, versions: Some(&mut versions) }]).map_ok(|()| (values, versions))
 }

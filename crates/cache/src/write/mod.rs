@@ -28,7 +28,7 @@ use crate::stats::PushCause;
 pub(crate) struct Accepted<'a> {
     pub slots: &'a [Slot],
     pub batch: &'a Batch,
-    pub gradients: &'a [f32],
+    pub gradients: &'a [&'a [f32]],
     pub lr: f32,
 }
 
@@ -259,8 +259,9 @@ impl WritePath {
         let expected_rows = rows.len() / self.shards.len();
         let mut drafts: Vec<Option<PushDraft>> = self.shards.iter().map(|_| None).collect();
         for (n, &i) in rows.iter().enumerate() {
-            let (slot, gradient) = (slots[i], &gradients[i * core.spec.dim..][..core.spec.dim]);
+            let (slot, gradient) = (slots[i], gradients[i]);
             core.directory.prefetch_entry(rows.get(n + 2 * AHEAD).map(|&i| &slots[i]));
+            rows.get(n + AHEAD).into_iter().for_each(|&later| prefetch(gradients[later]));
             if let Some(later) = rows.get(n + AHEAD).map(|&i| slots[i])
                 && let entry = &core.directory[later]
                 && entry.is_cached()

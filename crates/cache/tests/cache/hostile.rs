@@ -206,7 +206,7 @@ impl World {
                 let mut served = Served::blank(&batch);
                 match cache.poll_lookup(now, &mut lookup, &mut served.values, Some(&mut served.versions)) {
                     Poll::Pending if gives_up => {
-                        cache.cancel_lookup(lookup);
+                        cache.end_lookup(lookup);
                         None
                     }
                     Poll::Pending => Some(Call::Lookup(batch, lookup, began)),
@@ -241,7 +241,7 @@ impl World {
                     cache.accept(
                         now,
                         &batch,
-                        &tally(worker, &batch),
+                        &Vec::from_iter(tally(worker, &batch).chunks(DIM)),
                         None,
                         Some(StepLoss { loss: 1.0, job_cost }),
                     );

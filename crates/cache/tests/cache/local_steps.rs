@@ -259,7 +259,7 @@ fn chase(staleness: Staleness, passes_loss: bool) -> (f64, embank_cache::Stats) 
         rig.drive(worker, |cache, now| cache.poll_admit(now, &rows, &gradients, None)).unwrap().unwrap();
         let cache = &mut rig.workers[worker];
         let loss = passes_loss.then(|| StepLoss { loss: loss_of(&served), job_cost: cache.metered_cost() });
-        cache.accept(rig.now, &rows, &gradients, None, loss);
+        cache.accept(rig.now, &rows, &Vec::from_iter(gradients.chunks(DIM)), None, loss);
         // So that the shards' rows are what a fresh copy would be.
         rig.flush(worker);
     }

@@ -123,7 +123,7 @@ impl Rig {
         let Served { values, versions } = &mut served;
         let result =
             self.drive(worker, |cache, now| cache.poll_lookup(now, &mut lookup, values, Some(versions)));
-        self.workers[worker].cancel_lookup(lookup);
+        self.workers[worker].end_lookup(lookup);
         Some(result?.map(|()| served))
     }
 
