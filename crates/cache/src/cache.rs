@@ -294,14 +294,15 @@ impl Cache {
         }
         self.eviction.fit_sightings(core.capacity);
         let target_rows = self.steps.cacheable_rows(core.capacity);
-        for (i, &slot) in step.slots.iter().enumerate() {
-            if let Some(&later) = step.slots.get(i + 2 * AHEAD)
-                && !core.directory[later].is_cached()
-            {
-                self.eviction.prefetch(core.directory[later].id);
-            }
-            let admit_at_once = core.policy.caches_on_first_use(core.directory[slot].terms());
-            self.eviction.record_use(&mut core.directory, slot, admit_at_once, target_rows);
+        let uncached = self.eviction.record_uses(&mut core.directory, &step.slots);
+        let ids = step.batch.distinct();
+        for (n, &i) in uncached.iter().enumerate() {
+            uncached
+                .get(n + 2 * AHEAD)
+                .into_iter()
+                .for_each(|&later| self.eviction.prefetch(ids[later as usize]));
+            let entry = &mut core.directory[step.slots[i as usize]];
+            self.eviction.consider(entry, core.policy.caches_on_first_use(entry.terms()), target_rows);
         }
         self.evict();
     }

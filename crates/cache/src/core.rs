@@ -56,7 +56,7 @@ impl Core {
     pub fn pin_all(&mut self, ids: &[RowId]) -> Vec<Slot> {
         let mut new = CacheEntry::default();
         new.set_terms(self.policy.unwritten_terms());
-        let slots = self.directory.pin_all(ids, new);
+        let slots = self.directory.pin_all(ids, &new);
         self.values.grow(self.directory.slots());
         slots
     }

@@ -13,8 +13,6 @@ use crate::pages::Pages;
 
 /// How many rows ahead a loop over slots prefetches.
 pub(crate) const AHEAD: usize = 8;
-/// How many ids are probed together: enough to overlap their misses, few enough to stay in L1.
-const GROUP: usize = 64;
 /// Room for so many slots beyond the capacity, so that a large batch does not move the whole cache.
 pub(crate) const SPARE_SLOTS: usize = 1 << 17;
 
@@ -67,39 +65,22 @@ impl Directory {
     }
 
     /// Pins each row, giving it an entry like `new` if it has none.
-    pub fn pin_all(&mut self, ids: &[RowId], mut new: CacheEntry) -> Vec<Slot> {
+    pub fn pin_all(&mut self, ids: &[RowId], new: &CacheEntry) -> Vec<Slot> {
         self.reclaim_idle();
         let mut slots = Vec::with_capacity(ids.len());
-        for group in ids.chunks(GROUP) {
-            self.warm(group);
-            self.free.iter().rev().take(GROUP).for_each(|slot| self.prefetch_entry(Some(slot)));
-            slots.extend(group.iter().map(|&id| {
-                let Some(slot) = self.find(id) else {
-                    (new.id, new.pins) = (id, 1);
-                    return self.insert(new);
-                };
-                self[slot].pins += 1;
-                slot
-            }));
-        }
+        self.search(ids, |directory, id, tag, found| {
+            let slot = found.unwrap_or_else(|| directory.insert(id, tag, new));
+            directory[slot].pins += 1;
+            slots.push(slot);
+        });
         slots
     }
 
     /// Calls `visit` with the entry of each of these rows that has one.
-    pub fn visit(&mut self, mut ids: impl Iterator<Item = RowId>, mut visit: impl FnMut(&mut CacheEntry)) {
-        let mut group = [RowId(0); GROUP];
-        loop {
-            let filled = group.iter_mut().zip(&mut ids).map(|(cell, id)| *cell = id).count();
-            if filled == 0 {
-                return;
-            }
-            self.warm(&group[..filled]);
-            for &id in &group[..filled] {
-                if let Some(slot) = self.find(id) {
-                    visit(&mut self[slot]);
-                }
-            }
-        }
+    pub fn visit(&mut self, ids: &[RowId], mut visit: impl FnMut(&mut CacheEntry)) {
+        self.search(ids, |directory, _, _, found| {
+            found.into_iter().for_each(|slot| visit(&mut directory[slot]))
+        });
     }
 
     #[inline]
@@ -131,8 +112,8 @@ impl Directory {
 
     #[inline]
     pub fn prefetch_entry(&self, slot: Option<&Slot>) {
-        if let Some(&slot) = slot {
-            prefetch(std::slice::from_ref(&self[slot]));
+        if let Some(entry) = slot.and_then(|&slot| self.entries.get(slot as usize)) {
+            prefetch(std::slice::from_ref(entry));
         }
     }
 
@@ -192,17 +173,27 @@ impl Directory {
         self.idle.clear();
     }
 
-    /// Starts loading what finding these rows will touch.
-    fn warm(&self, ids: &[RowId]) {
-        ids.iter().for_each(|&id| self.index.prefetch(self.tag(id)));
-        ids.iter().for_each(|&id| self.prefetch_entry(self.index.find(self.tag(id), |_| true).as_ref()));
+    /// Calls `visit` with each row and its slot, if it has one. Meanwhile it loads the buckets of the rows
+    /// that are two leads further on, and the entries of those that are one lead further on.
+    #[inline]
+    fn search(&mut self, ids: &[RowId], mut visit: impl FnMut(&mut Self, RowId, Tag, Option<Slot>)) {
+        const LEAD: usize = 2 * AHEAD;
+        let tags = Vec::from_iter(ids.iter().map(|&id| self.tag(id)));
+        tags.iter().take(2 * LEAD).for_each(|&tag| self.index.prefetch(tag));
+        for (i, (&id, &tag)) in ids.iter().zip(&tags).enumerate() {
+            tags.get(i + 2 * LEAD).into_iter().for_each(|&later| self.index.prefetch(later));
+            self.prefetch_entry(tags.get(i + LEAD).map(|&later| self.index.guess(later)).as_ref());
+            visit(self, id, tag, self.index.find(tag, |slot| self[slot].id == id));
+        }
     }
 
     #[inline]
-    fn insert(&mut self, entry: CacheEntry) -> Slot {
+    fn insert(&mut self, id: RowId, tag: Tag, new: &CacheEntry) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| self.grow());
-        self[slot] = entry;
-        self.index.insert(self.tag(entry.id), slot);
+        self.prefetch_entry(self.free.iter().nth_back(AHEAD));
+        self[slot] = *new;
+        self[slot].id = id;
+        self.index.insert(tag, slot);
         slot
     }
 
@@ -214,7 +205,7 @@ impl Directory {
 
     #[inline]
     fn tag(&self, id: RowId) -> Tag {
-        Tag(mix(id.0 ^ self.seed) as u32)
+        Tag::new(mix(id.0 ^ self.seed) as u32)
     }
 }
 

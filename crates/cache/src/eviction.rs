@@ -8,6 +8,7 @@
 use embank_rows::{RowId, mix, prefetch};
 
 use crate::directory::{Directory, Slot};
+use crate::entry::CacheEntry;
 use crate::pages::Pages;
 
 /// What the memory of sightings spends for each row of the cache.
@@ -20,12 +21,16 @@ const MAX_SIGHTINGS: usize = 1 << 24;
 pub(crate) struct Eviction {
     /// Fingerprints of rows that were turned away. Each replaces any one of its set: with a fixed
     /// victim, rows that come in turn could wipe each other out for ever.
-    sightings: Pages<[u16; WAYS]>,
+    sightings: Pages<Set>,
     turned_away: u64,
     hand: usize,
     cached: usize,
     seed: u64,
 }
+
+#[derive(Clone, Copy)]
+#[repr(align(16))]
+struct Set([u16; WAYS]);
 
 impl Eviction {
     pub fn new(seed: u64) -> Self {
@@ -54,20 +59,25 @@ impl Eviction {
         prefetch(&self.sightings[self.sighting(id).0..][..1]);
     }
 
-    /// Counts a use of the row, which may admit it. A row that is to be admitted at once needs no earlier sighting while
-    /// fewer than `target_rows` rows are cached. The caller evicts down to `target_rows` afterwards.
+    /// Counts a use of each of these rows that is cached, and returns the positions of the others.
+    pub fn record_uses(&self, directory: &mut Directory, slots: &[Slot]) -> Vec<u32> {
+        let (mut uncached, mut count) = (vec![0; slots.len()], 0);
+        // No branch, since it could not be predicted.
+        for (i, &slot) in (0..).zip(slots) {
+            let entry = &mut directory[slot];
+            uncached[count] = i;
+            count += usize::from(!entry.is_cached());
+            entry.uses = MAX_USES.min(entry.uses + u8::from(entry.is_cached()));
+        }
+        uncached.truncate(count);
+        uncached
+    }
+
+    /// Sees a row that is not cached, and may admit it. A row that is to be admitted at once needs no earlier
+    /// sighting while fewer than `target_rows` rows are cached. The caller evicts down to that afterwards.
     #[inline]
-    pub fn record_use(
-        &mut self,
-        directory: &mut Directory,
-        slot: Slot,
-        admit_at_once: bool,
-        target_rows: usize,
-    ) {
-        let entry = &mut directory[slot];
-        if entry.is_cached() {
-            entry.uses = MAX_USES.min(entry.uses + 1);
-        } else if (admit_at_once && self.cached < target_rows) || self.was_seen(entry.id) {
+    pub fn consider(&mut self, entry: &mut CacheEntry, admit_at_once: bool, target_rows: usize) {
+        if (admit_at_once && self.cached < target_rows) || self.was_seen(entry.id) {
             entry.uses = 1;
             self.cached += 1;
         }
@@ -93,7 +103,7 @@ impl Eviction {
     #[inline]
     fn was_seen(&mut self, id: RowId) -> bool {
         let (i, fingerprint) = self.sighting(id);
-        let set = &mut self.sightings[i];
+        let Set(set) = &mut self.sightings[i];
         let was_seen = set.contains(&fingerprint);
         if !was_seen {
             self.turned_away += 1;
@@ -109,8 +119,8 @@ impl Eviction {
     }
 }
 
-fn no_sightings(capacity: usize) -> Pages<[u16; WAYS]> {
-    Pages::filled(sets(capacity), [0; WAYS])
+fn no_sightings(capacity: usize) -> Pages<Set> {
+    Pages::filled(sets(capacity), Set([0; WAYS]))
 }
 
 fn sets(capacity: usize) -> usize {

@@ -108,7 +108,7 @@ impl<T: Copy> Pages<T> {
         let mut map = map.expect("out of address space");
         // Either kind of page works, so the advice may fail.
         #[cfg(target_os = "linux")]
-        let _ = map.advise(if needed > LARGE_BYTES && std::env::var_os("SMALL").is_none() {
+        let _ = map.advise(if needed > LARGE_BYTES {
             memmap2::Advice::HugePage
         } else {
             memmap2::Advice::NoHugePage

@@ -30,9 +30,16 @@ impl BlockBuilder {
     }
 
     /// Adds a row of finite `floats`. `noise` decides the rounding: give each row new random bits.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, floats: &[f32], precision: Precision, noise: u64) -> RowAt {
         let at = RowAt::new(self.bytes.len(), 0);
+        // A cache fills a block for every shard at once, which is more than the processor follows by itself.
+        let row_bytes = self.format.row_bytes(floats.len());
+        self.bytes
+            .spare_capacity_mut()
+            .get(2 * row_bytes..3 * row_bytes)
+            .into_iter()
+            .for_each(crate::prefetch);
         match &mut self.compact {
             Some(compact) => return compact.add(floats, precision, noise, &mut self.bytes),
             None if self.format == Format::Int8 => encode_int8(floats, noise, &mut self.bytes),

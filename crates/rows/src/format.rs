@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 
 use crate::compact;
 use crate::invalid::Invalid;
-use crate::simd::{ROUNDER, largest_magnitude, random_bits, unit, vectorised};
+use crate::simd::{ROUNDER, largest_of, random_bits, unit, vectorised, vectorised_row};
 
 /// The encoding of a row of floats. Shards always keep `f32`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,31 +100,38 @@ impl Format {
 /// Appends a row of finite `floats` to `out` as [`Format::Int8`]. Give each row new random bits as its `noise`.
 #[inline]
 pub fn encode_int8(floats: &[f32], noise: u64, out: &mut Vec<u8>) {
-    // Rounded up, with room to spare, so that the largest float stays below 127 steps.
-    let least = (largest_magnitude(floats) / 126.99).max(f32::MIN_POSITIVE);
-    let scale = ((least.to_bits() + 0xffff) >> 16) as u16;
-    out.extend_from_slice(&scale.to_le_bytes());
-    let inverse = widen(scale).recip();
-    let start = out.len();
-    out.resize(start + floats.len(), 0);
-    vectorised!({
-        // Copies, because the loop is not vectorised if its bytes might overwrite the originals.
-        let (noise, inverse) = (noise, inverse);
-        for (lane, (byte, x)) in out[start..].iter_mut().zip(floats).enumerate() {
-            let nudge = unit(random_bits(noise, lane)) - 0.5;
-            *byte = (x * inverse + nudge + ROUNDER).to_bits() as u8;
-        }
+    vectorised_row!(floats.len(), |dim| {
+        let floats = &floats[..dim];
+        // Rounded up, with room to spare, so that the largest float stays below 127 steps.
+        let least = (largest_of(floats) / 126.99).max(f32::MIN_POSITIVE);
+        let scale = ((least.to_bits() + 0xffff) >> 16) as u16;
+        out.extend_from_slice(&scale.to_le_bytes());
+        let inverse = widen(scale).recip();
+        let start = out.len();
+        out.extend(std::iter::repeat_n(0, dim));
+        narrow_floats(&mut out[start..][..dim], floats, inverse, noise);
     });
+}
+
+/// As arguments, the slices are known not to overlap, without which the loop would not be vectorised.
+#[inline(always)]
+fn narrow_floats(bytes: &mut [u8], floats: &[f32], inverse_scale: f32, noise: u64) {
+    for (lane, (byte, x)) in bytes.iter_mut().zip(floats).enumerate() {
+        let nudge = unit(random_bits(noise, lane)) - 0.5;
+        *byte = (x * inverse_scale + nudge + ROUNDER).to_bits() as u8;
+    }
 }
 
 /// Reads one whole `row` of [`Format::Int8`].
 #[inline]
 pub fn decode_int8(row: &[u8], floats: &mut [f32]) {
     assert_eq!(row.len(), Format::Int8.row_bytes(floats.len()));
-    let scale = scale_of(row);
-    vectorised!({
-        floats.iter_mut().zip(&row[2..]).for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale)
-    });
+    vectorised_row!(floats.len(), |dim| { widen_bytes(&mut floats[..dim], &row[2..][..dim], scale_of(row)) });
+}
+
+#[inline(always)]
+fn widen_bytes(floats: &mut [f32], bytes: &[u8], scale: f32) {
+    floats.iter_mut().zip(bytes).for_each(|(x, &byte)| *x = f32::from(byte as i8) * scale);
 }
 
 const _: () = assert!(cfg!(target_endian = "little"), "floats are copied to the wire as they lie in memory");
@@ -183,7 +190,7 @@ mod tests {
         ) {
             let floats: Vec<_> = floats.iter().map(|x| x * 10f32.powi(exponent)).collect();
             prop_assert_eq!(&round_trip(Format::F32, &floats, noise), &floats);
-            let step = largest_magnitude(&floats) / 125.0;
+            let step = largest_of(&floats) / 125.0;
             for (found, sent) in round_trip(Format::Int8, &floats, noise).iter().zip(&floats) {
                 prop_assert!((found - sent).abs() <= step);
             }

@@ -10,8 +10,10 @@
 //! | Both Adagrads | The one gradient that makes the same move | The squares that were added |
 //! | Adam | How far the values moved | The new moments |
 
-use crate::optimizer::{MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, square};
-use crate::simd::{accumulate, mean_of, vectorised};
+use crate::optimizer::{
+    MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, rowwise_step, square,
+};
+use crate::simd::{accumulate, mean_of, vectorised, vectorised_row};
 
 /// One or more updates of a row, as a cache holds them and a push carries them.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,6 +123,16 @@ impl HeldSteps {
             }
             // The move so far is lr x held / divisor. It must stay the same while both of those change.
             let (earlier, newest) = self.adopt_lr(lr);
+            if let Optimizer::RowwiseAdagrad { eps, .. } = *optimizer {
+                let (values, state) = row.split_at_mut(dim);
+                vectorised_row!(dim, |dim| {
+                    let (gradient, before) = (&gradient[..dim], state[0].sqrt() + eps);
+                    held_state[0] += rowwise_step(&mut values[..dim], &mut state[0], gradient, lr, eps);
+                    blend(&mut held[..dim], earlier * ((state[0].sqrt() + eps) / before), gradient, newest);
+                });
+                (self.has_state, self.steps) = (true, self.steps + 1);
+                return;
+            }
             optimizer.with_divisors(held, gradient, &row[dim..], |held, _, divisor| earlier * held / divisor);
             optimizer.step(row, gradient, lr);
             optimizer
@@ -144,6 +156,14 @@ impl HeldSteps {
 
 /// Leaves room for a lossy format to round up.
 const MAX_HELD: f32 = MAX_PUSHED_GRADIENT / 2.0;
+
+/// Makes `held` a weighted sum of itself and `gradient`.
+#[inline(always)]
+fn blend(held: &mut [f32], earlier: f32, gradient: &[f32], newest: f32) {
+    for (held, g) in held.iter_mut().zip(gradient) {
+        *held = (earlier * *held + newest * g).clamp(-MAX_HELD, MAX_HELD);
+    }
+}
 
 impl Optimizer {
     /// Applies `update` to `row`. Any finite floats leave the row finite, whoever made them.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::invalid::Invalid;
 use crate::require;
-use crate::simd::{accumulate, largest_magnitude, mean_of, vectorised};
+use crate::simd::{accumulate, largest_magnitude, mean_of, vectorised, vectorised_row};
 
 /// The largest magnitude allowed in one update's gradient.
 pub const MAX_GRADIENT: f32 = 1e12;
@@ -129,16 +129,11 @@ impl Optimizer {
         let (values, state) = row.split_at_mut(gradient.len());
         match *self {
             Self::Sgd { .. } => accumulate(values, gradient, -lr),
-            Self::Adagrad { eps, .. } => vectorised!({
-                for ((value, squares), &g) in values.iter_mut().zip(state).zip(gradient) {
-                    *squares = add_squares(*squares, square(g), *value);
-                    *value -= lr * (g / (squares.sqrt() + eps));
-                }
+            Self::Adagrad { eps, .. } => vectorised_row!(gradient.len(), |dim| {
+                adagrad_step(&mut values[..dim], &mut state[..dim], &gradient[..dim], lr, eps)
             }),
-            Self::RowwiseAdagrad { eps, .. } => vectorised!({
-                state[0] = add_squares(state[0], mean_of(gradient, square), values[0]);
-                let scale = lr / (state[0].sqrt() + eps);
-                values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
+            Self::RowwiseAdagrad { eps, .. } => vectorised_row!(gradient.len(), |dim| {
+                rowwise_step(&mut values[..dim], &mut state[0], &gradient[..dim], lr, eps);
             }),
             Self::Adam { beta1, beta2, eps, .. } => vectorised!({
                 let (corrections, moments) = state.split_at_mut(2);
@@ -220,6 +215,24 @@ impl Optimizer {
         );
         Ok(())
     }
+}
+
+#[inline(always)]
+fn adagrad_step(values: &mut [f32], sums: &mut [f32], gradient: &[f32], lr: f32, eps: f32) {
+    for ((value, sum), &g) in values.iter_mut().zip(sums).zip(gradient) {
+        *sum = add_squares(*sum, square(g), *value);
+        *value -= lr * (g / (sum.sqrt() + eps));
+    }
+}
+
+/// Takes a step of row-wise Adagrad, and returns the gradient's mean square.
+#[inline(always)]
+pub(crate) fn rowwise_step(values: &mut [f32], sum: &mut f32, gradient: &[f32], lr: f32, eps: f32) -> f32 {
+    let squares = mean_of(gradient, square);
+    *sum = add_squares(*sum, squares, values[0]);
+    let scale = lr / (sum.sqrt() + eps);
+    values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
+    squares
 }
 
 /// Adds `squares` to one of Adagrad's sums, in such a way that the sum never stops growing.

@@ -13,6 +13,26 @@ macro_rules! vectorised {
 }
 pub(crate) use vectorised;
 
+/// Like [`vectorised`], for a block that works on one row of `$dim` floats.
+///
+/// A row is only a few vectors long, so a loop over it is mostly overhead. The block is therefore compiled once more
+/// for each of the usual widths, in which `$width` is a constant. It should cut its slices to that length.
+macro_rules! vectorised_row {
+    ($dim:expr, |$width:ident| $body:block) => {
+        $crate::simd::vectorised_row!($dim, |$width| $body, 16, 32, 64, 128)
+    };
+    ($dim:expr, |$width:ident| $body:block, $($usual:literal),+) => {
+        match $dim {
+            $($usual => $crate::simd::vectorised!({
+                let $width: usize = $usual;
+                $body
+            }),)+
+            $width => $crate::simd::vectorised!($body),
+        }
+    };
+}
+pub(crate) use vectorised_row;
+
 /// The bound makes the closure a plain `FnOnce`. Any other kind is called through a shim, and a large one is then
 /// not inlined, and so is compiled without the wide vectors.
 #[inline(always)]
@@ -29,14 +49,24 @@ const CACHE_LINE_BYTES: usize = 64;
 /// `sum += scale * addend`.
 #[inline]
 pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
-    vectorised!({ add_scaled(sum, addend, scale) })
+    vectorised_row!(sum.len(), |dim| { add_scaled(&mut sum[..dim], &addend[..dim], scale) })
 }
 
 /// The largest absolute value: NaN if there is one, and 0 for no floats.
 #[inline]
 pub fn largest_magnitude(floats: &[f32]) -> f32 {
+    vectorised!({ largest_of(floats) })
+}
+
+/// [`largest_magnitude`], for code that is [`vectorised`] already.
+#[inline(always)]
+pub(crate) fn largest_of(floats: &[f32]) -> f32 {
     // Without their signs, floats sort as their bits do, with NaN above infinity.
-    vectorised!({ f32::from_bits(floats.iter().fold(0, |most, x| most.max(x.abs().to_bits()))) })
+    let mut most = 0;
+    for x in floats {
+        most = most.max(x.abs().to_bits());
+    }
+    f32::from_bits(most)
 }
 
 /// The mean of the floats' squares.

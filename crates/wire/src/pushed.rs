@@ -192,7 +192,7 @@ impl PushedRowsBuilder {
     }
 
     /// Adds a row. `precision` and `noise` are as for [`BlockBuilder::add`].
-    #[inline]
+    #[inline(always)]
     pub fn add_update(
         &mut self,
         row: PushedRow,

@@ -304,12 +304,14 @@ impl Trainer {
     }
 }
 
+type Fetched = (Vec<f32>, Vec<Version>);
+
 /// Polls a lookup or a read of `batch`, and returns its values and versions.
 fn fetch(
     batch: &Batch,
     dim: usize,
     poll: impl FnOnce(&mut [Output<'_>]) -> Poll<Result<(), Error>>,
-) -> Poll<Result<(Vec<f32>, Vec<Version>), Error>> {
+) -> Poll<Result<Fetched, Error>> {
     let count = batch.distinct().len();
     let (mut values, mut versions) = (vec![0.0; count * dim], vec![Version(0); count]);
     poll(&mut [Output { values: &mut values, versions: Some(&mut versions) }]).map_ok(|()| (values, versions))

@@ -154,7 +154,8 @@ impl ReadPath {
         let horizon = Time(began.0.saturating_sub(delay));
         planted!(Bug::StaleAfterReadDelay, let horizon = Time(0));
         let mut wants = None;
-        for &slot in &step.slots {
+        for (i, &slot) in step.slots.iter().enumerate() {
+            core.directory.prefetch_entry(step.slots.get(i + 2 * AHEAD));
             let entry = &core.directory[slot];
             let shard = core.shard_of(entry.id);
             if self.stream(shard).is_fresh(entry, horizon) {
@@ -211,7 +212,8 @@ impl ReadPath {
             let feed_alone = (slots.is_empty() && is_feed_wanted).then_some(&[][..]);
             for slots in slots.chunks(max_rows).chain(feed_alone) {
                 let mut rows = WantedRowsBuilder::new(slots.len());
-                for &slot in slots {
+                for (i, &slot) in slots.iter().enumerate() {
+                    core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));
                     let with_state = needs_state(core, &core.directory[slot]);
                     let is_used_once = !core.is_caching();
                     let entry = &mut core.directory[slot];

@@ -18,26 +18,26 @@ pub(crate) fn refresh<'a>(
     pushes: &PushStream,
     shard: ShardId,
     slots: &[Slot],
-    found: impl Iterator<Item = Found<'a>> + Clone,
+    found: impl Iterator<Item = Found<'a>>,
     as_of: Time,
 ) -> usize {
     let mut scratch = vec![0.0; core.spec.row_floats()];
     let pulled_before = core.stats.rows_pulled;
-    let (mut taken, mut ahead) = (0, found.clone().skip(AHEAD));
-    for (&slot, found) in slots.iter().zip(found) {
-        core.directory.prefetch_entry(slots.get(taken + AHEAD));
-        if ahead.next().is_some_and(|later| !matches!(later, Found::StillGood { .. })) {
-            core.values.prefetch_copy(slots.get(taken + AHEAD));
+    let mut answers = Vec::with_capacity(slots.len());
+    answers.extend(found.take(slots.len()));
+    for (i, (&slot, &found)) in slots.iter().zip(&answers).enumerate() {
+        core.directory.prefetch_entry(slots.get(i + 2 * AHEAD));
+        if answers.get(i + AHEAD).is_some_and(|later| !matches!(later, Found::StillGood { .. })) {
+            core.values.prefetch_copy(slots.get(i + AHEAD));
         }
         let is_good = refresh_one(core, pushes, slot, found, &mut scratch);
         let entry = &mut core.directory[slot];
         entry.flags -= Flags::REQUESTED | Flags::STATE_REQUESTED;
         (entry.copy, entry.checked_at) = (if is_good { CopyState::Valid } else { CopyState::Missing }, as_of);
         core.directory.unpin(slot);
-        taken += 1;
     }
     core.stats.rows_moved[shard.0 as usize] += core.stats.rows_pulled - pulled_before;
-    taken
+    answers.len()
 }
 
 /// Drops each copy that was checked as if it had more own updates than the shard turns out to have applied.
@@ -55,7 +55,7 @@ pub(crate) fn drop_miscounted(core: &mut Core, slots: &[Slot], wanted: &WantedRo
 }
 
 /// Writes a row that came back new, and says whether its optimizer state is exact.
-#[inline]
+#[inline(always)]
 pub(crate) fn decode_row(
     spec: &TableSpec,
     format: Format,
@@ -83,7 +83,7 @@ pub(crate) fn decode_row(
 }
 
 /// Returns whether the slot now has a copy that can be served.
-#[inline]
+#[inline(always)]
 fn refresh_one(core: &mut Core, pushes: &PushStream, slot: Slot, found: Found, scratch: &mut [f32]) -> bool {
     let Core { spec, stats, .. } = core;
     let (entry, (copy, buffer)) = (&mut core.directory[slot], core.values.both_mut(slot));

@@ -260,7 +260,7 @@ impl ReadStream {
             self.heard = Heard { lapses: self.heard.lapses + 1, ids: 0 };
         }
         planted!(Bug::SkippedAnnouncement, return);
-        directory.visit(news, |entry| {
+        directory.visit(&Vec::from_iter(news), |entry| {
             if self.is_watching(entry) {
                 // Until this answer the copy was good, so steps that have already asked may use it
                 // for as long as that news is fresh. Otherwise each would need a second round trip.
