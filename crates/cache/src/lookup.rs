@@ -201,7 +201,9 @@ impl<'a> ServedRows<'a> {
         let entry = &self.core.directory[slot];
         let version = entry.version;
         planted!(Bug::VersionFalls, let version = Version(version.0.saturating_sub(self.step.id.0.is_multiple_of(7).into())));
-        entry.has_copy().then(|| (&self.core.values.copy(slot)[..self.core.spec.dim], version))
+        let has_copy = entry.has_copy();
+        planted!(Bug::ServesDroppedCopy, let has_copy = true);
+        has_copy.then(|| (&self.core.values.copy(slot)[..self.core.spec.dim], version))
     }
 
     /// Starts loading what [`Self::get`] will read.

@@ -94,6 +94,8 @@ bugs! {
     ReplaysOverNewerRows = "replays-over-newer-rows",
     /// A host hands out rows that it looked up in advance, however long ago that was.
     ServesEarlyRows = "serves-early-rows",
+    /// A trainer is given a copy that its cache has dropped since the joint lookup was served.
+    ServesDroppedCopy = "serves-dropped-copy",
     /// A cache ignores some of the feed's invalidations.
     SkippedAnnouncement = "skipped-announcement",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.

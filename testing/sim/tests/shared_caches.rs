@@ -21,7 +21,7 @@ fn each_bug_in_the_sharing_is_caught_for_its_own_reason() {
         (Bug::JointStepIgnoresBound, "write bound:"),
         (Bug::LookupOvertakesStep, "own updates:"),
         (Bug::ServesEarlyRows, "read bound:"),
-        (Bug::ServesEarlyRows, "version fell:"),
+        (Bug::ServesDroppedCopy, "version fell:"),
         (Bug::WaitsForDeadTrainer, "stuck:"),
     ] {
         let run = |seed| embank_planted::with(bug, || run_with_shared_caches(seed, false));
