@@ -36,6 +36,7 @@ sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
 	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --shared-caches)
 	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --late-reads)
 	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --compact)
+	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --removals)
 
 # For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=off TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
 SEEDS ?= 0-999

@@ -138,6 +138,7 @@ impl Save<'_> {
             } else {
                 row_file::write(self.location, &name, || job.take(), on_progress)?
             };
+            let base = base.filter(|_| !snapshot_info.is_whole);
             let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
             Ok((
                 SavedShard { position: snapshot_info.position, files: inherited.chain([file]).collect() },

@@ -27,7 +27,8 @@ pub enum LogEntry {
     /// Whole rows for a table that is being restored or imported. Of two copies of a row the higher version
     /// stays, so loads may be repeated or reordered.
     Load { table: TableId, rows: RowBlock },
-    /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, at version 0.
+    /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
+    /// version of a later generation.
     Remove { table: TableId, ids: Vec<RowId> },
 }
 

@@ -29,7 +29,7 @@ const RECOUNT_EVERY: u64 = 64;
 pub struct TableStats {
     /// How many rows have been written.
     pub rows: u64,
-    /// The sum of their versions, which is the number of updates applied.
+    /// The number of updates applied to them: the sum of their versions, unless rows have been removed.
     pub versions: u64,
     /// The memory that the table takes.
     pub bytes: u64,
@@ -134,7 +134,14 @@ impl Shard {
             LogEntry::Open { table } => self.table(*table).and_then(|_| self.writers.check_capacity()),
             LogEntry::Push { table, push } => self.check_push(*table, push),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
-            LogEntry::Remove { table, .. } => self.table(*table).map(drop),
+            LogEntry::Remove { table, .. } => {
+                match self.table(*table)?.1.push_stats.version_bound.next_generation() {
+                    Some(_) => Ok(()),
+                    None => {
+                        Err(invalid("the table has used up its versions, so no more rows can be removed"))
+                    }
+                }
+            }
         }
     }
 
@@ -229,7 +236,7 @@ impl Shard {
         self.tables.check_invariants();
         self.writers.check_invariants(self.applied, self.config.tombstones);
         for table in self.tables.values() {
-            table.check_invariants(self.applied.max(self.consistent_at));
+            table.check_invariants(self.applied, self.applied.max(self.consistent_at));
         }
     }
 

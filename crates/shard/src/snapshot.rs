@@ -40,9 +40,15 @@ pub enum SnapshotError {
 /// A shard's tables as they were at one position. Dropping it ends its cost to the shard.
 pub struct Snapshot {
     state: Arc<Mutex<SnapshotState>>,
+    is_whole: bool,
 }
 
 impl Snapshot {
+    /// Whether it has all rows, and so takes the place of earlier snapshots instead of adding to them.
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
     /// How many rows the scan has still to look at.
     pub fn rows_left(&self) -> u64 {
         self.state.lock().tables.values().map(|part| part.cursor.rows_left()).sum()
@@ -57,10 +63,17 @@ impl Snapshot {
 impl Shard {
     /// Starts a snapshot at [`Self::applied`] of each table's rows that changed after the position given
     /// with it. Position 0 takes all rows.
+    ///
+    /// A snapshot cannot name removed rows. So if any table has lost some since its position, all rows are taken.
     pub fn snapshot(&mut self, wanted: &[(TableId, LogIndex)]) -> Result<Snapshot, SnapshotError> {
         assert!(self.is_consistent(), "only an exact state is scanned");
+        let has_lost_rows = |&(id, since): &(TableId, LogIndex)| {
+            since > LogIndex(0) && self.tables.get(&id).is_some_and(|it| it.push_stats.removed_at > since)
+        };
+        let is_whole = wanted.iter().any(has_lost_rows) || wanted.iter().all(|it| it.1 == LogIndex(0));
         let mut tables = BTreeMap::new();
         for &(id, since) in wanted {
+            let since = if is_whole { LogIndex(0) } else { since };
             self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
             let cursor = self.tables[&id].rows.scan();
             tables.insert(id, TableSnapshot { since, until: self.applied, cursor, saved: VecDeque::new() });
@@ -68,7 +81,7 @@ impl Shard {
         let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
         let state = Arc::new(Mutex::new(SnapshotState { tables, saved_bytes: 0, max_bytes, overran: false }));
         self.snapshots.0.push(Arc::downgrade(&state));
-        Ok(Snapshot { state })
+        Ok(Snapshot { state, is_whole })
     }
 
     /// More rows of `snapshot`, in no particular order; perhaps none yet. `None` once all have been taken.

@@ -26,6 +26,12 @@ pub(crate) struct PushStats {
     pub training: Training,
     /// The rows in all pushes: the clock by which windows lapse.
     pub rows_pushed: u64,
+    /// No row has had a higher version. It follows from the log alone, since a replay may find rows missing.
+    pub version_bound: Version,
+    /// Where new rows start: above any row that has been removed.
+    pub first_version: Version,
+    /// The latest entry that removed rows.
+    pub removed_at: LogIndex,
 }
 
 /// Where an entry stands in the log.
@@ -42,7 +48,7 @@ pub(crate) struct ShardTable {
     pub push_stats: PushStats,
     pub rows: RowStore,
     pub feed: FeedRing,
-    /// The sum of the rows' versions.
+    /// The sum of the rows' versions, each counted from the start of its generation.
     pub versions: u64,
     windows: Windows,
     /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
@@ -106,12 +112,15 @@ impl ShardTable {
 
         for (i, (pushed, update_at)) in push.rows.iter(&self.spec).enumerate() {
             self.push_stats.rows_pushed += 1;
+            self.push_stats.version_bound.0 =
+                self.push_stats.version_bound.0.saturating_add(pushed.updates.into());
             if done.get(i) == Some(&true) {
                 continue;
             }
             self.rows.prefetch_for_change(&probe, i, &self.windows);
             let (slot, is_new) = self.rows.find_or_insert(&probe, i, pushed.id);
             if is_new {
+                self.rows.row_mut(slot).header.version = self.push_stats.first_version;
                 self.spec.create(pushed.id, self.rows.row_mut(slot).floats);
             } else {
                 before_change(slot, self.rows.row(slot));
@@ -133,7 +142,7 @@ impl ShardTable {
                 marked.push(pushed.id);
             }
             header.usage = usage;
-            self.versions = self.versions.wrapping_add(to.0 - from.0);
+            self.versions = self.versions.wrapping_add(to.age()).wrapping_sub(from.age());
         }
 
         if has_feed {
@@ -202,13 +211,17 @@ impl ShardTable {
     }
 
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
-    pub fn check_invariants(&self, newest: LogIndex) {
+    pub fn check_invariants(&self, applied: LogIndex, newest: LogIndex) {
         let mut versions = 0u64;
         for row in self.rows.iter() {
             let RowHeader { id, version, changed_at, .. } = *row.header;
             assert!(version > Version(0), "row {id} is stored, so it has had an update");
             assert!(changed_at <= newest, "an applied entry last changed row {id}");
-            versions = versions.wrapping_add(version.0);
+            versions = versions.wrapping_add(version.age());
+            assert!(
+                changed_at > applied || version <= self.push_stats.version_bound,
+                "row {id} is in bounds"
+            );
         }
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
         self.feed.check_invariants(newest);
@@ -217,7 +230,7 @@ impl ShardTable {
     /// Changes a row's floats by one update, alone or in a window.
     #[inline]
     fn step(&mut self, slot: Slot, pushed: PushedRow, update: RowUpdate<'_>, writer_hash: u8) {
-        let Self { spec, windows, staleness, push_stats: PushStats { training, rows_pushed }, .. } = self;
+        let Self { spec, windows, staleness, push_stats: PushStats { training, rows_pushed, .. }, .. } = self;
         let row = self.rows.row_mut(slot);
         let from = row.header.version;
         let open = windows.get(row.header.window, slot, *rows_pushed);

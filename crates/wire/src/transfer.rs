@@ -61,6 +61,8 @@ pub struct SnapshotInfo {
     pub position: LogIndex,
     /// What each whole table held there, in the order asked for.
     pub tables: Vec<TableStats>,
+    /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it.
+    pub is_whole: bool,
 }
 
 /// Some of a snapshot's rows.

@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::fault::{Fault, Host};
 use crate::oracle::Oracle;
 use crate::plan::Plan;
+use crate::removals::Removals;
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 /// By then, after 6 s, a new connection would have got through.
@@ -71,6 +72,7 @@ pub(crate) struct Env {
     /// The true time, which no process knows.
     pub now: Time,
     pub oracle: Oracle,
+    pub removals: Option<Removals>,
     pub counters: Counters,
     /// What the first sends to the second is lost.
     pub cuts: BTreeSet<(Host, Host)>,
@@ -115,6 +117,7 @@ impl Env {
             rng: SmallRng::seed_from_u64(plan.seed),
             now: Time(0),
             oracle: Oracle::default(),
+            removals: None,
             counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,

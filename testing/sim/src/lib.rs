@@ -17,6 +17,7 @@ mod old_map;
 mod oracle;
 mod plan;
 mod promises;
+mod removals;
 mod server;
 mod shared_cache;
 mod verdict;
@@ -58,6 +59,11 @@ pub fn run_with_compact_wire(seed: u64, trace: bool) -> Result<Counters, String>
 /// The same as [`run_with_shared_caches`], with late reads that go ahead of the cold rows' pushes.
 pub fn run_with_late_reads(seed: u64, trace: bool) -> Result<Counters, String> {
     run_plan(Plan { trace, ..Plan::draw_late_reads(seed) }, nemesis::attack)
+}
+
+/// The same as [`run`], while rows are removed and come back.
+pub fn run_with_removals(seed: u64, trace: bool) -> Result<Counters, String> {
+    run_attack(seed, trace, nemesis::attack_with_removals)
 }
 
 fn run_attack(seed: u64, trace: bool, attack: fn(&mut World)) -> Result<Counters, String> {

@@ -37,6 +37,9 @@ struct Args {
     /// Share caches, and send late reads ahead of the cold rows' pushes.
     #[arg(long, conflicts_with_all = ["old_map", "little_memory", "shared_caches", "compact"])]
     late_reads: bool,
+    /// Remove rows, and write them again.
+    #[arg(long, conflicts_with_all = ["old_map", "little_memory", "shared_caches", "compact", "late_reads"])]
+    removals: bool,
 }
 
 fn main() -> ExitCode {
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
         _ if args.shared_caches => embank_sim::run_with_shared_caches,
         _ if args.compact => embank_sim::run_with_compact_wire,
         _ if args.late_reads => embank_sim::run_with_late_reads,
+        _ if args.removals => embank_sim::run_with_removals,
         _ => embank_sim::run,
     };
     let next = AtomicU64::new(seeds.start);

@@ -13,6 +13,7 @@ use rand::Rng;
 use crate::env::Event;
 use crate::fault::{DiskFault, Fault, Host, Stop};
 use crate::plan::pick;
+use crate::removals::{self, Removals};
 use crate::world::World;
 
 const ATTACK_DURATION: Duration = Duration::from_secs(20);
@@ -74,6 +75,21 @@ pub(crate) fn attack_with_little_memory(world: &mut World) {
         let percent = pick(&mut world.env.rng, &[50, 105, 120, 130, 160]);
         world.inject(Fault::SetMemoryBudget(server, used * percent / 100));
     }
+    attack(world);
+}
+
+/// Attacks while rows are removed and written again.
+pub(crate) fn attack_with_removals(world: &mut World) {
+    let tables = world.map.catalog.tables.len();
+    let TableInfo { spec, staleness, .. } = world.map.catalog.tables[tables - 1];
+    for _ in 0..60 {
+        world.inject(Fault::Change(Change::OpenTable { name: removals::TABLE.into(), spec, staleness }));
+        if world.run_until(Duration::from_secs(1), |world| world.map.catalog.tables.len() > tables) {
+            break;
+        }
+    }
+    let (shards, until) = (world.env.plan.settings.shards, world.now() + ATTACK_DURATION);
+    world.env.removals = Some(Removals::new(world.env.cluster(), shards, until));
     attack(world);
 }
 

@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::{Host, Stop};
+use crate::removals;
 
 /// A server's id is its host's number plus a multiple of this, raised when its disk is replaced.
 pub(crate) const ID_STRIDE: u32 = 100;
@@ -349,6 +350,10 @@ impl Process {
             hosted
                 .replica
                 .set_headroom(Headroom { memory: free.memory_bytes > 0, disk: free.disk_bytes > 0 });
+            if let Some(removals) = &mut env.removals {
+                let has_removed = removals.take_turn(env.now, now, shard, &mut hosted.replica);
+                env.count("removals asked for", has_removed.into());
+            }
             // Now and then a worker has not taken its earlier replies, so that its reads have to wait.
             let is_backed_up =
                 |worker: u64| env.mishaps > 0.0 && mix((env.now.0 >> 22) ^ worker).is_multiple_of(32);
@@ -389,6 +394,9 @@ impl Hosted {
         let host = host_of(me);
         while let Some(output) = self.replica.poll_output() {
             match output {
+                Output::Reply(removals::CONNECTION, reply) => {
+                    env.removals.iter_mut().for_each(|removals| removals.handle_reply(&reply))
+                }
                 Output::Reply(ConnectionId(worker), reply) => {
                     env.oracle.reply(env.now, &reply);
                     // A primary without its lease answers reads too, once its backup has confirmed it.
@@ -437,6 +445,7 @@ impl Hosted {
         if std::mem::replace(&mut self.checked, applied) != applied {
             env.oracle.check_committed(shard, self.replica.report().committed);
             env.oracle.check_catalog(state.catalog());
+            env.removals.iter_mut().for_each(|removals| removals.check(shard, state));
             if mix(applied.0).is_multiple_of(8) {
                 env.oracle.check_digest(shard, state.catalog().history, applied, state.digest());
             }

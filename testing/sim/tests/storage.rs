@@ -1,10 +1,11 @@
-//! What happens to files while their server runs.
+//! Files that rot while their server runs, and rows that are removed.
 
 #[allow(dead_code, reason = "the other scenarios use the rest")]
 mod staging;
 
+use embank_planted::Bug;
 use embank_sim::Host::{Server, Worker};
-use embank_sim::{Fault, Stop};
+use embank_sim::{Fault, Stop, run_with_removals};
 
 use crate::staging::{seconds, stage, trains, wait};
 
@@ -31,4 +32,20 @@ fn files_that_rot_on_both_holders_of_an_idle_shard_are_repaired_before_a_power_c
         assert!(counters["damaged files found by a scrub"] >= 10, "{prefix}");
         assert_eq!(counters.get("damaged logs found"), None);
     }
+}
+
+#[test]
+fn removed_rows_stay_removed_through_restarts_and_rebuilds() {
+    let mut removals = 0;
+    for seed in 0..100 {
+        let counters = run_with_removals(seed, false).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        removals += counters.get("removals asked for").unwrap_or(&0);
+    }
+    assert!(removals > 3000);
+}
+
+#[test]
+fn a_removed_row_that_returns_after_a_restart_is_caught() {
+    let run = |seed| embank_planted::with(Bug::RemovedRowReturns, || run_with_removals(seed, false));
+    assert!((0..100).any(|seed| run(seed).is_err_and(|why| why.contains("resurrected"))));
 }

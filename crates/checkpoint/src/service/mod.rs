@@ -179,7 +179,8 @@ fn begin(
         let tables = counts
             .map(|table_stats| TableStats { rows: table_stats.rows, versions: table_stats.versions })
             .collect();
-        Ok((snapshot, SnapshotInfo { position: shard.applied(), tables }))
+        let info = SnapshotInfo { position: shard.applied(), tables, is_whole: snapshot.is_whole() };
+        Ok((snapshot, info))
     })
 }
 

@@ -7,7 +7,7 @@ use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::{ApplyContext, ShardTable};
+use super::{ApplyContext, PushStats, ShardTable};
 use crate::block::{BlockRow, RowBlock, RowBlockBuilder};
 
 /// Says that the copies of a row from before some entry are void.
@@ -74,7 +74,9 @@ impl ShardTable {
         let ids = rows.clone().map(|row| row.header.id);
         // A restored table is not young again: its hottest row had an update in every round. An imported
         // row is at version 1 without one.
-        let oldest = rows.clone().map(|row| row.header.version.0).max().unwrap_or(0);
+        let oldest = rows.clone().map(|row| row.header.version.age()).max().unwrap_or(0);
+        let versions = rows.clone().map(|row| row.header.version);
+        self.push_stats.version_bound = versions.fold(self.push_stats.version_bound, Version::max);
         self.push_stats.training.rounds =
             self.push_stats.training.rounds.max(oldest.saturating_sub(1).min(u32::MAX.into()) as u32);
         let probe = self.rows.probe(ids.clone());
@@ -95,6 +97,13 @@ impl ShardTable {
 
     /// Removes rows at the entry `at`, showing each to `before_change` first.
     pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], mut before_change: impl FnMut(Slot, Row<'_>)) {
+        let Some(first_version) = self.push_stats.version_bound.next_generation() else { return };
+        self.push_stats = PushStats {
+            first_version,
+            version_bound: first_version,
+            removed_at: at.index,
+            ..self.push_stats
+        };
         for &id in ids {
             if let Some(slot) = self.find_older(id, at.index) {
                 before_change(slot, self.rows.row(slot));
@@ -133,7 +142,7 @@ impl ShardTable {
 
     fn remove_row(&mut self, slot: Slot) {
         let RowHeader { version, window, .. } = *self.rows.row(slot).header;
-        self.versions = self.versions.wrapping_sub(version.0);
+        self.versions = self.versions.wrapping_sub(version.age());
         self.windows.close(window, slot);
         self.rows.remove(slot);
     }
@@ -141,7 +150,8 @@ impl ShardTable {
     #[inline]
     fn overwrite(&mut self, slot: Slot, header: RowHeader, floats: &[u8]) {
         let row = self.rows.row_mut(slot);
-        self.versions = self.versions.wrapping_sub(row.header.version.0).wrapping_add(header.version.0);
+        self.versions =
+            self.versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
         self.windows.close(row.header.window, slot);
         *row.header = RowHeader { window: WindowSlot::NONE, ..header };
         row.floats.as_mut_bytes().copy_from_slice(floats);

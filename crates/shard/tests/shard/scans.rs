@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embank_rows::{RowId, TableId};
+use embank_rows::{RowId, TableId, Version};
 use embank_shard::{Loader, LogEntry, Shard, ShardConfig, Snapshot, SnapshotError, WriterState};
 use embank_staleness::Staleness;
 use embank_wire::{LogIndex, Refusal};
@@ -129,9 +129,10 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
         while take(&logged.shard, &snapshot, &mut rows) {
             churn(&mut logged, &mut rng, 100_000);
         }
+        if snapshot.is_whole() {
+            restored.clear();
+        }
         assert!(rows.iter().all(|(id, row)| restored.get(id) != Some(row)));
-        // A snapshot of changes does not name the rows that were removed before it.
-        restored.retain(|id, _| expected.contains_key(id));
         restored.extend(rows);
         assert!(restored.len() > 50_000 && restored == expected);
         since = position;
@@ -194,4 +195,34 @@ fn many_snapshots_together_hold_no_more_than_a_few_may() {
         (0..20).map(|_| logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap()).collect();
     logged.apply(touch(2, 10_000));
     assert!((2.0..=3.0).contains(&snapshots.iter().map(Snapshot::backlog).sum::<f32>()));
+}
+
+#[test]
+fn a_snapshot_of_changes_is_whole_only_if_rows_were_removed_since_the_last() {
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    let writer = logged.open(TABLE);
+    logged.apply(push(TABLE, writer, 1, &[(1, 0, 1.0), (2, 0, 2.0), (3, 0, 3.0)]));
+    let before = logged.shard.applied();
+    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1)] });
+    let after = logged.shard.applied();
+    logged.apply(push(TABLE, writer, 2, &[(2, 0, 5.0)]));
+    for (since, is_whole, ids) in [(before, true, vec![2, 3]), (after, false, vec![2])] {
+        let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
+        while take(&logged.shard, &snapshot, &mut rows) {}
+        assert_eq!((snapshot.is_whole(), Vec::from_iter(rows.into_keys())), (is_whole, ids));
+    }
+}
+
+#[test]
+fn a_row_that_returns_starts_above_any_version_that_it_had_but_is_young() {
+    let mut logged = Logged::new(config(), ADAGRAD, staleness());
+    let (writer, mut highest) = (logged.open(TABLE), 0);
+    for life in 0..3 {
+        (1..=5).for_each(|step| logged.apply(push(TABLE, writer, 5 * life + step, &[(7, 0, 1.0)])));
+        let version = Version(all_rows(&mut logged.shard)[&7].0);
+        assert!(version.0 - 5 >= highest && version.age() == 5);
+        assert_eq!(logged.shard.table_stats(TABLE).unwrap().versions, 5);
+        highest = version.0;
+        logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(7)] });
+    }
 }

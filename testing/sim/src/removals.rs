@@ -1,0 +1,106 @@
+//! Rows that come, go and come back while the cluster is attacked, and the check that none returns from the dead.
+//!
+//! No worker knows of removals yet. So these rows have a table of their own, and are written and removed by a caller
+//! that sits beside whichever replica serves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_replica::{ConnectionId, Replica};
+use embank_rows::{Format, RowId, ShardId, Version, mix};
+use embank_shard::{LogEntry, Shard, WriterState};
+use embank_wire::{
+    ClusterId, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody, Request, RequestBody,
+    RequestId, TableInfo, Target, Time, WriterId,
+};
+
+use crate::worker::row;
+
+pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
+pub(crate) const TABLE: &str = "removals";
+const ROWS_PER_SHARD: u64 = 16;
+/// Above the ids that the workers' oracle looks for in every table.
+const FIRST_ROW: u64 = 1 << 32;
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Removals {
+    cluster: ClusterId,
+    shards: u32,
+    /// It acts until then, so that the cluster can come to rest.
+    until: Time,
+    next_turn: BTreeMap<ShardId, Time>,
+    writers: BTreeMap<ShardId, WriterId>,
+    /// Each row's version after each entry, as any replica has shown it; 0 while it is absent.
+    seen: BTreeMap<(History, RowId), BTreeMap<LogIndex, Version>>,
+}
+
+impl Removals {
+    pub fn new(cluster: ClusterId, shards: u32, until: Time) -> Self {
+        let (next_turn, writers, seen) = Default::default();
+        Self { cluster, shards, until, next_turn, writers, seen }
+    }
+
+    /// Writes or removes a few rows of a replica whose clock reads `now`, if it serves. Says whether it removed any.
+    pub fn take_turn(&mut self, time: Time, now: Time, shard: ShardId, replica: &mut Replica) -> bool {
+        let Some(state) = replica.shard().filter(|_| replica.is_serving() && time < self.until) else {
+            return false;
+        };
+        let Some(table) = table_of(state) else { return false };
+        if self.next_turn.get(&shard).is_some_and(|&at| time < at) {
+            return false;
+        }
+        self.next_turn.insert(shard, time + PAUSE);
+        let ids = self.ids(shard, table).filter(|id| mix(id.0 ^ time.0).is_multiple_of(8));
+        if mix(time.0).is_multiple_of(3) {
+            replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: ids.collect() });
+            return true;
+        }
+        let body = match self.writers.get(&shard).map(|&writer| (writer, state.writer(writer))) {
+            Some((writer, WriterState::Open { applied })) => {
+                let mut rows = PushedRowsBuilder::new(Format::F32, table.spec.dim, 1.0, 0);
+                let gradient = vec![1.0; table.spec.dim];
+                ids.for_each(|id| {
+                    rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &gradient, 0)
+                });
+                let (sequence, report) = (applied.next(), Default::default());
+                RequestBody::Push(Push { writer, sequence, report, rows: rows.finish() })
+            }
+            _ => RequestBody::Open(RequestId(0)),
+        };
+        let (target, history) = (Target { shard, table: table.id, handle: 0 }, state.catalog().history);
+        replica.handle_request(now, CONNECTION, Request { target, cluster: self.cluster, history, body });
+        false
+    }
+
+    pub fn handle_reply(&mut self, reply: &Reply) {
+        if let ReplyBody::Opened { writer, .. } = reply.body {
+            self.writers.insert(reply.target.shard, writer);
+        }
+    }
+
+    /// Holds a replica's rows against all that any replica has shown, before or after.
+    pub fn check(&mut self, shard: ShardId, state: &Shard) {
+        let Some(table) = table_of(state) else { return };
+        for id in Vec::from_iter(self.ids(shard, table)) {
+            let (version, _) = state.budget_of(table.id, id).expect("the table is listed");
+            let seen = self.seen.entry((state.catalog().history, id)).or_default();
+            let known = *seen.entry(state.applied()).or_insert(version);
+            assert_eq!(known, version, "resurrected or lost: row {id} has two states after one entry");
+            let mut earlier = seen.range(..state.applied()).rev().map(|(_, &version)| version).enumerate();
+            if let Some((absences, before)) = earlier.find(|(_, version)| version.0 > 0) {
+                let has_risen = before < version || (before == version && absences == 0);
+                assert!(has_risen || version.0 == 0, "resurrected: row {id} went from {before} to {version}");
+            }
+        }
+    }
+
+    fn ids(&self, shard: ShardId, table: &TableInfo) -> impl Iterator<Item = RowId> + use<> {
+        let (salt, shards) = (table.shard_salt(), self.shards);
+        let all = (FIRST_ROW..FIRST_ROW + ROWS_PER_SHARD * u64::from(shards)).map(row);
+        all.filter(move |id| id.shard(salt, shards) == shard)
+    }
+}
+
+fn table_of(state: &Shard) -> Option<&TableInfo> {
+    state.catalog().tables.iter().find(|table| table.name == TABLE)
+}
