@@ -130,8 +130,12 @@ bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's
 	cargo bench -p embank-shard --bench extents
 	cargo bench -p embank-store --bench log
 
-bench-restart: setup ## Measure peak disk, disk writes, a restart and a rebuild (16 cores, 16 GB, 30 GB of disk)
-	$(PY) benchmarks/storage.py
+bench-restart: setup ## Measure peak disk, disk writes and a restart (16 cores, 16 GB, 25 GB of disk)
+	$(PY) benchmarks/storage.py $(ARGS)
+
+.PHONY: bench-rebuild
+bench-rebuild: setup .tools/bin/etcd .tools/bin/nft ## Measure a rebuild, and what it costs training (8 cores, 10 GB, 15 GB of disk)
+	$(PY) benchmarks/rebuild.py $(ARGS)
 
 .PHONY: bench-late-reads
 bench-late-reads: setup ## Measure how long a late read takes on idle, busy and full links

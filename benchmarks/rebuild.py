@@ -13,7 +13,7 @@ results/rebuild.csv. It needs 8 cores, nftables and etcd, and for each million r
 import argparse
 import json
 import multiprocessing
-import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -58,7 +58,8 @@ def run(fate, args, folder):
 
     def start(name, *flags):
         host = network.add_host(name)
-        flags = [*flags, "--data", folder / name, "--listen", f"{host.address}:7400", "--insecure"]
+        data = (Path("/run") if args.others_in_memory and name != "server-0" else folder) / name
+        flags = [*flags, "--data", data, "--listen", f"{host.address}:7400", "--insecure"]
         process = Process(name, host, [*embank_command(), *map(str, flags)], folder)
         process.start()
         return process
@@ -93,16 +94,18 @@ def run(fate, args, folder):
     speed_before = speed()
 
     status = ask("status")
-    holder = next(it for it in status["servers"] if it["id"] == status["shards"][0]["primary"])
-    victim = servers[int(holder["machine"])]
+    holders = {server for shard in status["shards"] for server in shard["in_sync"]}
+    victim = servers[min(int(it["machine"]) for it in status["servers"] if it["id"] in holders)]
     began, updates_before = time.monotonic(), updates.value
     victim.stop()
-    if fate != "kept":
-        os.rename(folder / victim.name, folder / "gone")
+    wait_until(lambda: not ask("status")["redundant"], "the loss is noticed")
+    if fate == "wiped":
+        shutil.rmtree(folder / victim.name)
     if fate != "lost":
         time.sleep(args.away)
         victim.start()
-    wait_until(lambda: not ask("status")["redundant"] or fate != "lost", "the loss is noticed")
+    if args.servers == 2:  # Nothing is written without a second server, so the rebuild begins only now.
+        began = time.monotonic()
     while not (status := ask("status"))["redundant"]:
         if args.verbose:
             rebuilds = [list(it["rebuild"].values())[:2] for it in status["shards"] if it["rebuild"]]
@@ -141,6 +144,7 @@ def main():
     parser.add_argument("--threads", type=int, default=2, help="of each server")
     parser.add_argument("--server-flags", default="")
     parser.add_argument("--data", help="where the servers keep their files")
+    parser.add_argument("--others-in-memory", action="store_true", help="leave the disk to the first server")
     parser.add_argument("--verbose", action="store_true", help="print the rebuilds' progress")
     parser.add_argument("--one", help=argparse.SUPPRESS)
     args = parser.parse_args()

@@ -1,11 +1,11 @@
-"""Peak disk and disk writes under training, and how long a restart and a rebuild take.
+"""Peak disk and disk writes under training, and how long a restart takes.
 
-    python benchmarks/storage.py [--rows 20000000] [--ids zipf] [--wire f32] [--data /mnt/ssd]
+    python benchmarks/storage.py [--rows 20000000] [--servers 3] [--ids zipf] [--wire f32] [--data /mnt/ssd]
 
-Three servers hold one table of 64 floats a row, and share one disk. Workers without a cache fill it and
-train on it. Then all servers are killed and restarted with nothing in the page cache, and at last one is
-lost for good while training goes on. Both times are set against what the disk needs for the same bytes.
-It needs 16 cores, and for each million rows 0.8 GB of memory and 1.5 GB of disk. Linux only.
+The servers hold one table of 64 floats a row, in eight copies of shards each, and share one disk. Workers
+without a cache fill it and train on it. Then all servers are killed and restarted with nothing in the page
+cache. That time is set against what the disk needs to read the rows' bytes. It needs 16 cores, and for each
+million rows 0.8 GB of memory and 1.2 GB of disk, or half of that with one server. Linux only.
 """
 
 import argparse
@@ -28,7 +28,7 @@ import embank
 sys.path.append(str(ROOT / "tests"))
 from harness import Cluster, process
 
-SERVERS, SHARDS, WORKERS, DIM, BATCH = 3, 12, 8, 64, 16_384
+COPIES_PER_SERVER, WORKERS, DIM, BATCH = 8, 8, 64, 16_384
 # A row's header, its values and row-wise Adagrad's one sum.
 ROW_BYTES = 36 + 4 * DIM + 4
 # A prime that scatters the hot rows over the table.
@@ -132,8 +132,9 @@ def disk_speeds(folder, total_bytes, threads=16, block_bytes=4 << 20):
     return speeds
 
 
-def measure(args, cluster, write_speed, read_speed):
-    updates, server_bytes = multiprocessing.Value("q"), args.rows * ROW_BYTES * 2 / SERVERS
+def measure(args, cluster, read_speed):
+    copies = min(2, args.servers)
+    updates, server_bytes = multiprocessing.Value("q"), args.rows * ROW_BYTES * copies / args.servers
     with training(args, cluster, updates, fill=True):
         pass
 
@@ -144,28 +145,16 @@ def measure(args, cluster, write_speed, read_speed):
             time.sleep(0.2)
         trained = updates.value - args.rows
         yield "k_updates_per_s", trained / (time.monotonic() - began) / 1e3
-        yield "bytes_written_per_update_and_copy", (written_bytes(cluster) - written) / trained / 2
+        yield "bytes_written_per_update_and_copy", (written_bytes(cluster) - written) / trained / copies
         yield "peak_disk_over_rows", peak_bytes / server_bytes
 
     cluster.kill_all()
     forget_pages(cluster)
-    yield "disk_at_restart_over_rows", sum(map(disk_bytes, cluster.servers)) / SERVERS / server_bytes
+    yield "disk_at_restart_over_rows", sum(map(disk_bytes, cluster.servers)) / args.servers / server_bytes
     began = time.monotonic()
     cluster.start_all()
     yield "restart_s", time.monotonic() - began
-    yield "reading_the_rows_s", SERVERS * server_bytes / read_speed
-
-    with training(args, cluster, updates):
-        time.sleep(3)
-        before = updates.value
-        time.sleep(8)
-        began, usual_rate, before = time.monotonic(), (updates.value - before) / 8, updates.value
-        cluster.servers[0].kill()
-        cluster.wait_until_redundant(without=cluster.servers[:1])
-        rebuild_s = time.monotonic() - began
-        yield "rebuild_s", rebuild_s
-        yield "writing_its_rows_s", server_bytes / write_speed
-        yield "speed_kept_in_rebuild", (updates.value - before) / rebuild_s / usual_rate
+    yield "reading_the_rows_s", args.servers * server_bytes / read_speed
 
     table = json.loads(cluster.run("tables describe", "t", "--json"))
     assert (table["rows"], table["updates"]) == (args.rows, updates.value), (table, updates.value)
@@ -174,6 +163,7 @@ def measure(args, cluster, write_speed, read_speed):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rows", type=int, default=20_000_000)
+    parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--updates", type=float, default=3, help="how many to make, for each row")
     parser.add_argument("--ids", choices=["zipf", "even"], default="zipf")
     parser.add_argument("--wire", choices=["f32", "int8", "compact"], default="f32")
@@ -182,12 +172,14 @@ def main():
     multiprocessing.set_start_method("spawn")
     process.wait_until.__defaults__ = (900,)
     with tempfile.TemporaryDirectory(dir=args.data) as folder:
-        speeds = disk_speeds(Path(folder), min(args.rows * ROW_BYTES, 8 << 30))
-        cluster = Cluster(Path(folder), SERVERS, SHARDS)
+        _, read_speed = disk_speeds(Path(folder), min(args.rows * ROW_BYTES, 8 << 30))
+        cluster = Cluster(
+            Path(folder), args.servers, COPIES_PER_SERVER * args.servers // min(2, args.servers)
+        )
         for server in cluster.servers:
             server.args[server.args.index("--threads") + 1] = "8"
         with cluster:
-            for name, value in measure(args, cluster, *speeds):
+            for name, value in measure(args, cluster, read_speed):
                 print(name, f"{value:.2f}", flush=True)
     print("every update is accounted for")
 

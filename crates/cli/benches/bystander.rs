@@ -33,21 +33,23 @@ async fn main() {
         longest.take();
         sleep(Duration::from_secs(10)).await;
         report("alone");
-        let last_writer = start_job(&cluster, workers, tables).await;
-        report("while the job starts");
-        sleep(UNTIL_EXPIRED).await;
-        report("after it dies");
-        let (mut link, push) = last_writer;
-        let replies = exchange(&mut link, &[push]).await;
-        assert!(matches!(replies[0], ReplyBody::Closed { .. }), "the last writer expired: {replies:?}");
+        if workers > 0 {
+            let (mut link, push) = start_job(&cluster, workers, tables).await;
+            report("while the job starts");
+            sleep(UNTIL_EXPIRED).await;
+            report("after it dies");
+            let replies = exchange(&mut link, &[push]).await;
+            assert!(matches!(replies[0], ReplyBody::Closed { .. }), "the last writer expired: {replies:?}");
+        }
 
         let table = fill(&cluster, gib).await;
+        report("while the table is filled");
         sleep(Duration::from_secs(20)).await;
         longest.take();
         let mut link = connect(&cluster.address).await;
         link.sender.send(&Call::DropTable { table }).await.unwrap();
         link.receiver.receive::<Answer>().await.unwrap();
-        sleep(Duration::from_secs(10)).await;
+        sleep(Duration::from_secs(20)).await;
         report("after the drop");
     };
     tokio::select! {
