@@ -208,7 +208,7 @@ impl AppliedState {
         expected.is_none_or(|expected| expected.1 == digest)
     }
 
-    /// Saves some rows and checks some files, if it is time. Returns when it next wants to, if that depends on time.
+    /// Saves some rows, checks some files and frees some memory, if it is time. Returns when it next wants to, if that depends on time.
     pub fn save(
         &mut self,
         now: Time,
@@ -223,7 +223,7 @@ impl AppliedState {
         if let Rows::Present { shard, caught_up: true, pacer, scrub } = &mut self.rows {
             let was_overdue = pacer.is_overdue;
             wake = pacer.advance(now, shard, logged, !headroom.disk, config, &mut self.queue);
-            if pacer.is_overdue != was_overdue {
+            if shard.shrink() || pacer.is_overdue != was_overdue {
                 wake = Some(now);
             }
             if headroom.disk && scrub.poll(now, shard.rows_bytes(), config) {

@@ -44,6 +44,7 @@ impl Loader {
                 self.shard.tables.get_mut(id).map_or(Ok(()), |table| table.load_saved(rows, extent))?
             }
             Block::Tombstones(id, tombstones) => {
+                self.shard.tables.note_removal(*id);
                 self.shard.tables.get_mut(id).into_iter().for_each(|table| table.load_tombstones(tombstones))
             }
         }

@@ -112,6 +112,11 @@ impl Shard {
         self.tables.footprint().memory_bytes + self.writers.bytes()
     }
 
+    /// Gives back a little of the memory of removed rows, and says whether to call again at once. It changes no result.
+    pub fn shrink(&mut self) -> bool {
+        self.tables.shrink()
+    }
+
     /// Whether pushes have to wait for a snapshot to catch up.
     pub fn is_throttled(&self) -> bool {
         self.snapshots.are_behind()
@@ -345,6 +350,7 @@ impl Shard {
     }
 
     fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId]) {
+        self.tables.note_removal(id);
         if let Some(table) = self.tables.get_mut(&id) {
             self.snapshots
                 .guard(id, |guard| table.remove(at, ids, |slot, row| guard.before_change(slot, row)));

@@ -3,7 +3,7 @@
 //! Every request asks for the totals, and there may be thousands of tables, so they are not added up each time.
 //! The table that was last lent out for change is left out of the running totals, and added when they are read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use embank_rows::TableId;
@@ -51,6 +51,8 @@ pub(crate) struct Tables {
     lent: Option<TableId>,
     /// Of all tables but `lent`.
     others: Footprint,
+    /// Those that may have memory to give back.
+    sparse: BTreeSet<TableId>,
 }
 
 impl Tables {
@@ -79,6 +81,20 @@ impl Tables {
         (self.lent, self.others) = (None, Footprint::sum(self.tables.values()));
         let bytes = Footprint::sum(dropped.iter()).memory_bytes;
         drop_in_background(dropped, bytes);
+    }
+
+    /// Notes that a table has lost rows.
+    pub fn note_removal(&mut self, id: TableId) {
+        self.sparse.insert(id);
+    }
+
+    /// Gives back a little of the memory of removed rows. Returns whether there may be more to give at once.
+    pub fn shrink(&mut self) -> bool {
+        let Some(&id) = self.sparse.first() else { return false };
+        match self.get_mut(&id).filter(|table| table.rows.is_sparse()) {
+            Some(table) => table.shrink(),
+            None => self.sparse.remove(&id),
+        }
     }
 
     pub fn check_invariants(&self) {

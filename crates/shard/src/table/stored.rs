@@ -10,6 +10,9 @@ use zerocopy::IntoBytes;
 use super::{ApplyContext, PushStats, ShardTable};
 use crate::block::{BlockRow, RowBlock, RowBlockBuilder};
 
+/// About a millisecond of moving rows.
+const SHRINK_STEP_BYTES: u64 = 512 << 10;
+
 /// Says that the copies of a row from before some entry are void.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
@@ -112,6 +115,12 @@ impl ShardTable {
             }
         }
         self.feed.lapse(at.index);
+    }
+
+    /// Gives back some of the memory of removed rows. Returns false if it has to wait for a scan to end.
+    pub fn shrink(&mut self) -> bool {
+        let slots = SHRINK_STEP_BYTES.div_ceil(self.row_bytes());
+        self.rows.shrink(&mut self.windows, slots as u32)
     }
 
     /// Whether any row that was removed by entry `until` has no tombstone in an extent yet.

@@ -240,3 +240,20 @@ fn any_damaged_extent_is_replaced_from_memory_even_one_of_tombstones() {
         assert!(saved.restart(0));
     }
 }
+
+#[test]
+fn memory_and_disk_are_given_back_when_most_rows_are_removed() {
+    let (mut saved, writer) = filled();
+    let (memory_bytes, disk_bytes) = (saved.logged.shard.memory_bytes(), saved.extent_bytes());
+    let ids = (0..ROWS).filter(|id| id % 10 > 0).map(RowId).collect();
+    saved.logged.apply(LogEntry::Remove { table: TABLE, ids });
+    saved.flush(false);
+    while saved.logged.shard.shrink() {}
+    // The index keeps its size, which is a quarter of what these narrow rows took.
+    assert!(saved.logged.shard.memory_bytes() < memory_bytes / 2);
+    assert!(saved.extent_bytes() < disk_bytes / 5);
+
+    saved.update(writer, 2, 0..ROWS);
+    assert_eq!(saved.logged.shard.table_stats(TABLE).unwrap().versions, ROWS + ROWS / 10);
+    assert!(saved.restart(0));
+}

@@ -19,6 +19,7 @@ pub fn staleness() -> Staleness {
 
 /// Applies one entry of any kind, mostly contended pushes to ids below `ids`, some of them repeated.
 pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
+    logged.shard.shrink();
     let tables: Vec<_> = logged.shard.catalog().tables.iter().map(|table| table.id).collect();
     let chosen = *tables.choose(rng).unwrap();
     let opened_here = |writer: &embank_wire::WriterId| {

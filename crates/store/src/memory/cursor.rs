@@ -1,6 +1,7 @@
 //! A place in a walk over a table's rows, which stays valid while the table changes.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::Slot;
 
@@ -11,6 +12,8 @@ use super::Slot;
 #[derive(Clone, Debug)]
 pub struct RowCursor {
     pub(super) slots: Range<u32>,
+    /// No row is moved while this exists.
+    pub(super) _walk: Arc<()>,
 }
 
 impl RowCursor {

@@ -102,6 +102,15 @@ impl Homes {
         }
     }
 
+    /// Takes the last slot away.
+    pub fn pop(&mut self) {
+        let last =
+            self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_SLOTS + last.len() - 1);
+        self.set(last as u32, Home::FREE);
+        self.chunks[last / CHUNK_SLOTS].pop();
+        self.chunks.pop_if(|chunk| chunk.is_empty());
+    }
+
     #[inline(always)]
     pub fn get(&self, slot: u32) -> Home {
         self.chunks[slot as usize / CHUNK_SLOTS][slot as usize % CHUNK_SLOTS]

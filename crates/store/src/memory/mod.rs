@@ -13,10 +13,12 @@ mod freeing;
 mod homes;
 mod index;
 mod pages;
+mod shrinking;
 mod slab;
 mod windows;
 
 use std::mem::offset_of;
+use std::sync::Arc;
 
 use embank_rows::{RowId, Version, mix, prefetch_at};
 use embank_staleness::RowUsage;
@@ -28,6 +30,7 @@ pub use self::freeing::drop_in_background;
 pub use self::homes::{ExtentId, Selection};
 use self::homes::{Home, Homes};
 use self::index::{Index, NO_SLOT, Tag};
+use self::shrinking::FreeSlots;
 use self::slab::Slab;
 pub use self::windows::{WindowHeader, WindowSlot, Windows};
 
@@ -40,7 +43,8 @@ const ROWS_AHEAD: usize = 8;
 /// The processor streams the rest of a wider row by itself.
 const MAX_PREFETCH_BYTES: usize = 640;
 
-/// Where a row lies in its table. It says nothing else about the row, and is valid only while the row exists.
+/// Where a row lies in its table. It says nothing else about the row, and is valid only until the
+/// row is removed or the table shrinks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(u32);
 
@@ -100,13 +104,15 @@ fn burst_at<T>(items: &[T], i: usize) -> &[T] {
     &rest[..rest.len().min(BURST)]
 }
 
-/// Rows of one width, by id. Rows never move, and every id is allowed. A new row takes the slot of one that
-/// was removed, if there is any.
+/// Rows of one width, by id. Every id is allowed. A new row takes the slot of one that was removed, if
+/// there is any, and rows move only in [`Self::shrink`].
 pub struct RowStore {
     rows: Slab,
     index: Index,
     homes: Homes,
-    free: Vec<Slot>,
+    free: FreeSlots,
+    /// Every cursor has a clone.
+    walks: Arc<()>,
     hash_key: u64,
 }
 
@@ -121,7 +127,8 @@ impl RowStore {
             rows: Slab::new(Self::row_bytes(floats)),
             index: Index::new(),
             homes: Homes::default(),
-            free: Vec::new(),
+            free: FreeSlots::default(),
+            walks: Arc::default(),
             hash_key: mix(seed),
         }
     }
@@ -133,17 +140,17 @@ impl RowStore {
 
     /// How many rows there are.
     pub fn count(&self) -> u32 {
-        self.rows.len() - self.free.len() as u32
+        self.rows.len() - self.free.count()
     }
 
     /// The memory that rows and index take, with the slots that wait to be reused.
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + size_of_val(&self.free[..]) as u64
+        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + self.free.bytes()
     }
 
     /// Starts a walk over the rows, which may be taken a little at a time.
     pub fn scan(&self) -> RowCursor {
-        RowCursor { slots: 0..self.rows.len() }
+        RowCursor { slots: 0..self.rows.len(), _walk: self.walks.clone() }
     }
 
     /// The rows that `cursor` has still to visit. It moves past each one that is taken.
@@ -183,7 +190,7 @@ impl RowStore {
 
     /// All rows, in no particular order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
-        let slots = self.scan().slots.filter(|&slot| self.homes.get(slot) != Home::FREE);
+        let slots = (0..self.rows.len()).filter(|&slot| self.homes.get(slot) != Home::FREE);
         slots.map(|slot| self.row(Slot(slot)))
     }
 
@@ -229,7 +236,7 @@ impl RowStore {
             self.homes.mark_unsaved(slot.0);
             return (slot, false);
         }
-        let slot = self.free.pop().unwrap_or_else(|| {
+        let slot = self.free.take(self.rows.len()).unwrap_or_else(|| {
             self.homes.push();
             Slot(self.rows.push())
         });
@@ -250,7 +257,7 @@ impl RowStore {
         self.index.remove(self.tag(self.row(slot).header.id), slot.0);
         self.rows.get_mut(slot.0).fill(0);
         self.homes.set(slot.0, Home::FREE);
-        self.free.push(slot);
+        self.free.add(slot);
     }
 
     /// Notes that `extent` has the row in `slot` as it is now.

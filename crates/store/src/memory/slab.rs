@@ -44,6 +44,15 @@ impl Slab {
         slot
     }
 
+    /// Takes the last slot away, and its chunk too if that is now empty.
+    pub fn pop(&mut self) {
+        self.get_mut(self.len - 1).fill(0);
+        self.len -= 1;
+        if self.len.is_multiple_of(self.slots_a_chunk) {
+            self.chunks.pop();
+        }
+    }
+
     #[inline(always)]
     pub fn get(&self, slot: u32) -> &[u8] {
         let (chunk, offset) = self.locate(slot);

@@ -92,6 +92,13 @@ impl Windows {
         }
     }
 
+    /// Notes that a row, whose window may be `at` this slot, has moved.
+    pub(super) fn follow_row(&mut self, at: WindowSlot, from: Slot, to: Slot) {
+        if let Some(slot) = self.owned(at, from) {
+            self.headers[slot].0 = to;
+        }
+    }
+
     /// The floats of an open window.
     #[inline]
     pub fn floats(&self, at: WindowSlot) -> &[f32] {

@@ -1,0 +1,79 @@
+//! Gives back the memory of removed rows that no new rows have come for, by moving the last rows into their slots.
+//!
+//! A row's slot affects no result, so each replica does this by itself, whenever nothing walks over the table.
+
+use std::sync::Arc;
+
+use super::homes::Home;
+use super::{RowStore, Slot, Windows};
+
+/// One slot in this many may stay free. A table that gains rows as fast as it loses them then moves none.
+const FREE_PART: u32 = 32;
+
+/// The slots that hold no row.
+#[derive(Default)]
+pub(super) struct FreeSlots {
+    /// Some may lie beyond the table's end by now. It grows again only once all of those have been passed over.
+    listed: Vec<Slot>,
+    count: u32,
+}
+
+impl FreeSlots {
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.listed.capacity() * size_of::<Slot>()) as u64
+    }
+
+    pub fn add(&mut self, slot: Slot) {
+        self.listed.push(slot);
+        self.count += 1;
+    }
+
+    /// Any one, of a table that has so many `slots`.
+    #[inline(always)]
+    pub fn take(&mut self, slots: u32) -> Option<Slot> {
+        let slot = std::iter::from_fn(|| self.listed.pop()).find(|slot| slot.0 < slots)?;
+        self.count -= 1;
+        Some(slot)
+    }
+}
+
+impl RowStore {
+    /// Whether it has more free slots than it should keep.
+    pub fn is_sparse(&self) -> bool {
+        self.free.count > self.rows.len() / FREE_PART
+    }
+
+    /// Gives back up to so many `slots` while it is sparse. Returns false if it cannot, since a walk is under way.
+    pub fn shrink(&mut self, windows: &mut Windows, slots: u32) -> bool {
+        if Arc::strong_count(&self.walks) > 1 {
+            return false;
+        }
+        let mut moved = Vec::new();
+        for _ in 0..slots {
+            if !self.is_sparse() {
+                self.free.listed.shrink_to_fit();
+                break;
+            }
+            let last = Slot(self.rows.len() - 1);
+            if self.homes.get(last.0) == Home::FREE {
+                self.free.count -= 1;
+            } else {
+                let to = self.free.take(last.0).expect("a sparse table has a free slot");
+                let header = *self.row(last).header;
+                self.index.remove(self.tag(header.id), last.0);
+                self.index.insert(self.tag(header.id), to.0);
+                windows.follow_row(header.window, last, to);
+                self.homes.set(to.0, self.homes.get(last.0));
+                self.raw(last).clone_into(&mut moved);
+                self.rows.get_mut(to.0).copy_from_slice(&moved);
+            }
+            self.homes.pop();
+            self.rows.pop();
+        }
+        true
+    }
+}
