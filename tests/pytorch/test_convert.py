@@ -201,7 +201,7 @@ def test_after_the_first_step_all_tables_share_one_exchange_and_are_prefetched(c
     train(plain, torch.optim.SGD(plain.parameters(), 0.5), batches)
     train(model, Optimizer(model), prefetch(batches, model))
     assert_close(model.eval()(batches[0]), plain(batches[0]))
-    expected = ([1] * 36, [], [1] * 3) if layout == "hashed" else ([1] * 3 + [3] * 11, [3] * 10, [3])
+    expected = ([1] * 36, [], [1] * 3) if layout == "hashed" else ([1] * 3 + [3] * 11, [3] * 11, [3])
     assert (lookups, prefetches, reads) == expected
     assert_same_weights(model, plain)
 

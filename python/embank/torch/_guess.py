@@ -142,17 +142,33 @@ class FetchTogether:
     def _fetch(self, wanted: list[Request], training: bool) -> None:
         calls, first = begin_calls(wanted), wanted[0][0]
         lookups = [it for call in calls for it in call.lookups]
-        fetch(first.tables[0].client, lookups, for_training=training, pinned=first.anchor.is_cuda)
-        for (module, _), call in zip(wanted, calls, strict=True):
+        client, pairs = (
+            first.tables[0].client,
+            [(it[0], call) for it, call in zip(wanted, calls, strict=True)],
+        )
+
+        def wait() -> None:
+            fetch(client, lookups, for_training=training, pinned=first.anchor.is_cuda)
+            for call in calls:
+                call.wait = None
+            expand_ahead(pairs)
+
+        for module, call in pairs:
             module._calls.ready.append((id(self), training, call))
-        expand_ahead([(module, call) for (module, _), call in zip(wanted, calls, strict=True)])
+            call.wait = wait
+        if training and not all(call.was_prefetched for call in calls):
+            # The rows then travel while the model computes whatever comes before its first table.
+            client.prefetch_many([(it.table, it.batch) for it in lookups])
+        else:
+            wait()
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self, args: Any, kwargs: Any) -> None:
         for module in self._modules:
             if module._calls.ready:
                 for owner, _, call in module._calls.ready:
-                    call.output = None if owner == id(self) else call.output
+                    if owner == id(self):
+                        call.output = call.wait = None  # Each of them refers back to the call.
                 module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
         guessed, self._guessed = self._guessed, None
         if guessed is not None:

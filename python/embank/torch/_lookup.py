@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -59,10 +59,13 @@ class Lookup:
 class Call:
     """One call of a module: a lookup in each of its tables."""
 
-    __slots__ = ("__weakref__", "key", "lookups", "output")
+    __slots__ = ("__weakref__", "key", "lookups", "output", "wait", "was_prefetched")
 
     def __init__(self, key: Key, lookups: list[Lookup]) -> None:
         self.key, self.lookups = key, lookups
+        self.was_prefetched = False
+        self.wait: Callable[[], None] | None = None
+        """Fills in the rows, if they have only been asked for."""
         self.output: Tensor | None = None
         """What the module is expected to return, if that has been worked out together with other modules'."""
 

@@ -159,6 +159,8 @@ class TableModule(nn.Module):
             if call is None:
                 [call] = begin_calls([(self, key)])
                 fetch(self.tables[0].client, call.lookups, for_training=training, pinned=self.anchor.is_cuda)
+            elif call.wait:
+                call.wait()
             calls.remember(call, self.training, has_graph)
             for seen in list(calls.watchers.values()):
                 seen.append((self, call.key))
@@ -257,6 +259,7 @@ def prefetch_calls(requests: Sequence[Request]) -> None:
     calls = new_calls(requests)
     for (module, _), call in zip(requests, calls, strict=True):
         module._calls.expected.append(call)
+        call.was_prefetched = True
     if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
         wanted[0][0].client.prefetch_many(wanted)
 
