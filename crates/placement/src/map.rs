@@ -1,5 +1,6 @@
 //! The cluster map: who holds each shard, and in which epoch.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use embank_rows::ShardId;
 use embank_wire::{Catalog, ClusterId, Epoch, LogIndex, Routes, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, MapVersion, Relation};
 
 /// Everything that the cluster agrees on. It changes only by compare-and-swap on `revision`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -299,6 +300,34 @@ impl ClusterMap {
         pair.backup.is_none_or(|backup| self.are_apart(pair.primary.server, backup.server))
     }
 
+    /// What to compare with the version of a map that is not at hand.
+    pub fn version(&self) -> MapVersion {
+        self.lineage.version(self.revision)
+    }
+
+    /// Whether no shard was ever placed, so that nothing is lost by replacing this map.
+    pub fn is_blank(&self) -> bool {
+        self.shards.iter().all(|placement| placement.newest().is_none())
+    }
+
+    /// How this map stands to `other`. A blank map is older than that of any cluster with data, because it is
+    /// what a coordinator creates when the store has lost the real one.
+    pub fn relation_to(&self, other: &ClusterMap) -> Relation {
+        if self.cluster != other.cluster {
+            return match (self.is_blank(), other.is_blank()) {
+                (true, false) => Relation::Older,
+                (false, true) => Relation::Newer,
+                _ => Relation::Conflicting,
+            };
+        }
+        match self.version().cmp(&other.version()) {
+            _ if self.lineage.conflicts_with(&other.lineage) => Relation::Conflicting,
+            Ordering::Less => Relation::Older,
+            Ordering::Equal => Relation::Same,
+            Ordering::Greater => Relation::Newer,
+        }
+    }
+
     /// Panics if the map contradicts itself.
     pub fn check_invariants(&self) {
         assert_eq!(self.shards.len(), self.settings.shards as usize, "every shard has a placement");
@@ -336,6 +365,19 @@ impl ClusterMap {
                 }
                 None => assert!(!from_scratch, "only a forming primary starts shard {shard} from scratch"),
             }
+        }
+    }
+
+    /// Whether the two differ in anything that rows depend on.
+    pub(crate) fn changes_shards_or_tables_of(&self, previous: &ClusterMap) -> bool {
+        self.shards != previous.shards || self.catalog != previous.catalog
+    }
+
+    /// Makes this edited copy of `previous` its next revision.
+    pub(crate) fn succeed(&mut self, previous: &ClusterMap) {
+        self.revision += 1;
+        if self.changes_shards_or_tables_of(previous) {
+            self.lineage.record(&(&self.shards, &self.catalog));
         }
     }
 

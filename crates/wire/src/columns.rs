@@ -2,7 +2,7 @@
 
 use embank_rows::RowId;
 
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 
 /// The most bytes of rows in one push or one answer to a read. Workers split what is larger.
 pub const MAX_ROWS_BYTES: usize = 16 << 20;

@@ -11,11 +11,10 @@ use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::malformed::{Malformed, PROTOCOL};
 use crate::protobuf::{Reader, UnknownFields, Writer};
-use crate::zero_copy;
+use crate::zero_copy::{self, MIN_SHARED_BYTES};
 
-/// Raised only by a change that `docs/upgrades.md` does not allow. Processes that differ in it refuse each other.
-pub const PROTOCOL: u16 = 2;
 /// Bytes before the body.
 pub const HEADER_BYTES: usize = 12;
 /// The largest body allowed.
@@ -24,30 +23,6 @@ pub const MAX_BODY_BYTES: usize = 64 << 20;
 const MAGIC: [u8; 2] = *b"eb";
 /// A buffer that one huge frame has stretched beyond this is given back.
 const KEPT_BYTES: usize = 64 << 10;
-
-/// Why bytes from a peer or a disk were rejected.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    /// They are not a frame at all.
-    #[error("the peer does not speak embank's protocol: check the address, and that both sides agree on TLS")]
-    Foreign,
-    /// They are of another protocol version.
-    #[error("the peer speaks protocol {0} and this process {PROTOCOL}: run the same embank release on both")]
-    Protocol(u16),
-    /// The body is longer than the reader allows.
-    #[error("a frame of {bytes} bytes is over the limit of {limit}")]
-    #[allow(missing_docs)]
-    Oversized { bytes: usize, limit: usize },
-    /// The body was damaged on the way.
-    #[error("a frame failed its checksum")]
-    Checksum,
-    /// The body has a variant, or a field that may not be skipped, which this release does not know.
-    #[error("the data uses a feature of a newer embank release: upgrade this process")]
-    Newer,
-    /// The body is intact but makes no sense.
-    #[error("malformed message: {0}")]
-    Content(&'static str),
-}
 
 /// A header that has passed its checks.
 #[derive(Clone, Copy, Debug)]
@@ -175,15 +150,15 @@ pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     Reader::new(bytes, UnknownFields::Refuse)?.read()
 }
 
-/// Like [`deserialize`], but the value's [shared](zero_copy) fields may be views of `buffer`.
+/// Like [`deserialize`], but the value's [shared](zero_copy) fields are views of `buffer`, however short.
 pub fn deserialize_shared<T: DeserializeOwned>(buffer: &Bytes) -> Result<T, Malformed> {
-    zero_copy::lending(buffer, || deserialize(buffer))
+    zero_copy::lending(buffer, 1, || deserialize(buffer))
 }
 
 /// Reads the message in a frame's `body`, of which its [shared](zero_copy) fields may be views. Fields that this
 /// release does not know are skipped, except in the parts that are marked [`crate::strict`].
 pub fn read_message<T: DeserializeOwned>(body: &Bytes) -> Result<T, Malformed> {
-    zero_copy::lending(body, || Reader::new(body, UnknownFields::Skip)?.read())
+    zero_copy::lending(body, MIN_SHARED_BYTES, || Reader::new(body, UnknownFields::Skip)?.read())
 }
 
 /// Like [`read_message`] for a `Vec<T>`, but decodes each item only when it is asked for. Stop at the first error.
@@ -191,7 +166,9 @@ pub fn read_messages<T: DeserializeOwned>(
     body: &Bytes,
 ) -> Result<impl Iterator<Item = Result<T, Malformed>>, Malformed> {
     let mut reader = Reader::new(body, UnknownFields::Skip)?;
-    Ok(std::iter::from_fn(move || zero_copy::lending(body, || reader.read_item()).transpose()))
+    Ok(std::iter::from_fn(move || {
+        zero_copy::lending(body, MIN_SHARED_BYTES, || reader.read_item()).transpose()
+    }))
 }
 
 /// CRC-32C.

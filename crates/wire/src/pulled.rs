@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::found_values::{FoundValues, ValuesBuilder};
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 
 /// What a read says about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

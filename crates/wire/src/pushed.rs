@@ -8,7 +8,7 @@ use embank_rows::{
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 
 /// Most rows are one sample's plain gradient, and their counts are only twice the version that it was computed on.
 const IS_LONG: u64 = 1;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use embank_rows::prefetch;
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 use crate::worker::{Push, Read, RequestBody};
 
 /// The id is at the cursor, which moves past it.

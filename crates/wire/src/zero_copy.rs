@@ -13,10 +13,11 @@ use serde::{Deserialize, Deserializer, Serializer};
 pub const MIN_SHARED_BYTES: usize = 4 << 10;
 
 thread_local! {
-    static OWNER: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+    /// The buffer that is being read or written, and the shortest part of it that is worth a view.
+    static OWNER: RefCell<(Bytes, usize)> = const { RefCell::new((Bytes::new(), usize::MAX)) };
 }
 
-/// Reads a marked field: as a view under [`crate::frame::deserialize_shared`], and otherwise as a copy.
+/// Reads a marked field: as a view if the decoder was lent its buffer, and otherwise as a copy.
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let field = <&[u8]>::deserialize(deserializer)?;
     Ok(view(field).unwrap_or_else(|| Bytes::copy_from_slice(field)))
@@ -24,21 +25,25 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, 
 
 /// Writes a marked field, which [`crate::frame::Outgoing`] can then keep a view of.
 pub fn serialize<S: Serializer>(field: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
-    lending(field, || serializer.serialize_bytes(field))
+    lending(field, MIN_SHARED_BYTES, || serializer.serialize_bytes(field))
 }
 
 /// `part` as a view, if it is worth one and its owner is known.
 #[inline]
 pub(crate) fn view(part: &[u8]) -> Option<Bytes> {
-    let of = |owner: &Bytes| owner.as_ptr_range().contains(&part.as_ptr()).then(|| owner.slice_ref(part));
-    (part.len() >= MIN_SHARED_BYTES).then(|| OWNER.with_borrow(of))?
+    OWNER.with_borrow(|(owner, min_bytes)| {
+        (part.len() >= *min_bytes && owner.as_ptr_range().contains(&part.as_ptr()))
+            .then(|| owner.slice_ref(part))
+    })
 }
 
-pub(crate) fn lending<T>(owner: &Bytes, body: impl FnOnce() -> T) -> T {
-    if owner.len() < MIN_SHARED_BYTES {
+/// Runs `body`, in which the parts of `owner` that have at least `min_bytes` become views.
+#[inline]
+pub(crate) fn lending<T>(owner: &Bytes, min_bytes: usize, body: impl FnOnce() -> T) -> T {
+    if owner.len() < min_bytes {
         return body();
     }
-    let outer = OWNER.replace(owner.clone());
+    let outer = OWNER.replace((owner.clone(), min_bytes));
     let result = body();
     OWNER.set(outer);
     result
@@ -57,16 +62,17 @@ mod tests {
     }
 
     #[test]
-    fn only_long_fields_are_views_and_nothing_else_holds_the_buffer() {
+    fn only_long_fields_of_a_message_are_views_and_nothing_else_holds_the_buffer() {
         let mut buffer = Vec::new();
         frame::serialize(&pair(), &mut buffer);
         let buffer = Bytes::from(buffer);
         let is_view = |field: &Bytes| buffer.as_ptr_range().contains(&field.as_ptr());
 
         let (shared, copied): (Pair, Pair) =
-            (frame::deserialize_shared(&buffer).unwrap(), frame::deserialize(&buffer).unwrap());
+            (frame::read_message(&buffer).unwrap(), frame::deserialize(&buffer).unwrap());
         assert_eq!((&shared, &copied), (&pair(), &pair()));
         assert_eq!([&shared.0, &shared.1, &copied.0].map(is_view), [true, false, false]);
+        assert!(is_view(&frame::deserialize_shared::<Pair>(&buffer).unwrap().1));
         drop(shared);
         assert!(buffer.is_unique());
     }

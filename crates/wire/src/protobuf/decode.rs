@@ -7,7 +7,7 @@ use serde::de::{self, Deserialize, DeserializeSeed, Visitor};
 
 use super::kind;
 use crate::columns;
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 
 type Result<T = ()> = std::result::Result<T, Malformed>;
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::ser::{self, Serialize};
 
 use super::kind;
-use crate::frame::Malformed;
+use crate::malformed::Malformed;
 use crate::{columns, zero_copy};
 
 type Result<T = ()> = std::result::Result<T, Malformed>;

@@ -16,6 +16,7 @@
 
 mod decode;
 mod encode;
+mod kind;
 
 use std::fmt::Display;
 
@@ -23,17 +24,7 @@ use serde::{Deserialize, Deserializer};
 
 pub(crate) use self::decode::{Reader, UnknownFields};
 pub(crate) use self::encode::Writer;
-use crate::frame::Malformed;
-
-/// The low three bits of a field's tag, which say how to find its end.
-mod kind {
-    pub const VARINT: u8 = 0;
-    pub const FIXED_64: u8 = 1;
-    pub const BYTES: u8 = 2;
-    pub const START: u8 = 3;
-    pub const END: u8 = 4;
-    pub const FIXED_32: u8 = 5;
-}
+use crate::malformed::Malformed;
 
 /// Reads a part of a message that its receiver obeys, stores or passes on, and so must understand completely.
 ///
