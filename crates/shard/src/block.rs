@@ -112,6 +112,8 @@ impl RowBlockBuilder {
         window: (WindowHeader, &[f32]),
     ) {
         self.put(RowHeader { window: WindowSlot::IN_BLOCK, ..*header }, floats);
+        // Growing by steps would copy them all again.
+        self.windows.reserve(self.rows.capacity().saturating_sub(self.bytes()));
         self.windows.extend_from_slice(window.0.as_bytes());
         self.windows.extend_from_slice(window.1.as_bytes());
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
+use std::io::{self, IoSlice, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use super::Fs;
@@ -89,14 +89,16 @@ impl Fs for RealFs {
         Ok(bytes)
     }
 
-    fn write(&mut self, name: &str, offset: u64, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
-        let mut file = self.file(name)?;
-        file.seek(SeekFrom::Start(offset))?;
+    fn write(&mut self, name: &str, mut offset: u64, mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
+        let file = self.file(name)?;
         IoSlice::advance_slices(&mut parts, 0);
         while !parts.is_empty() {
-            match file.write_vectored(parts) {
+            match rustix::io::pwritev(file, parts, offset).map_err(io::Error::from) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Ok(written) => IoSlice::advance_slices(&mut parts, written),
+                Ok(written) => {
+                    IoSlice::advance_slices(&mut parts, written);
+                    offset += written as u64;
+                }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // Unlike a failed sync, this leaves no doubt about the file, so it is safe to try again.
                 Err(error)
