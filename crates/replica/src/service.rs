@@ -83,8 +83,7 @@ impl WorkerService {
             if shard.catalog().revision >= self.catalog.revision {
                 // Reads first: they keep a worker waiting, and no write admitted now could change them.
                 self.reads.answer(primary, reserve_reply, core);
-                // A read that is still held may be waiting for one of these writes.
-                if self.reads.held_bytes > 0 || !self.writes.is_batching(core) {
+                if !self.writes.is_batching(self.reads.held_bytes > 0, core) {
                     self.writes.admit(primary, core);
                 }
             } else if self.catalog_logged < self.catalog.revision {

@@ -19,6 +19,9 @@ use crate::queue::{Write, WriteQueue};
 
 /// Writes are batched until there are enough for this many commits to take one from every writer.
 const COMMITS_PER_ROUND: usize = 16;
+/// The same, once so many caches push.
+const CROWDED_COMMITS_PER_ROUND: usize = 4;
+const MANY_CACHES: u32 = 32;
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile. It goes through the 400,000 writers of a very large job in a few seconds.
@@ -30,7 +33,7 @@ pub(crate) struct Writes {
     pub held: WriteQueue,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
-    batching_until: Option<Time>,
+    batching_since: Option<Time>,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -83,15 +86,27 @@ impl Writes {
     ///
     /// A commit costs about as much as a hundred rows, which is all that a push holds when there are many
     /// shards. The wait is a small part of a round of pushes, so with few writers there is none.
-    pub fn is_batching(&mut self, core: &mut Core) -> bool {
-        let is_enough = self.held.count() >= self.writers.len() / COMMITS_PER_ROUND
+    ///
+    /// A read may be waiting for these writes, as one does in every step of a cache with hot rows. That ends the wait
+    /// at once, unless so many caches push that their commits would take much of the server's time.
+    pub fn is_batching(&mut self, are_reads_waiting: bool, core: &mut Core) -> bool {
+        let since = self.batching_since.take().unwrap_or(core.now);
+        let Some(next) = self.held.peek() else { return false };
+        let is_crowded = caches_of(next, core) >= MANY_CACHES;
+        let commits_per_round = if is_crowded { CROWDED_COMMITS_PER_ROUND } else { COMMITS_PER_ROUND };
+        let is_enough = self.held.count() >= self.writers.len() / commits_per_round
             || self.held.bytes >= core.config.batch_bytes / 4;
-        let until = self.batching_until.take().unwrap_or(core.now + core.config.group_commit_delay);
-        if self.held.count() > 0 && !is_enough && core.now < until {
-            self.batching_until = Some(until);
-            core.wake_by(until);
+        let delay = match (are_reads_waiting, is_crowded) {
+            (true, false) => Duration::ZERO,
+            // Behind a commit that is under way, the writes would wait for the disks anyway.
+            (true, true) if core.log.committed == core.log.tip() => core.config.group_commit_delay / 4,
+            _ => core.config.group_commit_delay,
+        };
+        if !is_enough && core.now < since + delay {
+            self.batching_since = Some(since);
+            core.wake_by(since + delay);
         }
-        self.batching_until.is_some()
+        self.batching_since.is_some()
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
@@ -273,6 +288,12 @@ impl Writes {
         let held = std::iter::from_fn(move || self.held.pop()).map(|write| write.caller);
         self.waiting.into_iter().map(|waiter| waiter.caller).chain(held)
     }
+}
+
+/// How many caches push to the table that `write` is for.
+fn caches_of(write: &Write, core: &Core) -> u32 {
+    let (LogEntry::Push { table, .. }, Some(shard)) = (&write.entry, core.state.shard()) else { return 0 };
+    shard.caches(*table)
 }
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.

@@ -45,6 +45,16 @@ impl Pair {
     }
 
     fn with(machines: [&str; 2], min_log_bytes: u64, reserve_bytes: u64) -> Self {
+        let config = ReplicaConfig {
+            min_log_bytes,
+            batch_bytes: 256,
+            writer_expiry: EXPIRY,
+            ..ReplicaConfig::default()
+        };
+        Self::configured(machines, config, reserve_bytes)
+    }
+
+    fn configured(machines: [&str; 2], config: ReplicaConfig, reserve_bytes: u64) -> Self {
         let open = |server| {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes }).unwrap();
@@ -52,13 +62,7 @@ impl Pair {
                 tombstones: 1,
                 ..embank_shard::ShardConfig::new(ShardId(0), 1, 0)
             };
-            let config = ReplicaConfig {
-                min_log_bytes,
-                batch_bytes: 256,
-                writer_expiry: EXPIRY,
-                ..ReplicaConfig::default()
-            };
-            (Replica::new(settings, member(server), config, found, Time(0)), disk)
+            (Replica::new(settings, member(server), config.clone(), found, Time(0)), disk)
         };
         let mut pair = Self {
             replicas: [0, 1].map(open),
@@ -398,4 +402,31 @@ fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_o
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
     assert!(matches!(pair.push(writer.unwrap(), 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
+}
+
+#[test]
+fn a_waiting_read_hurries_a_commit_only_so_far_once_many_caches_push() {
+    let mut pair = Pair::configured(["a", "b"], ReplicaConfig::default(), 0);
+    let writers: Vec<_> = (0..40).map(|_| pair.open()).collect();
+    for sequence in 1..=3 {
+        writers.iter().for_each(|&writer| drop(pair.push(writer, sequence, 1.0)));
+        pair.wait(Duration::from_millis(50));
+    }
+    pair.answers.clear();
+    let (writer, rows) = (Some(writers[0]), WantedRowsBuilder::new(0).finish(Format::F32));
+    let read = Read {
+        id: RequestId(7),
+        revision: 1,
+        writer,
+        after: Sequence(4),
+        cursor: None,
+        confirm: false,
+        rows,
+    };
+    assert_eq!(pair.ask(RequestBody::Read(read)), None);
+    assert!(writers[..5].iter().all(|&writer| pair.push(writer, 4, 1.0).is_none()));
+
+    pair.now = pair.now + Duration::from_millis(1);
+    pair.settle();
+    assert!(matches!(pair.answers[..], [ReplyBody::Acknowledged { .. }, _, _, _, _, ReplyBody::Rows(_)]));
 }

@@ -102,6 +102,11 @@ impl Shard {
         Some(TableStats { rows, versions: table.versions, bytes: table.bytes(), workers })
     }
 
+    /// How many caches have pushed to a table lately.
+    pub fn caches(&self, table: TableId) -> u32 {
+        self.tables.get(&table).map_or(0, |table| table.push_stats.training.caches)
+    }
+
     /// A row's version, and how many of other caches' updates a copy of it may lack now. For checkers.
     pub fn budget_of(&self, table: TableId, id: RowId) -> Option<(Version, u32)> {
         Some(self.tables.get(&table)?.budget_of(id))
