@@ -1,0 +1,56 @@
+"""A backup that is behind: what the status says of it, and what it has to be sent."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+import embank
+from harness import Cluster, Load, wait_until
+
+
+def fill(cluster: Cluster) -> None:
+    """Import 29 MB of rows, which take over seven seconds to copy at 4 MB a second."""
+    with embank.connect(cluster.address) as client:
+        client.import_table("bulk", np.ones((100_000, 64), np.float32), optimizer=embank.Sgd(lr=1.0))
+
+
+def copied_bytes(cluster: Cluster) -> float:
+    metrics = cluster.get(cluster.holders()[0], "/metrics")[1]
+    [copied] = re.findall(r"^embank_copied_bytes\S* (\S+)$", metrics, re.MULTILINE)
+    return float(copied)
+
+
+def test_the_status_shows_how_far_a_rebuild_has_come_and_how_long_it_will_take(tmp_path: Path) -> None:
+    with Cluster(tmp_path, shards=1, server_flags=["--copy-rate", "4MB"]) as cluster:
+        fill(cluster)
+        seen: list[dict[str, Any]] = []
+
+        def has_ended() -> bool:
+            [shard] = cluster.status()["shards"]
+            if shard["rebuild"] and shard["rebuild"]["phase"] == "copying":
+                assert shard["state"] == "rebuilding"
+                seen.append(shard["rebuild"])
+            return bool(seen) and shard["state"] == "healthy"
+
+        with Load(cluster.address, rows=2000):
+            cluster.holders()[1].destroy()
+            wait_until(has_ended, "the copy has begun and ended")
+        percents = [rebuild["percent"] for rebuild in seen]
+        assert percents == sorted(percents) and percents[0] < percents[-1] <= 100
+        assert any(rebuild["seconds_left"] for rebuild in seen)
+        assert copied_bytes(cluster) > 29e6
+
+
+def test_a_backup_that_crashes_and_returns_with_its_disk_is_sent_only_the_log(tmp_path: Path) -> None:
+    with Cluster(tmp_path, servers=2, shards=1) as cluster:
+        fill(cluster)
+        with Load(cluster.address, rows=2000) as load:
+            backup = cluster.holders()[1]
+            load.advance()
+            backup.kill()
+            backup.start()
+            load.advance()
+            cluster.wait_until_redundant()
+        assert copied_bytes(cluster) == 0
