@@ -64,5 +64,5 @@ def figures(report):
         "oscillation": counts.get("oscillation_hundredths", 0)
         / 100
         / max(counts.get("oscillation_steps", 0), 1),
-        "warned": int(counts.get("oscillating_steps", 0) + counts.get("costly_steps", 0) > 0),
+        "warned": int(any(counts.get(sign) for sign in ("oscillating_steps", "costly_steps", "rough_starts"))),
     }

@@ -105,7 +105,7 @@ class Stats(Counters):
         else:
             cost = f"{self.staleness_cost:.3%} of the loss"
         scale = "" if self.staleness_scale is None else f"; scale {self.staleness_scale:.2f}"
-        harmed = max(self.costly_steps, self.oscillating_steps)
+        harmed = max(self.costly_steps, self.oscillating_steps, self.rough_starts)
         return cost + scale + (f"; staleness hurt {harmed:,} steps" if harmed else "")
 
 
@@ -135,12 +135,16 @@ def describe_harm(stats: Stats, staleness: Staleness) -> str | None:
         harm = f"stale rows add {cost:.2%} to the loss, where `max_cost` is {staleness.max_cost:.2%}"
     elif stats.oscillating_steps:
         harm = "its hottest rows keep overshooting"
+    elif stats.rough_starts:
+        harm = "its hottest rows overshot while it was new, and will learn slowly"
     else:
         return None
     if not staleness.adaptive:
         return f"{harm}. Set `adaptive=True`."
     if staleness.window_rows == 0:
         return f"{harm}. Leave `window_rows` at its default."
+    if stats.rough_starts:
+        return f"{harm}. Start again with `warmup_rounds=60`, or with a barrier in each step."
     if staleness.staleness_scale is not None:
         return f"{harm}. Leave `staleness_scale` unset, so that it is steered, or lower it."
     if staleness.max_cost > Staleness.max_cost and not stats.costly_steps:

@@ -108,6 +108,24 @@ def test_a_cost_far_above_what_is_allowed_brings_a_warning_that_names_the_settin
     assert stats.staleness_cost > 0 and f"{stats.staleness_cost:.3%} of the loss" in str(stats)
 
 
+@pytest.mark.parametrize(
+    ("steps_of_the_fastest", "warmup_rounds", "warns"), [(2, 0, True), (1, 0, False), (2, 60, False)]
+)
+def test_a_rough_start_brings_a_warning_unless_in_lockstep_or_with_a_warm_up(
+    workers, steps_of_the_fastest, warmup_rounds, warns
+):
+    slow, fast = workers(2, optimizer=ADAGRAD, warmup_rounds=warmup_rounds)
+    batch, noise = embank.Batch(np.repeat(np.arange(32), 2)), np.random.default_rng(0)
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        for step in range(70):
+            for table in [slow] + [fast] * steps_of_the_fastest:
+                table.lookup(batch)
+                table.update(batch, noise.normal(0, 100 if step == 0 else 1, (32, 1)).astype(np.float32))
+                table.flush()
+    assert ["`warmup_rounds=60`" in str(it.message) for it in caught] == [True] * warns
+
+
 def test_hot_rows_that_are_never_read_again_bring_a_warning(workers):
     table, _ = workers(2, optimizer=ADAGRAD, adaptive=False, read_bound=10**9)
     with pytest.warns(embank.StalenessWarning):

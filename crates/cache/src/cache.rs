@@ -81,7 +81,7 @@ impl Cache {
         let core = Core {
             spec,
             config,
-            policy: CachePolicy::new(staleness),
+            policy: CachePolicy::new(&spec, staleness),
             typical_gradient: Default::default(),
             seed,
             shards,
@@ -393,7 +393,7 @@ impl Cache {
                 self.shards.iter().filter_map(|shard| shard.report).fold(0, |most, it| most.max(it.caches))
             }
         };
-        self.core.policy.hear(caches, report.rounds);
+        self.core.policy.hear(caches, &report);
         if was_alone && caches > 1 {
             // It has held back far more than a shared table allows.
             self.writes.begin_flush(&mut self.core);

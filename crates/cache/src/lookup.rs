@@ -37,6 +37,7 @@ impl Cache {
         let is_too_early = self.core.policy.is_too_early_to_prefetch();
         let mut step = self.begin_step(batch);
         if !is_too_early {
+            step.defers_hot_rows = self.steps.had_late_rows;
             self.reads.request_stale(&mut self.core, &mut step, &self.writes, After::Nothing);
         }
         self.steps.prefetched.push_back(step);
@@ -56,6 +57,7 @@ impl Cache {
         if step.is_requested && !is_too_early {
             self.reads.request_late(&mut self.core, &mut step, &self.writes);
         } else {
+            step.defers_hot_rows = false;
             let after =
                 if self.steps.had_late_rows || is_too_early { After::AllPushes } else { After::Nothing };
             self.reads.request_stale(&mut self.core, &mut step, &self.writes, after);
@@ -75,7 +77,7 @@ impl Cache {
             step.is_served = self.reads.is_servable(&mut self.core, &mut step, &self.writes, lookup.began);
             planted!(Bug::DefaultRowOnTimeout if waited.as_millis() > 300, crate::planted_bugs::serve_zeroes(&mut self.core, &mut step));
             if step.is_served {
-                self.serve(&step);
+                self.serve(&mut step);
                 self.core.stats.lookup_wait_us.record(waited.as_micros() as u64);
             }
         }
@@ -167,7 +169,8 @@ impl Cache {
         }
     }
 
-    fn serve(&mut self, step: &Step) {
+    fn serve(&mut self, step: &mut Step) {
+        step.metered_as = Some(self.meter.step());
         for (shard, read) in self.meter.draw(&mut self.core, &self.writes, step) {
             self.reads.send(&mut self.core, shard, read);
         }

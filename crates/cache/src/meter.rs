@@ -3,6 +3,10 @@
 //! For a sample of the copies that are served again, the cache also reads the shard's row: a *probe*. The
 //! step's gradient times the difference between the two is, to first order, how much the stale copy raised
 //! that step's loss. Nothing waits for a probe, and it changes no copy.
+//!
+//! The move that the cache holds back is taken off that difference too. If all workers' data are alike, that adds
+//! about nothing. If they differ, each copy drifts to where it suits its own worker, and the difference alone would
+//! read as a gain. The gradient then keeps pointing along the held move, and that shows what the drift costs.
 
 use std::collections::BTreeMap;
 
@@ -73,6 +77,11 @@ impl Meter {
 
     pub fn cost(&self) -> f64 {
         self.cost
+    }
+
+    /// The number under which the probes that are drawn now are kept.
+    pub fn step(&self) -> u64 {
+        self.steps
     }
 
     pub fn readings(&self) -> Readings {
@@ -146,7 +155,11 @@ impl Meter {
                 .into_iter()
                 .for_each(|newest| pushes.replay(newest, spec, &mut fresh, &mut scratch));
             if own.held.steps() > 0 {
+                scratch.copy_from_slice(&fresh);
                 spec.optimizer.apply(&mut fresh, own.held.update(&own.buffer, spec.dim));
+                for ((served, after), before) in probe.difference.iter_mut().zip(&fresh).zip(&scratch) {
+                    *served -= after - before;
+                }
             }
             probe.difference.iter_mut().zip(&fresh).for_each(|(served, fresh)| *served -= fresh);
             self.count_or_keep((step, id), probe);
@@ -154,16 +167,18 @@ impl Meter {
         taken
     }
 
-    /// Takes the gradient of a row that may have a probe in this step.
-    pub fn handle_gradient(&mut self, id: RowId, gradient: &[f32]) {
-        if let Some(probe) = self.probes.remove(&(self.steps, id)) {
-            self.count_or_keep((self.steps, id), Probe { gradient: Some(gradient.to_vec()), ..probe });
-        }
+    /// Takes the gradient of a row that was served in this `step`, and says whether it had a probe then.
+    pub fn handle_gradient(&mut self, step: u64, id: RowId, gradient: &[f32]) -> bool {
+        let Some(probe) = self.probes.remove(&(step, id)) else { return false };
+        self.count_or_keep((step, id), Probe { gradient: Some(gradient.to_vec()), ..probe });
+        true
     }
 
     /// Ends a step, with its loss and the sum of [`Self::cost`] over all the tables that this depends on.
-    pub fn end_step(&mut self, core: &Core, loss: Option<(f32, f64)>) {
-        self.probes.retain(|_, probe| probe.gradient.is_some());
+    /// So many `trainers` take steps of their own, and the others' gradients are still to come.
+    pub fn end_step(&mut self, core: &Core, trainers: usize, loss: Option<(f32, f64)>) {
+        let patience = 4 * trainers.saturating_sub(1) as u64;
+        self.probes.retain(|&(step, _), probe| probe.gradient.is_some() || self.steps - step < patience);
         self.steps += 1;
         if let Some((loss, job_cost)) = loss {
             let cost = job_cost - std::mem::replace(&mut self.job_cost, job_cost);

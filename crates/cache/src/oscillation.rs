@@ -111,6 +111,17 @@ impl Oscillation {
         }
     }
 
+    /// Counts a rough start if, under Adagrad at `lr`, the hottest rows' sums of squares are far larger than
+    /// gradients like their latest would have made them. Such rows learn slowly for a long time.
+    pub fn judge_start(&self, lr: f32, stats: &mut Stats) {
+        let measured =
+            self.watched.iter().filter(|row| row.updates == UPDATES_REMEMBERED && row.step_squared > 0.0);
+        let inflation =
+            |row: &WatchedRow| lr * lr * row.values.len() as f32 / (row.step_squared * row.version.0 as f32);
+        let (sum, count) = measured.fold((0.0, 0.0), |(sum, count), row| (sum + inflation(row), count + 1.0));
+        stats.rough_starts += u64::from(sum > self.tuning.inflation_limit * count);
+    }
+
     /// Counts the verdict on a lookup whose rows had these `counts`.
     pub fn end_step(&mut self, counts: &[u32], stats: &mut Stats) {
         self.floor = (counts.iter().copied().max().unwrap_or(0) / 4).max(2);

@@ -170,6 +170,9 @@ counters! {
         oscillation_hundredths: u64,
         /// Steps in which the hottest rows had been oscillating for long enough to hurt the model.
         oscillating_steps: u64 => oscillating_steps,
+        /// Above 0 if workers that do not wait for each other started the table with no warm-up, and its hottest rows
+        /// overshot so far that they will learn slowly.
+        rough_starts: u64 => oscillating_steps,
 
         /// Requests sent, retries included.
         requests: u64,

@@ -44,11 +44,25 @@ pub(crate) struct Step {
     pub is_requested: bool,
     /// Whether its rows have been found good to serve.
     pub is_served: bool,
+    /// Whether its prefetch leaves the hot rows to the late read, which then has to follow.
+    pub defers_hot_rows: bool,
+    /// The meter's number of the step in which its rows were served.
+    pub metered_as: Option<u64>,
 }
 
 impl Step {
     pub fn new(id: CallId, batch: Arc<Batch>, slots: Vec<Slot>) -> Self {
-        Self { id, batch, slots, awaited: Vec::new(), hits: 0, is_requested: false, is_served: false }
+        Self {
+            id,
+            batch,
+            slots,
+            awaited: Vec::new(),
+            hits: 0,
+            is_requested: false,
+            is_served: false,
+            defers_hot_rows: false,
+            metered_as: None,
+        }
     }
 }
 

@@ -88,7 +88,10 @@ impl Cache {
         if self.core.policy.caches() > 1 {
             self.measure(&step, batch, gradients, lr);
         }
-        self.meter.end_step(&self.core, loss.map(|it| (it.loss, it.job_cost)));
+        if self.core.policy.checks_start() && self.core.spec.optimizer.is_adagrad() {
+            self.oscillation.judge_start(lr, &mut self.core.stats);
+        }
+        self.meter.end_step(&self.core, self.steps.trainers, loss.map(|it| (it.loss, it.job_cost)));
         let cost = self.staleness_cost();
         self.meter.judge_step(&mut self.core, cost);
         let is_prefetching = self.steps.prefetched.front().is_some_and(|next| next.is_requested);
@@ -170,11 +173,14 @@ impl Cache {
     /// Shows the gradients of probed rows to the meter, and those of the hottest to the check for oscillation.
     fn measure(&mut self, step: &Step, batch: &Batch, gradients: &[&[f32]], lr: f32) {
         let (dim, core) = (self.core.spec.dim, &mut self.core);
+        let metered_as = step.metered_as.unwrap_or(self.meter.step());
         for (i, (&slot, &count)) in step.slots.iter().zip(batch.counts()).enumerate() {
             let (entry, gradient) = (&mut core.directory[slot], gradients[i]);
-            if entry.is(Flags::PROBED) {
+            // If trainers take steps of their own, the probe may be another's.
+            if entry.is(Flags::PROBED)
+                && (self.meter.handle_gradient(metered_as, entry.id, gradient) || self.steps.trainers <= 1)
+            {
                 entry.flags -= Flags::PROBED;
-                self.meter.handle_gradient(entry.id, gradient);
             }
             if self.oscillation.wants(count) && entry.has_copy() {
                 let squares = core.spec.optimizer.squares(&core.values.copy(slot)[dim..]);

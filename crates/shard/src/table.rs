@@ -84,7 +84,8 @@ impl ShardTable {
     /// What a reader is told of the table's training.
     pub fn report(&self) -> ShardReport {
         let Training { caches, rounds, steering, .. } = self.push_stats.training;
-        ShardReport { caches, rounds, scale: self.budgets().scale(), cost: steering.cost() }
+        let (scale, prefetch_from) = (self.budgets().scale(), steering.prefetch_from());
+        ShardReport { caches, rounds, scale, cost: steering.cost(), prefetch_from }
     }
 
     /// Changes what the budgets follow from, at entry `index`. If that lowers any, the feed lapses, so that
@@ -245,7 +246,7 @@ impl ShardTable {
         let overlap = match () {
             () if !can_merge => Overlap::Alone,
             () if pushed.read_at == from
-                && training.expects_overlap(&staleness.tuning, from, pushed.samples) =>
+                && training.expects_overlap(&staleness.tuning, from, pushed.samples, open.is_some()) =>
             {
                 Overlap::Opens
             }

@@ -10,9 +10,10 @@
 //! A copy of a row that is not watched is checked with the shard at each use. So no copy outlives its
 //! row's present budget, however that changes.
 
-use embank_rows::{Optimizer, RowId, TableSpec, Version};
+use embank_rows::{RowId, TableSpec, Version};
 
 use crate::config::Staleness;
+use crate::pace::{Pace, prefetch_delay};
 use crate::training::Training;
 use crate::tuning::Tuning;
 use crate::usage::RowUsage;
@@ -28,7 +29,7 @@ pub struct CopyTerms {
     pub hold: u16,
     /// Whether the feed will say when the copy is spent. If not, the cache has to ask at each use.
     pub watched: bool,
-    /// Whether the row moves so fast that even a prefetch is too stale: read it just before use.
+    /// Whether the row moves so fast that it should be read again just before use, if the step reads any row then.
     pub late: bool,
 }
 
@@ -48,7 +49,7 @@ pub struct Budgets {
     read_bound: u32,
     is_adaptive: bool,
     scale: f32,
-    late_read_scale: f32,
+    pace: Pace,
     /// More caches bear larger budgets, since one round of their updates is a larger number.
     crowd_factor: f32,
     /// The version at which a budget stops growing.
@@ -62,30 +63,16 @@ impl Budgets {
     /// The budgets of a table whose training has come as far as `training` says.
     pub fn new(spec: &TableSpec, staleness: &Staleness, training: &Training) -> Self {
         let (tuning, caches, round) = (staleness.tuning, training.caches.max(1), training.trainers().max(1));
-        let (first_scale, late_read_scale, max_age) = match spec.optimizer {
-            Optimizer::Adagrad { lr, .. } | Optimizer::RowwiseAdagrad { lr, .. } => {
-                // A first step has the length lr x sqrt(dim).
-                let scale =
-                    (tuning.adagrad_scale / (lr * (spec.dim as f32).sqrt())).min(tuning.adagrad_max_scale);
-                (scale, scale * tuning.adagrad_late_read_factor, f32::INFINITY)
-            }
-            Optimizer::Adam { .. } | Optimizer::Sgd { .. } => {
-                let max_age = tuning.constant_lr_max_rounds as f32 * round.next_power_of_two() as f32;
-                // SGD's best rate leaves a hot row no margin for any delay, and that does not change with age.
-                let late_read_scale =
-                    if spec.optimizer.is_linear() { 0.0 } else { tuning.adam_late_read_scale };
-                (tuning.constant_lr_scale, late_read_scale, max_age)
-            }
-        };
+        let pace = Pace::of(spec, &tuning);
         Self {
             tuning,
             read_bound: staleness.read_bound,
             is_adaptive: staleness.adaptive,
-            scale: staleness.staleness_scale.unwrap_or(first_scale * training.steering.gain()),
-            late_read_scale,
+            scale: staleness.staleness_scale.unwrap_or(pace.first_scale * training.steering.gain()),
+            pace,
             // In powers of two, so that a worker which comes and goes does not change every budget.
             crowd_factor: libm::powf(caches.next_power_of_two() as f32, tuning.crowd_exponent),
-            max_age,
+            max_age: pace.max_rounds * round.next_power_of_two() as f32,
             caches,
             round,
         }
@@ -129,13 +116,12 @@ impl Budgets {
         // What the other users of the row hold back adds up to about one budget.
         let others = usage.sharing() * (self.caches.max(2) - 1) as f32;
         let earned = self.earned(version, usage).min(self.read_bound as f32);
-        let rounds = if self.caches > self.tuning.few_caches { self.tuning.late_read_rounds } else { 1 };
-        let bearable = self.late_read_scale * (version.0 as f32 / usage.occurrences()).sqrt();
+        let bearable = self.pace.bearable_delay(version, usage.occurrences()) * self.tuning.late_read_margin;
         CopyTerms {
             hold: (earned / others + 0.5) as u16,
             watched: usage.since_mark().is_some(),
             late: usage.occurrences() > self.tuning.late_read_occurrences
-                && bearable < rounds as f32 * self.round as f32,
+                && bearable < prefetch_delay(&self.tuning, self.caches, self.round),
         }
     }
 
@@ -168,9 +154,8 @@ impl Budgets {
         passes
     }
 
-    /// Training is stable while rate x curvature x delay stays small. Adagrad's rate falls with the root of a
-    /// row's age, and a row's curvature in each update grows with how often it occurs in a batch. Hot rows
-    /// also share their samples and so their errors, which add up: that makes a second root of the occurrences.
+    /// This has the form of [`Pace::bearable_delay`]. But hot rows also share their samples and so their errors,
+    /// which add up: that makes a second root of the occurrences.
     #[inline]
     fn earned(&self, version: Version, usage: RowUsage) -> f32 {
         self.scale * self.crowd_factor * (version.0 as f32).min(self.max_age).sqrt() / usage.occurrences()
@@ -204,6 +189,7 @@ pub(crate) fn is_worth_announcing(tuning: &Tuning, budget: u32, round: u32) -> b
 
 #[cfg(test)]
 mod tests {
+    use embank_rows::Optimizer;
     use proptest::prelude::*;
 
     use super::*;

@@ -3,16 +3,18 @@
 //! The shard's half is [`crate::Budgets`]. Nothing here can break a promise: the cache enforces the read
 //! bound and the write bound whatever these rules say.
 
-use embank_rows::{HeldSteps, Optimizer, Version, mix};
+use embank_rows::{HeldSteps, Optimizer, TableSpec, Version, mix};
 
 use crate::budget::{CopyTerms, is_worth_announcing};
 use crate::config::Staleness;
-use crate::training::CacheReport;
+use crate::pace::{Pace, prefetch_delay};
+use crate::training::{CacheReport, ShardReport};
 
 /// What a cache keeps, reads late, measures and pushes, for one table.
 #[derive(Clone, Copy)]
 pub struct CachePolicy {
     staleness: Staleness,
+    pace: Pace,
     max_held_steps: f32,
     /// How many caches the shards count, or 0 before any has said.
     caches: u32,
@@ -20,6 +22,8 @@ pub struct CachePolicy {
     /// The steps that this cache has taken, and the rounds that the table has had.
     steps: u32,
     rounds: u32,
+    /// The first round in which a shared table is prefetched, or is again.
+    prefetch_from: u32,
 }
 
 /// How a step joins those that a cache holds back for its row.
@@ -44,10 +48,12 @@ pub struct ProbePlan {
 
 impl CachePolicy {
     /// The policy of a cache that knows nothing yet of the table's training.
-    pub fn new(staleness: Staleness) -> Self {
+    pub fn new(spec: &TableSpec, staleness: Staleness) -> Self {
         let max_steps = staleness.write_bound.min(u16::MAX.into()) as f32;
         let max_held_steps = max_steps * staleness.tuning.write_bound_share.min(1.0);
-        Self { staleness, max_held_steps, caches: 0, trainers: 1, steps: 0, rounds: 0 }
+        let pace = Pace::of(spec, &staleness.tuning);
+        let prefetch_from = pace.rounds_without_prefetch;
+        Self { staleness, pace, max_held_steps, caches: 0, trainers: 1, steps: 0, rounds: 0, prefetch_from }
     }
 
     /// The table's settings.
@@ -60,10 +66,12 @@ impl CachePolicy {
         self.caches
     }
 
-    /// Takes what the shards say. If any cache is at work, it may have finished the round that this one is in.
-    pub fn hear(&mut self, caches: u32, rounds: u32) {
+    /// Takes one shard's `report`, and the most `caches` that any shard counts.
+    pub fn hear(&mut self, caches: u32, report: &ShardReport) {
         self.caches = caches;
-        self.rounds = self.rounds.max(rounds.saturating_sub(caches.min(1)));
+        // If any cache is at work, it may have finished the round that this one is in.
+        self.rounds = self.rounds.max(report.rounds.saturating_sub(caches.min(1)));
+        self.prefetch_from = self.prefetch_from.max(report.prefetch_from);
     }
 
     /// Counts a step of so many `trainers`, and returns the share of the learning rate that it gets.
@@ -84,10 +92,10 @@ impl CachePolicy {
         self.caches == 1 && self.steps >= self.staleness.tuning.alone_after_steps
     }
 
-    /// Whether the table is so young, and perhaps shared, that no row bears the delay of a prefetch.
+    /// Whether the table is perhaps shared, and does not yet bear the delay of a prefetch: it is young, or the
+    /// meter has found that delay costly.
     pub fn is_too_early_to_prefetch(&self) -> bool {
-        let is_young = self.rounds < self.staleness.tuning.rounds_without_prefetch;
-        self.staleness.adaptive && is_young && self.steps > 0 && !self.is_alone()
+        self.staleness.adaptive && self.rounds < self.prefetch_from && self.steps > 0 && !self.is_alone()
     }
 
     /// Whether oscillation would be a sign of harm now. While the learning rate still rises, the hot rows of
@@ -95,6 +103,15 @@ impl CachePolicy {
     #[inline]
     pub fn checks_oscillation(&self) -> bool {
         self.caches > 1 && self.rounds >= self.staleness.warmup_rounds
+    }
+
+    /// Whether this is the step in which to judge how a new table has started: with no warm-up, and with other
+    /// caches running ahead of this one, as they cannot in lockstep.
+    pub fn checks_start(&self) -> bool {
+        let start_rounds = self.staleness.tuning.start_rounds;
+        self.staleness.warmup_rounds == 0
+            && self.steps == start_rounds
+            && (start_rounds + 1..10 * start_rounds).contains(&self.rounds)
     }
 
     /// The terms of a row that was never written, for which a shard sends none.
@@ -111,13 +128,20 @@ impl CachePolicy {
         terms.late || (version == Version(0) && !terms.watched && count >= 2)
     }
 
-    /// Whether such a row is reason enough for the round trip. In most batches some cold row occurs
-    /// twice by chance, or because one visitor came back, and no other worker is racing for it.
+    /// Whether such a row is reason enough for the round trip. Most only come along with a hotter one. And in
+    /// most batches some cold row occurs twice by chance, or because one visitor came back, and no other worker
+    /// is racing for it.
     #[inline]
     pub fn needs_late_read(&self, terms: CopyTerms, version: Version, count: u32) -> bool {
-        let sightings = self.staleness.tuning.hot_row_sightings;
-        let is_shared = version.0 >= u64::from(self.caches.max(sightings));
-        self.is_read_late(terms, version, count) && (is_shared || count >= sightings) && !self.is_alone()
+        let tuning = &self.staleness.tuning;
+        let is_shared = version.0 >= u64::from(self.caches.max(tuning.hot_row_sightings));
+        let trainers = u32::from(self.trainers.max(1));
+        let occurrences = count as f32 / trainers.min(count) as f32;
+        self.is_read_late(terms, version, count)
+            && (is_shared || count >= tuning.hot_row_sightings)
+            && !self.is_alone()
+            && self.pace.bearable_delay(version, occurrences)
+                < prefetch_delay(tuning, self.caches, self.caches.max(1).saturating_mul(trainers))
     }
 
     /// Whether a row seen for the first time is worth a free slot, because a copy of it would last.
@@ -185,18 +209,59 @@ impl CachePolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Budgets, RowUsage, Training};
+
+    const SPEC: TableSpec = TableSpec {
+        dim: 16,
+        optimizer: Optimizer::RowwiseAdagrad { lr: 0.025, eps: 1e-10, initial_accumulator: 0.0 },
+        init: embank_rows::Init::Zeros,
+    };
+
+    fn after(rounds: u32) -> ShardReport {
+        ShardReport { rounds, ..ShardReport::default() }
+    }
+
+    #[test]
+    fn a_warm_row_comes_along_in_a_late_read_but_only_a_hot_one_is_worth_the_round_trip() {
+        // The scoreboard's job in its hundredth round: 8 caches of 8 trainers each.
+        let (staleness, version) = (Staleness::default(), Version(6400));
+        let mut policy = CachePolicy::new(&SPEC, staleness);
+        policy.hear(8, &after(100));
+        policy.begin_step(8);
+        let training = Training { caches: 8, trainers_per_cache: 8, ..Training::default() };
+        let judge = |occurrences: u32| {
+            let mut usage = RowUsage::default();
+            usage.record_push(&staleness.tuning, 0, 6400, 6400 * occurrences, version);
+            let (terms, count) =
+                (Budgets::new(&SPEC, &staleness, &training).terms(version, usage), 8 * occurrences);
+            (policy.is_read_late(terms, version, count), policy.needs_late_read(terms, version, count))
+        };
+        assert_eq!([1, 4, 100].map(judge), [(false, false), (true, false), (true, true)]);
+    }
+
+    #[test]
+    fn a_table_with_long_steps_waits_longer_before_it_is_prefetched_and_so_does_one_that_a_shard_pauses() {
+        let first_round = |lr, prefetch_from| {
+            let optimizer = Optimizer::RowwiseAdagrad { lr, eps: 1e-10, initial_accumulator: 0.0 };
+            let mut policy = CachePolicy::new(&TableSpec { optimizer, ..SPEC }, Staleness::default());
+            policy.hear(2, &ShardReport { prefetch_from, ..after(0) });
+            (1..).find(|_| policy.begin_step(1) > 0.0 && !policy.is_too_early_to_prefetch()).unwrap()
+        };
+        assert_eq!([0.01, 0.1, 9.0].map(|lr| first_round(lr, 0)), [30, 244, 300]);
+        assert_eq!(first_round(0.01, 500), 500);
+    }
 
     #[test]
     fn a_warm_up_follows_the_tables_rounds_even_in_a_cache_that_joins_late() {
-        let mut policy = CachePolicy::new(Staleness { warmup_rounds: 4, ..Staleness::default() });
+        let mut policy = CachePolicy::new(&SPEC, Staleness { warmup_rounds: 4, ..Staleness::default() });
         assert_eq!([(); 2].map(|()| policy.begin_step(1)), [0.25, 0.5]);
-        policy.hear(2, 3);
+        policy.hear(2, &after(3));
         assert_eq!((policy.begin_step(1), policy.checks_oscillation()), (0.75, false));
-        policy.hear(2, 900);
+        policy.hear(2, &after(900));
         assert_eq!((policy.begin_step(1), policy.checks_oscillation()), (1.0, true));
-        let mut reopened = CachePolicy::new(*policy.staleness());
-        reopened.hear(0, 2);
+        let mut reopened = CachePolicy::new(&SPEC, *policy.staleness());
+        reopened.hear(0, &after(2));
         assert_eq!(reopened.begin_step(1), 0.75);
-        assert_eq!(CachePolicy::new(Staleness::default()).begin_step(1), 1.0);
+        assert_eq!(CachePolicy::new(&SPEC, Staleness::default()).begin_step(1), 1.0);
     }
 }

@@ -10,6 +10,7 @@ mod alarm;
 mod budget;
 mod cache_policy;
 mod config;
+mod pace;
 mod precision;
 mod steering;
 mod training;

@@ -4,6 +4,9 @@
 //! both replicas agree. Single readings are very noisy, and a fast feedback loop on them does worse than a
 //! fixed scale. But the cost is about proportional to the scale, so this estimates that one factor over a
 //! long stretch of training, and moves slowly towards the scale that follows from it.
+//!
+//! A cost that stays high under tight budgets is the delay of prefetching, which no scale removes. Prefetching
+//! then pauses. What it would cost cannot be measured meanwhile, so it is tried again when the table is older.
 
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +36,9 @@ pub struct Steering {
     gain_sum: f64,
     /// What is left of the belief that the first scale is the right one.
     prior: f64,
+    /// The round in which the latest pause in prefetching ends.
+    prefetch_from: u32,
+    is_paused: bool,
 }
 
 impl Default for Steering {
@@ -45,6 +51,8 @@ impl Default for Steering {
             cost_variance: 0.0,
             gain_sum: 0.0,
             prior: 1.0,
+            prefetch_from: 0,
+            is_paused: false,
         }
     }
 }
@@ -60,11 +68,19 @@ impl Steering {
         (self.rounds > 0.0).then(|| (self.cost_sum / self.rounds) as f32)
     }
 
+    /// The round before which caches should not prefetch.
+    pub fn prefetch_from(&self) -> u32 {
+        self.prefetch_from
+    }
+
     /// Takes a reading from one of so many `caches`, when the table has been trained for `age` rounds.
     pub(crate) fn add(&mut self, staleness: &Staleness, reading: CostReading, caches: u32, age: u32) {
         let tuning = &staleness.tuning;
         if !reading.cost.is_finite() {
             return;
+        }
+        if self.is_paused && age >= self.prefetch_from {
+            self.forget_readings(false);
         }
         let rounds = f64::from(reading.steps) / f64::from(caches.max(1));
         let memory = f64::from(tuning.steering_min_memory.max(1))
@@ -93,6 +109,20 @@ impl Steering {
         if smooth > self.gain * jump || smooth * jump < self.gain {
             self.gain = smooth;
         }
+
+        let surely = self.cost_sum - f64::from(tuning.pause_errors) * self.cost_variance.sqrt();
+        let is_too_high = surely > f64::from(tuning.pause_cost_factor) * allowed * self.rounds;
+        if is_too_high && self.gain <= 1.0 && !self.is_paused {
+            let pause = age.saturating_mul(tuning.pause_ages).min(tuning.max_pause_rounds);
+            self.prefetch_from = age.saturating_add(pause);
+            self.forget_readings(true);
+        }
+    }
+
+    /// Readings from before a pause began or ended say nothing of what the scale costs now.
+    fn forget_readings(&mut self, is_paused: bool) {
+        let Self { gain, smooth_gain, prefetch_from, .. } = *self;
+        *self = Self { gain, smooth_gain, prefetch_from, is_paused, ..Self::default() };
     }
 }
 
@@ -138,6 +168,29 @@ mod tests {
             steering.add(&staleness, CostReading { cost, steps: 1 }, 8, push / 8);
             assert!(steering.gain() <= 1.0, "{steering:?}");
         }
+    }
+
+    /// The rounds, of 2,000, in which 8 caches prefetch if that adds `cost` to the meter's reading.
+    fn rounds_prefetched(cost: impl Fn(u32) -> f32) -> Vec<u32> {
+        let (staleness, mut steering) = (Staleness::default(), Steering::default());
+        let mut prefetches = |&round: &u32| {
+            let is_on = round >= steering.prefetch_from();
+            for cache in 0..8 {
+                let noise = (mix((round * 8 + cache).into()) as u16 as f32 / 32_768.0 - 1.0) * 0.005;
+                let cost = 0.0001 * steering.gain() + noise + if is_on { cost(round) } else { 0.0 };
+                steering.add(&staleness, CostReading { cost, steps: 1 }, 8, round);
+            }
+            is_on
+        };
+        (30..2000).filter(&mut prefetches).collect()
+    }
+
+    #[test]
+    fn prefetching_pauses_while_it_costs_too_much_and_only_then() {
+        assert_eq!(rounds_prefetched(|_| 0.0004).len(), 1970);
+        assert!(rounds_prefetched(|_| 0.003).len() < 300);
+        let recovering = rounds_prefetched(|round| if round < 100 { 0.003 } else { 0.0 });
+        assert!((1500..1900).contains(&recovering.len()) && recovering.contains(&1999));
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub struct ShardReport {
     pub scale: f32,
     /// The share of the loss that staleness has lately cost, if trainers pass their loss.
     pub cost: Option<f32>,
+    /// Caches prefetch nothing before this round, because that has been found to cost too much.
+    pub prefetch_from: u32,
 }
 
 /// The replicated state from which a table's budgets follow.
@@ -66,12 +68,14 @@ impl Training {
     }
 
     /// Whether a push to a row at `version`, from this many `samples`, should open a window though
-    /// it missed nothing. For all rows that would double the cost of the cold ones.
+    /// it missed nothing. Otherwise the first push of a round is a step of its own, and the row takes two.
+    /// For all rows that would double the cost of the cold ones.
     #[inline]
-    pub fn expects_overlap(&self, tuning: &Tuning, version: Version, samples: u32) -> bool {
-        version.0 < u64::from(tuning.young_row_versions)
-            && self.writers > 1
-            && (samples > 1 || self.pushes <= u64::from(tuning.first_rounds) * u64::from(self.writers))
+    pub fn expects_overlap(&self, tuning: &Tuning, version: Version, samples: u32, has_window: bool) -> bool {
+        let is_young = version.0 < u64::from(tuning.young_row_versions);
+        // A table's first pushes can arrive before the other caches have opened their writers.
+        let is_first = self.pushes <= u64::from(tuning.first_rounds) * u64::from(self.writers);
+        (is_young && is_first) || (self.writers > 1 && samples > 1 && (is_young || has_window))
     }
 }
 
@@ -83,7 +87,7 @@ mod tests {
     fn cold_rows_of_an_old_table_and_rows_of_a_lone_worker_need_no_window() {
         let training = Training { writers: 8, pushes: 1000, ..Training::default() };
         let expects = |it: Training, version, samples| {
-            it.expects_overlap(&Tuning::default(), Version(version), samples)
+            it.expects_overlap(&Tuning::default(), Version(version), samples, false)
         };
         assert!(expects(training, 0, 2));
         assert!(expects(Training { pushes: 8, ..training }, 0, 1));

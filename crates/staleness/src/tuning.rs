@@ -2,7 +2,7 @@
 //!
 //! They are part of a table's settings, so that both replicas and every cache agree on them, and so that
 //! an experiment needs no rebuild: `embank bench --tune crowd_exponent=0.25`. None of them can break a
-//! promise. A *round* is one push from each worker. `journal/steering.md` and `journal/quality.md` have the
+//! promise. A *round* is one push from each worker. `journal/{quality,steering,hot-rows}.md` have the
 //! runs that are quoted. A cost is a rise in held-out log loss, with 8 caches unless said.
 
 use embank_rows::{Invalid, require};
@@ -107,6 +107,20 @@ tuning! {
     /// A shared table is not prefetched in this many first rounds. With no cache, MovieLens cost 0.095% at 0,
     /// 0.039% at 8 and 0.030% at 30.
     rounds_without_prefetch: u32 = 30,
+    /// Under Adagrad that grows with the square of `lr x sqrt(dim)` above this. Simulated DeepFM, whose first step is
+    /// 0.4, cost 0.107% at 30 rounds and 0.076% at 400.
+    gentle_step: f32 = 0.14,
+    /// It grows by at most this factor. Not fitted.
+    max_prefetch_factor: f32 = 10.0,
+    /// Prefetching pauses if the meter reads over so many times `max_cost` under the first scale or less. That
+    /// took `news` with 64 caches from 0.28% to 0.03%.
+    pause_cost_factor: f32 = 1.5,
+    /// The reading must be that high by so many standard errors. Not fitted.
+    pause_errors: f32 = 3.0,
+    /// A pause lasts so many times the table's age, by when a prefetch should cost a quarter as much...
+    pause_ages: u32 = 3,
+    /// ...and at most this many rounds. Not fitted.
+    max_pause_rounds: u32 = 100_000,
     /// Under Adagrad, late reads are judged at so many times the first scale. Half of it makes them last four
     /// times as long. At 30 they ended too soon for a factorisation machine on Frappe, which then lost 11%.
     adagrad_late_read_factor: f32 = 15.0,
@@ -116,6 +130,9 @@ tuning! {
     /// A young row is read late if it occurs this often in the batches that have it. With no late reads,
     /// `shop` with 64 caches cost 0.12% in place of 0.04%.
     late_read_occurrences: f32 = 1.5,
+    /// While any row is worth a late read, so is each that could not bear a prefetch with this share of its
+    /// tolerance. With 1, `clicks` on 8 shared caches and full links cost 0.27%, and with 0.2 nothing.
+    late_read_margin: f32 = 0.2,
     /// With more than `few_caches`, a row is read late until it bears a delay of this many rounds. With 1, the
     /// hottest rows of 500 workers began to oscillate, and `shop` with 64 cost 0.01% to 0.02% more.
     late_read_rounds: u32 = 2,
@@ -148,6 +165,11 @@ tuning! {
     /// The oscillation above which a step counts as harmful. Healthy runs stay near 1 or 2, and reach 5
     /// under SGD.
     oscillation_limit: f32 = 8.0,
+    /// A new table's start is judged after this many of a cache's steps.
+    start_rounds: u32 = 32,
+    /// Workers that run freely are warned if the hottest rows' sums of squares are then so many times too large.
+    /// Runs that lost over 0.2% had means of 22 to 187, and `shop`, which lost nothing, at most 18.
+    inflation_limit: f32 = 25.0,
     /// How many more harmful steps than harmless ones it takes to warn. Healthy runs of 500 workers oscillate
     /// for 30 to 60 steps at their start.
     alarm_steps: u32 = 96,

@@ -94,13 +94,16 @@ impl ReadPath {
             let needs_state = needs_state(core, entry);
             let is_usable = if needs_state { entry.has_exact_state() } else { entry.has_copy() };
             let is_requested = entry.is(if needs_state { Flags::STATE_REQUESTED } else { Flags::REQUESTED });
+            // The late read would only fetch it a second time.
+            let is_deferred = step.defers_hot_rows && is_usable && entry.is(Flags::LATE);
             let reason = match () {
-                () if !is_caching => &mut core.stats.misses_missing,
+                () if !is_caching && !is_deferred => &mut core.stats.misses_missing,
                 () if is_usable && core.config.feed && self.stream(shard).is_watching(entry) => {
                     want.need = want.need.max(Need::Feed);
                     step.hits += 1;
                     continue;
                 }
+                () if is_deferred => continue,
                 // An earlier step's read will do, unless it is for a copy that lasts only one use.
                 () if is_requested && (entry.is(Flags::WATCHED) || !is_usable) => {
                     want.need = Need::EarlierReads;
@@ -119,13 +122,13 @@ impl ReadPath {
 
     /// Asks again for the prefetched rows that cannot bear having been read a step ago.
     pub fn request_late(&mut self, core: &mut Core, step: &mut Step, writes: &WritePath) {
-        if core.policy.is_alone() {
+        if core.policy.is_alone() && !step.defers_hot_rows {
             return;
         }
         // A read that overtook the worker's last push would be early again by a whole round.
         let after = if core.policy.caches() > 1 { After::HotPushes } else { After::Nothing };
         let mut wants = Wants { after, ..self.wants(core.is_caching()) };
-        let mut is_needed = false;
+        let mut is_needed = step.defers_hot_rows;
         for (i, (&slot, &count)) in step.slots.iter().zip(step.batch.counts()).enumerate() {
             core.directory.prefetch_entry(step.slots.get(i + 2 * AHEAD));
             let entry = &core.directory[slot];

@@ -124,6 +124,19 @@ fn a_young_row_that_fills_its_batches_is_read_again_just_before_use() {
 }
 
 #[test]
+fn a_row_that_will_be_read_late_is_not_prefetched_as_well() {
+    let mut rig = Rig::new(ADAGRAD, reading_late(), &[CacheConfig::default(); 2]);
+    let rows = batch([1; 8]);
+    (0..8).for_each(|step| drop(rig.step(step % 2, &rows)));
+    let pulled = rig.workers[0].stats().rows_pulled;
+    rig.workers[0].prefetch(rig.now, &rows).unwrap();
+    rig.settle();
+    rig.step(1, &rows);
+    assert_eq!(rig.lookup(0, &rows).versions, [Version(9)]);
+    assert_eq!(rig.workers[0].stats().rows_pulled - pulled, 1);
+}
+
+#[test]
 fn a_late_read_waits_only_for_the_hot_rows_push_and_the_rest_can_follow_it() {
     let mut rig = Rig::new(ADAGRAD, reading_late(), &[CacheConfig::default(); 2]);
     let rows = |step: u64| batch([1; 8].into_iter().chain(1000 * step..1000 * step + 500));

@@ -231,6 +231,25 @@ fn a_second_step_reads_after_the_first_steps_push_though_no_other_cache_has_show
 }
 
 #[test]
+fn caches_that_read_a_hot_row_together_take_one_step_a_round_however_many_trainers_they_have() {
+    let staleness = Staleness { staleness_scale: Some(0.0), ..Staleness::default() };
+    let mut rig = Rig::new(ROWWISE, staleness, &[CacheConfig::default(); 3]);
+    let (mut plain, row) = (Plain(ROWWISE, BTreeMap::new()), batch([1, 1]));
+    let joint = Arc::new(Batch::join(&[&*row; 8]));
+    // The second round's gradient is far larger than the first's, as after an overshoot.
+    for gradient in [1.0, -10.0, 5.0] {
+        (0..3).for_each(|worker| drop(rig.lookup(worker, &joint)));
+        for worker in 0..3 {
+            update(&mut rig, worker, &joint, &[gradient; DIM], 0.05);
+            rig.flush(worker);
+        }
+        plain.step(&row, &[3.0 * gradient; DIM], 0.05);
+        let (found, wanted) = (rig.truth(RowId(1)).0[0], plain.row(RowId(1))[0]);
+        assert!((found - wanted).abs() < 1e-6, "the row moved to {found}, not {wanted}");
+    }
+}
+
+#[test]
 fn a_step_of_several_trainers_counts_an_update_for_each_and_is_held_to_the_write_bound_once() {
     let mut rig = Rig::new(ROWWISE, fixed(1000, 5), &[CacheConfig::default()]);
     let joint = Arc::new(Batch::join(&[&batch([1, 2]), &batch([1]), &batch([1, 1])]));
@@ -275,6 +294,42 @@ fn the_meter_reads_what_staleness_costs_and_the_budgets_are_steered_to_what_is_a
         stats
     });
     assert!(loose.rows_pulled < tight.rows_pulled / 2);
+}
+
+/// The meter's reading for two caches under a fixed scale. Each of their `trainers` looks its own rows up before
+/// any updates, and pulls them towards `target(cache, step)`.
+fn reading(trainers: u64, target: impl Fn(usize, u32) -> f32) -> f64 {
+    let tuning = Tuning { probe_share: 1.0, max_probe_period: 1, ..Tuning::default() };
+    let staleness = Staleness { staleness_scale: Some(1.0), tuning, ..Staleness::default() };
+    let mut rig = Rig::new(Optimizer::Sgd { lr: 0.01 }, staleness, &[CacheConfig::default(); 2]);
+    let batches = Vec::from_iter((0..trainers).map(|trainer| batch(64 * trainer..64 * (trainer + 1))));
+    for step in 0..2000 {
+        let worker = step as usize % 2;
+        rig.workers[worker].set_trainers(batches.len());
+        let served = Vec::from_iter(batches.iter().map(|rows| rig.lookup(worker, rows).values));
+        rig.settle();
+        for (rows, values) in batches.iter().zip(served) {
+            let gradients = Vec::from_iter(values.iter().map(|value| value - target(worker, step)));
+            let loss = gradients.iter().map(|error| error * error / 2.0).sum();
+            rig.drive(worker, |cache, now| cache.poll_admit(now, rows, &gradients, None)).unwrap().unwrap();
+            let cache = &mut rig.workers[worker];
+            let loss = StepLoss { loss, job_cost: cache.metered_cost() };
+            cache.accept(rig.now, rows, &Vec::from_iter(gradients.chunks(DIM)), None, Some(loss));
+        }
+    }
+    rig.workers[0].stats().staleness_cost.unwrap()
+}
+
+#[test]
+fn copies_that_drift_towards_their_own_workers_data_do_not_read_as_a_gain() {
+    let cost = reading(1, |worker, _| [1.0, -1.0][worker]);
+    assert!(cost > 0.0, "{cost}");
+}
+
+#[test]
+fn the_meter_reads_the_same_if_a_caches_trainers_take_steps_of_their_own() {
+    let [alone, four] = [1, 4].map(|trainers| reading(trainers, |_, step| 1.0 + step as f32 / 100.0));
+    assert!((0.7..1.4).contains(&(four / alone)), "{four} against {alone}");
 }
 
 #[test]

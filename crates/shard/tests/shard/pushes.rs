@@ -85,9 +85,9 @@ fn overlapping_pushes_make_one_step_until_their_window_lapses() {
         (3, row[0])
     };
     let pushes = [(7, 0, 1.0), (7, 0, 2.0), (8, 0, 0.0), (7, 0, 3.0)];
-    assert_eq!(after(3, &pushes), stepped(&[[1.0, 1.0], [5.0, 2.0]]));
-    assert_eq!(after(2, &pushes), stepped(&[[1.0, 1.0], [2.0, 1.0], [3.0, 1.0]]));
-    assert_eq!(after(0, &pushes), after(2, &pushes));
+    assert_eq!(after(4, &pushes), stepped(&[[6.0, 3.0]]));
+    assert_eq!(after(3, &pushes), stepped(&[[3.0, 2.0], [3.0, 1.0]]));
+    assert_eq!(after(0, &pushes), stepped(&[[1.0, 1.0], [2.0, 1.0], [3.0, 1.0]]));
 }
 
 #[test]
