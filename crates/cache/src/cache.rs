@@ -126,6 +126,11 @@ impl Cache {
         self.steps.trainers = trainers;
     }
 
+    /// Sets how many of them have lately taken one. An idle trainer does not make a round longer.
+    pub fn set_active_trainers(&mut self, trainers: usize) {
+        self.core.policy.set_turns(trainers);
+    }
+
     /// The requests that are due, as far as `scope` takes them in. Those for one shard must be sent in this order.
     pub fn poll_requests(&mut self, now: Time, scope: Scope) -> Vec<(ShardId, RequestBody)> {
         let (mut requests, mut next) = (Vec::new(), ShardId(0));

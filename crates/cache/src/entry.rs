@@ -131,6 +131,19 @@ impl CacheEntry {
         self.flags = self.flags.difference(Flags::NEW).union(Flags::SERVED);
     }
 
+    /// The version that the row would have with all the updates that are in the copy.
+    #[inline]
+    pub fn version_of_copy(&self) -> Version {
+        let own = u64::from(self.acknowledged) + u64::from(self.in_flight) + u64::from(self.buffered);
+        Version(self.version.0.saturating_add(own))
+    }
+
+    /// Takes note that the next gradient was computed on the copy as it was at this [`Self::version_of_copy`].
+    #[inline]
+    pub fn mark_served_at(&mut self, version: Version) {
+        self.unserved = self.version_of_copy().0.saturating_sub(version.0).try_into().unwrap_or(u16::MAX);
+    }
+
     /// The version that the row's next push says that it read. All of this cache's own earlier pushes
     /// count as read, so a push that missed nobody else's update never joins a window.
     #[inline]

@@ -186,6 +186,9 @@ impl Cache {
                 self.oscillation.served(entry, count, row, core.policy.caches());
             }
         }
+        if core.policy.has_overlapping_steps() {
+            step.served_at = step.slots.iter().map(|&slot| core.directory[slot].version_of_copy()).collect();
+        }
         core.stats.lookups += step.batch.occurrences();
         core.stats.distinct_rows += step.slots.len() as u64;
         core.stats.hits += step.hits as u64;

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embank_rows::{Batch, ShardId, number};
+use embank_rows::{Batch, ShardId, Version, number};
 
 use crate::directory::Slot;
 
@@ -48,6 +48,8 @@ pub(crate) struct Step {
     pub defers_hot_rows: bool,
     /// The meter's number of the step in which its rows were served.
     pub metered_as: Option<u64>,
+    /// If other trainers' steps may come before its own: each row's version of the copy when it was served.
+    pub served_at: Vec<Version>,
 }
 
 impl Step {
@@ -62,6 +64,7 @@ impl Step {
             is_served: false,
             defers_hot_rows: false,
             metered_as: None,
+            served_at: Vec::new(),
         }
     }
 }

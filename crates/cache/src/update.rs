@@ -84,6 +84,11 @@ impl Cache {
         loss: Option<StepLoss>,
     ) {
         let (now, step) = (self.tick(now), self.take_served(batch));
+        if self.core.policy.has_overlapping_steps() {
+            for (&slot, &version) in step.slots.iter().zip(&step.served_at) {
+                self.core.directory[slot].mark_served_at(version);
+            }
+        }
         let lr = lr.unwrap_or(self.core.spec.optimizer.lr()) * self.core.policy.begin_step(batch.trainers());
         if self.core.policy.caches() > 1 {
             self.measure(&step, batch, gradients, lr);

@@ -1,6 +1,6 @@
 //! One table on a host: its partitions, its joint lookups and its trainers' accounts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use embank_cache::{Stats, StepLoss};
@@ -25,6 +25,8 @@ pub(crate) struct Table {
     pub reads: usize,
     /// The latest batches that may get an update, and whether each has had room since the table's last one.
     served: VecDeque<(Arc<JointBatch>, bool)>,
+    /// Who took each of the latest steps, since the last joint one.
+    solo_steps: VecDeque<TrainerId>,
 }
 
 /// One trainer's part in one table's step.
@@ -38,8 +40,8 @@ pub(crate) struct PartOfStep<'a> {
 
 impl Table {
     pub fn new(history: History, partitions: Partitions) -> Self {
-        let (lookups, accounts, served) = Default::default();
-        Self { history, partitions, lookups, accounts, is_in_use: false, reads: 0, served }
+        let (lookups, accounts, served, solo_steps) = Default::default();
+        Self { history, partitions, lookups, accounts, is_in_use: false, reads: 0, served, solo_steps }
     }
 
     pub fn check_usable(&self) -> Result<(), Error> {
@@ -107,11 +109,13 @@ impl Table {
         let (dim, lr) = (self.partitions.recipe.table.spec.dim, parts[0].lr);
         let gradients: Vec<_> = parts.iter().map(|part| part.gradients).collect();
         let steps_under_way = if parts.len() > 1 { 1 } else { self.accounts.trainers() };
+        let active_trainers = self.count_active_trainers(parts);
         spread.map(
             self.partitions.all.iter_mut().zip(batch.pieces()).enumerate(),
             |(i, (partition, piece))| {
                 let gradients = batch.gradients(i, &gradients, dim, &mut partition.sums);
                 partition.cache.set_trainers(steps_under_way);
+                partition.cache.set_active_trainers(active_trainers);
                 partition.cache.accept(now, piece, &gradients, lr, loss);
             },
         );
@@ -165,6 +169,17 @@ impl Table {
         self.partitions.caches().filter_map(|it| it.abandon().err()).for_each(|it| self.accounts.lose(&it));
         self.partitions.free();
         (self.lookups, self.served) = Default::default();
+    }
+
+    /// Takes note of a step, and returns how many trainers have lately taken steps of their own.
+    fn count_active_trainers(&mut self, parts: &[PartOfStep<'_>]) -> usize {
+        let [only] = parts else {
+            self.solo_steps.clear();
+            return 1;
+        };
+        self.solo_steps.drain(..self.solo_steps.len().saturating_sub(4 * self.accounts.trainers()));
+        self.solo_steps.push_back(only.trainer);
+        BTreeSet::from_iter(&self.solo_steps).len()
     }
 
     fn remember(&mut self, batch: Arc<JointBatch>) {

@@ -235,9 +235,10 @@ impl ShardTable {
         let row = self.rows.row_mut(slot);
         let from = row.header.version;
         let open = windows.get(row.header.window, slot, *rows_pushed);
-        // A cache's steps follow each other, however much its copy lacks. Among many caches the hash
+        // A trainer's steps follow each other, however much its copy lacks. Among many caches the hash
         // would be wrong too often, and some fresh copy soon ends the window anyway.
         let follows_own_push = training.caches <= staleness.tuning.few_caches
+            && !training.runs_freely
             && row.header.usage.was_last_pushed_by(writer_hash);
         // Adam's local steps are a finished move, which cannot be redone on a larger sum.
         let can_merge = staleness.window_rows > 0

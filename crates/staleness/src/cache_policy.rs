@@ -18,8 +18,12 @@ pub struct CachePolicy {
     max_held_steps: f32,
     /// How many caches the shards count, or 0 before any has said.
     caches: u32,
+    /// The trainers whose gradients made the last step.
     trainers: u16,
-    /// The steps that this cache has taken, and the rounds that the table has had.
+    /// How many trainers take steps of their own, one after another, and how many of this round's are taken.
+    turns: u16,
+    turns_taken: u16,
+    /// The rounds that this cache has taken part in, and those that the table has had.
     steps: u32,
     rounds: u32,
     /// The first round in which a shared table is prefetched, or is again.
@@ -53,7 +57,18 @@ impl CachePolicy {
         let max_held_steps = max_steps * staleness.tuning.write_bound_share.min(1.0);
         let pace = Pace::of(spec, &staleness.tuning);
         let prefetch_from = pace.rounds_without_prefetch;
-        Self { staleness, pace, max_held_steps, caches: 0, trainers: 1, steps: 0, rounds: 0, prefetch_from }
+        Self {
+            staleness,
+            pace,
+            max_held_steps,
+            caches: 0,
+            trainers: 1,
+            turns: 1,
+            turns_taken: 0,
+            steps: 0,
+            rounds: 0,
+            prefetch_from,
+        }
     }
 
     /// The table's settings.
@@ -74,16 +89,30 @@ impl CachePolicy {
         self.prefetch_from = self.prefetch_from.max(report.prefetch_from);
     }
 
+    /// Sets how many trainers run freely on this cache. A round then has a step from each.
+    pub fn set_turns(&mut self, turns: usize) {
+        self.turns = turns.try_into().unwrap_or(u16::MAX).max(1);
+    }
+
+    /// Whether a step's gradients may have missed the steps of this cache's other trainers.
+    pub fn has_overlapping_steps(&self) -> bool {
+        (self.turns > 1 || self.steps == 0) && !self.is_alone()
+    }
+
     /// Counts a step of so many `trainers`, and returns the share of the learning rate that it gets.
     pub fn begin_step(&mut self, trainers: u16) -> f32 {
-        (self.steps, self.rounds, self.trainers) =
-            (self.steps.saturating_add(1), self.rounds.saturating_add(1), trainers);
+        if self.turns_taken == 0 || self.turns_taken >= self.turns {
+            (self.steps, self.rounds) = (self.steps.saturating_add(1), self.rounds.saturating_add(1));
+            self.turns_taken = 0;
+        }
+        (self.trainers, self.turns_taken) = (trainers, self.turns_taken + 1);
         (self.rounds as f32 / self.staleness.warmup_rounds.max(1) as f32).min(1.0)
     }
 
     /// What the next push says of this cache, apart from the meter's reading.
     pub fn report(&self) -> CacheReport {
-        CacheReport { rounds: self.rounds, trainers: self.trainers, reading: None }
+        let (trainers, runs_freely) = (self.trainers.max(self.turns), self.turns > 1);
+        CacheReport { rounds: self.rounds, trainers, reading: None, runs_freely }
     }
 
     /// Whether no other cache trains the table. A table counts as shared until that has been shown.
@@ -105,20 +134,20 @@ impl CachePolicy {
         self.caches > 1 && self.rounds >= self.staleness.warmup_rounds
     }
 
-    /// Whether this is the step in which to judge how a new table has started: with no warm-up, and with other
-    /// caches running ahead of this one, as they cannot in lockstep.
+    /// Whether this is the step in which to judge how a new table has started: with no warm-up, and with trainers
+    /// that run freely. Other caches show that by getting ahead of this one.
     pub fn checks_start(&self) -> bool {
         let start_rounds = self.staleness.tuning.start_rounds;
         self.staleness.warmup_rounds == 0
-            && self.steps == start_rounds
-            && (start_rounds + 1..10 * start_rounds).contains(&self.rounds)
+            && (self.steps, self.turns_taken) == (start_rounds, 1)
+            && (self.rounds > start_rounds || self.turns > 1)
+            && self.rounds < 10 * start_rounds
     }
 
     /// The terms of a row that was never written, for which a shard sends none.
     pub fn unwritten_terms(&self) -> CopyTerms {
         let Staleness { read_bound, adaptive, tuning, .. } = &self.staleness;
-        let watched =
-            is_worth_announcing(tuning, *read_bound, self.caches.saturating_mul(self.trainers.into()));
+        let watched = is_worth_announcing(tuning, *read_bound, self.all_trainers());
         if *adaptive { CopyTerms::default() } else { CopyTerms::fixed(*read_bound, self.caches, watched) }
     }
 
@@ -141,7 +170,7 @@ impl CachePolicy {
             && (is_shared || count >= tuning.hot_row_sightings)
             && !self.is_alone()
             && self.pace.bearable_delay(version, occurrences)
-                < prefetch_delay(tuning, self.caches, self.caches.max(1).saturating_mul(trainers))
+                < prefetch_delay(tuning, self.caches, self.all_trainers().max(1))
     }
 
     /// Whether a row seen for the first time is worth a free slot, because a copy of it would last.
@@ -203,6 +232,11 @@ impl CachePolicy {
         let period = (self.rounds / tuning.probe_rounds.max(1)).min(tuning.max_probe_period).max(1);
         let chance = tuning.probe_share.min(tuning.max_probes as f32 / ids.max(1) as f32);
         draw.is_multiple_of(period.into()).then_some(ProbePlan { chance, period })
+    }
+
+    #[inline]
+    fn all_trainers(&self) -> u32 {
+        self.caches.saturating_mul(self.trainers.max(self.turns).into())
     }
 }
 

@@ -18,6 +18,8 @@ pub struct CacheReport {
     pub trainers: u16,
     /// What its meter has read since its last push to this shard.
     pub reading: Option<CostReading>,
+    /// Whether its trainers take steps of their own, so that its pushes may overlap each other.
+    pub runs_freely: bool,
 }
 
 /// What a shard says of the table's training with each answer to a read.
@@ -50,6 +52,8 @@ pub struct Training {
     pub trainers_per_cache: u16,
     /// The scale of the budgets, and the readings that it is steered by.
     pub steering: Steering,
+    /// Whether the trainers of the cache that pushed last take steps of their own.
+    pub runs_freely: bool,
 }
 
 impl Training {
@@ -61,7 +65,7 @@ impl Training {
     /// Takes note of what came with a push.
     pub fn record(&mut self, staleness: &Staleness, report: &CacheReport) {
         self.rounds = self.rounds.max(report.rounds);
-        self.trainers_per_cache = report.trainers;
+        (self.trainers_per_cache, self.runs_freely) = (report.trainers, report.runs_freely);
         if let Some(reading) = report.reading {
             self.steering.add(staleness, reading, self.caches, self.rounds);
         }

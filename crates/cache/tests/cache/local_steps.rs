@@ -250,6 +250,25 @@ fn caches_that_read_a_hot_row_together_take_one_step_a_round_however_many_traine
 }
 
 #[test]
+fn trainers_that_run_freely_on_one_of_several_caches_take_one_step_on_what_they_read_together() {
+    let staleness = Staleness { staleness_scale: Some(0.0), warmup_rounds: 5, ..Staleness::default() };
+    let mut rig = Rig::new(ROWWISE, staleness, &[CacheConfig::default(); 2]);
+    rig.step(1, &batch(100..200));
+    rig.workers[0].set_trainers(3);
+    rig.workers[0].set_active_trainers(3);
+    let mut plain = Plain(ROWWISE, BTreeMap::new());
+    let batches = [2, 3, 4].map(|own| batch([1, 1, own]));
+    for (round, gradient) in [(1.0, 1.0), (2.0, -10.0), (3.0, 5.0)] {
+        batches.iter().for_each(|rows| drop(rig.lookup(0, rows)));
+        batches.iter().for_each(|rows| update(&mut rig, 0, rows, &[gradient; 2 * DIM], 0.05));
+        rig.flush(0);
+        plain.step(&batch([1]), &[3.0 * gradient; DIM], 0.05 * round / 5.0);
+        let (found, wanted) = (rig.truth(RowId(1)).0[0], plain.row(RowId(1))[0]);
+        assert!((found - wanted).abs() < 1e-6, "the row moved to {found}, not {wanted}");
+    }
+}
+
+#[test]
 fn a_step_of_several_trainers_counts_an_update_for_each_and_is_held_to_the_write_bound_once() {
     let mut rig = Rig::new(ROWWISE, fixed(1000, 5), &[CacheConfig::default()]);
     let joint = Arc::new(Batch::join(&[&batch([1, 2]), &batch([1]), &batch([1, 1])]));
