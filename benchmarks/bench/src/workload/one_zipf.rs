@@ -36,7 +36,11 @@ impl OneZipf {
     pub(super) fn new(kind: Kind, workload: &Workload) -> Self {
         let (zipf_width, exponent) = if kind == Kind::Longtail { (200, 0.993) } else { (26, 1.02) };
         // Wide samples train only at a low rate, at which a rare row needs more signal to show.
-        let (on_rare, on_others) = if kind == Kind::Longtail { (4.0, 0.25) } else { (3.0, 0.5) };
+        // Signal in rows that come often would also drown that of a row's first updates.
+        let emphasis = match kind {
+            Kind::Longtail => Emphasis { rare: 30_000..3_000_000, on_rare: 5.0, on_others: 0.25 },
+            _ => Emphasis { rare: 1000..1_000_000, on_rare: 3.0, on_others: 0.5 },
+        };
         let zipf_rows = zipf_rows(kind, workload.rows);
         Self {
             zipf: Zipf::new(zipf_rows, exponent),
@@ -44,7 +48,7 @@ impl OneZipf {
             zipf_width,
             storm_width: if kind == Kind::Storm { STORM_WIDTH } else { 0 },
             storm_dealt: 0,
-            emphasis: Emphasis { rare: 1000..1_000_000, on_rare, on_others },
+            emphasis,
             last_emphasis: vec![0.0; zipf_width],
             seed: workload.seed,
         }
