@@ -13,7 +13,7 @@
 use embank_rows::{RowId, TableSpec, Version};
 
 use crate::config::Staleness;
-use crate::pace::{Pace, prefetch_delay};
+use crate::pace::Pace;
 use crate::training::Training;
 use crate::tuning::Tuning;
 use crate::usage::RowUsage;
@@ -120,8 +120,7 @@ impl Budgets {
         CopyTerms {
             hold: (earned / others + 0.5) as u16,
             watched: usage.since_mark().is_some(),
-            late: usage.occurrences() > self.tuning.late_read_occurrences
-                && bearable < prefetch_delay(&self.tuning, self.caches, self.round),
+            late: usage.occurrences() > self.tuning.late_read_occurrences && bearable < self.round as f32,
         }
     }
 

@@ -7,7 +7,7 @@ use embank_rows::{HeldSteps, Optimizer, TableSpec, Version, mix};
 
 use crate::budget::{CopyTerms, is_worth_announcing};
 use crate::config::Staleness;
-use crate::pace::{Pace, prefetch_delay};
+use crate::pace::Pace;
 use crate::training::{CacheReport, ShardReport};
 
 /// What a cache keeps, reads late, measures and pushes, for one table.
@@ -169,8 +169,7 @@ impl CachePolicy {
         self.is_read_late(terms, version, count)
             && (is_shared || count >= tuning.hot_row_sightings)
             && !self.is_alone()
-            && self.pace.bearable_delay(version, occurrences)
-                < prefetch_delay(tuning, self.caches, self.all_trainers().max(1))
+            && self.pace.bearable_delay(version, occurrences) < self.all_trainers().max(1) as f32
     }
 
     /// Whether a row seen for the first time is worth a free slot, because a copy of it would last.
@@ -257,15 +256,15 @@ mod tests {
 
     #[test]
     fn a_warm_row_comes_along_in_a_late_read_but_only_a_hot_one_is_worth_the_round_trip() {
-        // The scoreboard's job in its hundredth round: 8 caches of 8 trainers each.
-        let (staleness, version) = (Staleness::default(), Version(6400));
+        // The thousandth round of 8 caches with 8 trainers each.
+        let (staleness, version) = (Staleness::default(), Version(64_000));
         let mut policy = CachePolicy::new(&SPEC, staleness);
-        policy.hear(8, &after(100));
+        policy.hear(8, &after(1000));
         policy.begin_step(8);
         let training = Training { caches: 8, trainers_per_cache: 8, ..Training::default() };
         let judge = |occurrences: u32| {
             let mut usage = RowUsage::default();
-            usage.record_push(&staleness.tuning, 0, 6400, 6400 * occurrences, version);
+            usage.record_push(&staleness.tuning, 0, 64_000, 64_000 * occurrences, version);
             let (terms, count) =
                 (Budgets::new(&SPEC, &staleness, &training).terms(version, usage), 8 * occurrences);
             (policy.is_read_late(terms, version, count), policy.needs_late_read(terms, version, count))

@@ -51,10 +51,3 @@ impl Pace {
         self.late_read_scale * (version.0 as f32 / occurrences).sqrt()
     }
 }
-
-/// How many updates a prefetched copy of a hot row is taken to lack.
-#[inline]
-pub(crate) fn prefetch_delay(tuning: &Tuning, caches: u32, trainers: u32) -> f32 {
-    let rounds = if caches > tuning.few_caches { tuning.late_read_rounds } else { 1 };
-    rounds as f32 * trainers as f32
-}

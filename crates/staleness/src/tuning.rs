@@ -122,24 +122,21 @@ tuning! {
     /// ...and at most this many rounds. Not fitted.
     max_pause_rounds: u32 = 100_000,
     /// Under Adagrad, late reads are judged at so many times the first scale. Half of it makes them last four
-    /// times as long. At 30 they ended too soon for a factorisation machine on Frappe, which then lost 11%.
-    adagrad_late_read_factor: f32 = 15.0,
+    /// times as long. On 8 shared caches, runs of `clicks` that outlasted them lost 0.35% at 15, and 0.26% at 7.5.
+    adagrad_late_read_factor: f32 = 4.0,
     /// The scale at which late reads are judged under Adam. Fitted on `clicks`; never ending them gained nothing
     /// on MovieLens. Under SGD they never end, because DeepFM then diverged at its best rate.
-    adam_late_read_scale: f32 = 1.5,
+    adam_late_read_scale: f32 = 0.75,
     /// A young row is read late if it occurs this often in the batches that have it. With no late reads,
     /// `shop` with 64 caches cost 0.12% in place of 0.04%.
     late_read_occurrences: f32 = 1.5,
     /// While any row is worth a late read, so is each that could not bear a prefetch with this share of its
     /// tolerance. With 1, `clicks` on 8 shared caches and full links cost 0.27%, and with 0.2 nothing.
     late_read_margin: f32 = 0.2,
-    /// With more than `few_caches`, a row is read late until it bears a delay of this many rounds. With 1, the
-    /// hottest rows of 500 workers began to oscillate, and `shop` with 64 cost 0.01% to 0.02% more.
-    late_read_rounds: u32 = 2,
     /// From so many rows a step for each shard, cold rows are pushed only after the late read. On full links that
     /// gained a quarter on `shop`. With fewer rows, a second push and a second frame would cost more than they save.
     cold_push_rows: u32 = 64,
-    /// Up to this many caches correct an overshoot soon enough. Chosen, not fitted.
+    /// With up to this many caches, a push never joins a window straight after its own writer's. Not fitted.
     few_caches: u32 = 16,
     /// A row that is seen this often, in one batch or in as many, is hot and not just lucky. Not fitted.
     hot_row_sightings: u32 = 6,
