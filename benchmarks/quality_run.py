@@ -9,19 +9,22 @@ from pathlib import Path
 
 import news_trace
 import numpy as np
+import search_trace
 from runner import ROOT, bench
+
+GENERATORS = {"news": news_trace, "search": search_trace}
 
 
 def run(flags, data):
     """Runs `embank bench` with `flags`, or `deepfm.py` if they include `--deepfm`.
 
     `--data NAME` trains on the trace in the folder `data`/NAME, shuffled, for so many `--epochs`.
-    `--news` trains on the trace of `news_trace.py`.
+    `--generator NAME` trains on the trace of `NAME_trace.py`.
     """
     parser = argparse.ArgumentParser(allow_abbrev=False)
     parser.add_argument("--data")
     parser.add_argument("--deepfm", action="store_true")
-    parser.add_argument("--news", action="store_true")
+    parser.add_argument("--generator", choices=GENERATORS)
     for name, default in {"--epochs": 1, "--workers": 8, "--seed": 0}.items():
         parser.add_argument(name, type=int, default=default)
     options, rest = parser.parse_known_args(flags.split())
@@ -31,9 +34,9 @@ def run(flags, data):
     with tempfile.TemporaryDirectory() as trace:
         if options.data:
             deal(data / options.data, Path(trace), options)
-        elif options.news:
-            news_trace.write(Path(trace), options.workers, options.seed)
-        if options.data or options.news:
+        elif options.generator:
+            GENERATORS[options.generator].write(Path(trace), options.workers, options.seed)
+        if options.data or options.generator:
             rest += ["--trace", trace]
         if not options.deepfm:
             return figures(bench(" ".join(rest)))
@@ -64,5 +67,7 @@ def figures(report):
         "oscillation": counts.get("oscillation_hundredths", 0)
         / 100
         / max(counts.get("oscillation_steps", 0), 1),
-        "warned": int(any(counts.get(sign) for sign in ("oscillating_steps", "costly_steps", "rough_starts"))),
+        "warned": int(
+            any(counts.get(sign) for sign in ("oscillating_steps", "costly_steps", "rough_starts"))
+        ),
     }

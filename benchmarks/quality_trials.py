@@ -1,9 +1,11 @@
 """The trials of the quality benchmark. `quality_run.py` explains the flags that `embank bench` lacks.
 
-Each rate is the best of a grid for synchronous training: `journal/steering.md` has the grids.
+Each rate is the best of a grid for synchronous training: `journal/steering.md` and `journal/hot-rows.md`
+have the grids.
 """
 
 from dataclasses import dataclass
+from functools import partial
 
 GATE_PERCENT = 0.1
 
@@ -60,6 +62,12 @@ def with_warmup(job):
     return Job(f"{job.name}, warm-up", f"{job.flags} --warmup-rounds 60", job.seeds)
 
 
+def scoreboard(workload, steps, more="--barrier", *, seeds=5):
+    """The job of `scoreboard.py`, at the workload's default rate."""
+    flags = f"--workload {workload} --steps {steps} --workers 64 --batch 512 --servers 4 --no-memory-check"
+    return Job(f"scoreboard's {workload}" + ", no barrier" * (not more), f"{flags} {more}", seeds)
+
+
 def deepfm(name, optimizer, lr, *, workers=8):
     flags = f"--workers {workers} --batch {1024 // workers} --optimizer {optimizer} --lr {lr}"
     return Job(f"MovieLens, DeepFM, {name}", f"--deepfm --data movielens-plain {flags}", seeds=8)
@@ -78,7 +86,19 @@ CLICKS = {
     workers: generated("clicks", "clicks", workers, lr, "--barrier --warmup 75%", samples="64M")
     for workers, lr in {8: 0.035, 64: 0.04, 500: 0.048}.items()
 }
-NEWS_RATES = {8: 0.07, 64: 0.1}
+NEWS = [
+    Job(f"news, {workers} caches", f"--generator news {FM} --workers {workers} --batch 128 --lr {lr}")
+    for workers, lr in {8: 0.07, 64: 0.1}.items()
+]
+SEARCH = Job("search, 64 workers", f"--generator search {FM} --workers 64 --batch 128 --lr 0.05")
+SHARED, CAPPED = "--hosts 8 --wire int8", "--hosts 8 --link-mbit 500"
+FRAPPE = {
+    name: Job(f"Frappe, {name}", f"--data frappe --batch 64 {flags}", seeds=20)
+    for name, flags in {
+        "FM": f"{FM} --epochs 2 --lr 0.2",
+        "DeepFM": "--deepfm --epochs 3 --optimizer adagrad --lr 0.15",
+    }.items()
+}
 PLOTTED = [MOVIELENS, next(iter(DEEPFM)), *SHOP.values(), CLICKS[64]]
 
 
@@ -97,36 +117,55 @@ def gate():
         yield Trial(job, min_saving=6, must_warn=False)
     four_ranks = deepfm("Adagrad, 4 ranks", "adagrad", 0.05, workers=4)
     yield Trial(four_ranks, "1 shared cache", "--share-cache", must_warn=False)
-    for name, flags in {
-        "FM": f"{FM} --epochs 2 --lr 0.2",
-        "DeepFM": "--deepfm --epochs 3 --optimizer adagrad --lr 0.15",
-    }.items():
-        yield Trial(Job(f"Frappe, {name}", f"--data frappe --batch 64 {flags}", seeds=20), max_mean_rise=1)
+    yield from (Trial(job, max_mean_rise=1) for job in FRAPPE.values())
+    yield from (Trial(job, max_rise=GATE_PERCENT, must_warn=False) for job in NEWS)
+
+
+def shared_caches():
+    """The gate again, for 64 workers on 8 hosts unless said."""
+    gated = partial(Trial, max_rise=GATE_PERCENT, must_warn=False)
+    for workload, steps in {"clicks": 400, "shop": 300, "standin": 120}.items():
+        for wire in "int8", "compact":
+            yield gated(scoreboard(workload, steps), f"8 shared caches, {wire}", f"{CAPPED} --wire {wire}")
+    # Late reads end during the longest of these runs. The others would outlast them under laxer rules.
+    for samples, lr in {"5M": 0.06, "15M": 0.04, "64M": 0.04}.items():
+        job = (
+            CLICKS[64]
+            if samples == "64M"
+            else generated(f"clicks, {samples}", "clicks", 64, lr, samples=samples)
+        )
+        yield gated(job, "shared as 8 caches", f"{SHARED} --cache-bytes 1GiB")
+    for job in SHOP[64], NEWS[1]:
+        yield gated(job, "shared as 8 caches", SHARED)
+    yield gated(MOVIELENS, "shared as 2 caches", "--hosts 2")
+    yield gated(SEARCH, "shared as 8 caches", SHARED)
+    yield gated(SEARCH, "separate caches")
+
+
+def compact_wire():
+    """The gate on real data, with the coarsest wire format."""
+    for job in MOVIELENS, *DEEPFM:
+        yield Trial(job, "compact", "--wire compact", max_rise=GATE_PERCENT, must_warn=False)
+    yield Trial(FRAPPE["FM"], "compact", "--wire compact", max_mean_rise=1)
 
 
 def other_jobs():
     """Jobs whose figures are only reported."""
     yield Trial(generated("shop at 64 floats", "shop", 64, 0.025, dim=64))
     yield Trial(generated("shop with 3% clicks", "shop", 64, 0.05, "--barrier --click-rate 0.03"))
-    yield Trial(SHOP[64], "shared as 8 caches", "--hosts 8")
     visits = generated("visits, no barrier", "visits", 64, 0.048, "", samples="16M", seeds=3)
-    yield Trial(visits, "with a barrier after all", "--barrier")
-    yield Trial(with_warmup(visits))
     faults = "--slow-workers 0.2 --servers 3 --kill-server --kill-workers 0.1"
-    for variant, flags in {"default": "", "slow workers and kills": faults}.items():
-        yield Trial(visits, variant, flags)
-        yield Trial(visits, f"{variant}, no cache", f"{flags} --no-cache")
-    for workers, lr in NEWS_RATES.items():
-        news = Job(f"news, {workers} caches", f"--news {FM} --workers {workers} --batch 128 --lr {lr}")
-        yield from [Trial(news), Trial(news, "no cache", "--no-cache")]
-        yield Trial(news, "no prefetch", "--prefetch 0")
+    for job in visits, with_warmup(visits):
+        yield from [Trial(job), Trial(job, "slow workers and kills", faults)]
+    free = scoreboard("clicks", 400, "", seeds=2)
+    yield from (Trial(job, "8 shared caches", SHARED) for job in (free, with_warmup(free)))
 
 
 def controls():
     """Settings that hurt the model, and so must warn, beside the same job without them."""
     yield Trial(MOVIELENS, "version 0.1's budgets", "--staleness-scale 3.6", must_warn=True)
     crowd = generated("clicks, 24M, no barrier", "clicks", 500, 0.048, "", samples="24M", seeds=3)
-    yield from [Trial(crowd), Trial(crowd, "no cache", "--no-cache")]
+    yield Trial(crowd, must_warn=True)
     yield Trial(crowd, "with a barrier after all", "--barrier", must_warn=False)
     yield Trial(with_warmup(crowd), must_warn=False)
     for variant, flags in {
@@ -142,9 +181,9 @@ def sweeps():
     for job in PLOTTED:
         seeds = range(1 if job in CLICKS.values() else 2 if job in SHOP.values() else 8)
         yield Trial(job, "no cache", "--no-cache", seeds)
-        for cost in 0.0002, 0.001, 0.002, 0.005:
+        for cost in 0.0002, 0.002, 0.005:
             yield Trial(job, f"max_cost {cost}", f"--max-cost {cost}", seeds)
 
 
 def trials():
-    return [*gate(), *other_jobs(), *controls(), *sweeps()]
+    return [*gate(), *shared_caches(), *compact_wire(), *other_jobs(), *controls(), *sweeps()]
