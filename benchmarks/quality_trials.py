@@ -128,7 +128,7 @@ def shared_caches():
         for wire in "int8", "compact":
             yield gated(scoreboard(workload, steps), f"8 shared caches, {wire}", f"{CAPPED} --wire {wire}")
     # Late reads end during the longest of these runs. The others would outlast them under laxer rules.
-    for samples, lr in {"5M": 0.06, "15M": 0.04, "64M": 0.04}.items():
+    for samples, lr in {"5M": 0.07, "15M": 0.05, "64M": 0.04}.items():
         job = (
             CLICKS[64]
             if samples == "64M"

@@ -67,6 +67,9 @@ class Counters:
     """The sum of those measurements, in hundredths."""
     oscillating_steps: int
     """Steps in which the hottest rows had been oscillating for long enough to hurt the model."""
+    rough_starts: int
+    """Above 0 if workers that do not wait for each other started the table with no warm-up, and its hottest
+    rows overshot so far that they will learn slowly."""
     requests: int
     """Requests sent, retries included."""
     retries: int
