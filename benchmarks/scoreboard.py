@@ -5,7 +5,7 @@
 
 `run` measures and then reports. One seed takes about an hour, on 32 cores and 80 GB that do nothing else.
 The figures are kept in results/scoreboard.csv, and drawn in docs/plots/scoreboard.png. Those of version 0.1
-are never replaced, so that its lines stay on the board.
+are never replaced, so that its lines stay on the board. They are of `aba8e3f`, which has its rules.
 """
 
 import argparse
@@ -17,13 +17,13 @@ from runner import ROOT, bench, load, replace, save
 
 VERSION, OLD_VERSION = "0.2", "0.1"
 GATE_PERCENT = 0.1
-# What four links of 500 Mbit/s carry, less the headers that the interface does not count.
-LINK_BYTES_PER_S = 4 * 500e6 / 8 * 0.95
-# A run that used less of its links than this was held up by something else as well.
-FULL_LINKS = 0.85
+# Slow enough that the links, and not 32 cores, are the limit for every contender.
+LINK_MBIT = 250
+# What four such links carry, less the headers that the interface does not count.
+LINK_BYTES_PER_S = 4 * LINK_MBIT * 1e6 / 8 * 0.95
 
 # The logs are on a RAM disk, because four servers on one machine would otherwise share a single disk.
-JOB = "--workers 64 --hosts 8 --servers 4 --link-mbit 500 --data /dev/shm --warmup 50%"
+JOB = f"--workers 64 --hosts 8 --servers 4 --link-mbit {LINK_MBIT} --data /dev/shm --warmup 50%"
 # As many as fit in memory and in a few minutes. Speed is measured over the second half.
 STEPS = {"clicks": 400, "shop": 300, "standin": 120, "longtail": 16}
 QUICK_WORKLOADS = ("clicks", "shop")
@@ -58,7 +58,8 @@ LINES = {
     # A lone server keeps one copy. It gets the shards and the links of all four.
     "one-copy": Line(
         "embank, int8, one copy",
-        "--barrier --wire int8 --servers 1 --shards 16 --link-mbit 2000 --host-link-mbit 500",
+        "--barrier --wire int8 --servers 1 --shards 16 "
+        f"--link-mbit {4 * LINK_MBIT} --host-link-mbit {LINK_MBIT}",
         workloads=QUICK_WORKLOADS,
     ),
 }
@@ -78,9 +79,7 @@ def measure(workload, line, seed):
     """Does one run, and returns its row of results/scoreboard.csv."""
     flags = f"--workload {workload} --steps {STEPS[workload]} --seed {seed} {JOB} {LINES[line].flags}"
     report = bench(flags)
-    inward_bytes, link_use = (
-        (report[name] or {"inward": 0})["inward"] for name in ("server_bytes_per_sample", "server_link_use")
-    )
+    sizes, uses = (report[name] or {"inward": 0} for name in ("server_bytes_per_sample", "server_link_use"))
     return {
         "version": VERSION,
         "workload": workload,
@@ -93,14 +92,15 @@ def measure(workload, line, seed):
         "pulled": round(report["rows_pulled"] / report["lookups"], 3),
         "pushed": round(report["rows_pushed"] / report["lookups"], 3),
         "bytes": round(report["bytes_per_sample"] or 0),
-        "inward_bytes": round(inward_bytes),
-        "link_use": round(link_use, 2),
+        "inward_bytes": round(sizes["inward"]),
+        "busier_bytes": round(max(sizes.values())),
+        "link_use": round(max(uses.values()), 2),
         "wait_p99_ms": round(report["wait_ms"]["p99"]),
     }
 
 
 class Board:
-    """The runs of one workload. Runs are compared only with those of the same version and seed."""
+    """The runs of one workload. Each is compared with the latest version's runs of the same seed."""
 
     def __init__(self, workload, rows):
         self.workload = workload
@@ -123,16 +123,18 @@ class Board:
 
     def ratios(self, version, line, other, column="k_samples_per_s"):
         """A figure over that of another line, for each seed that both have."""
-        ours, theirs = self._runs[version, line], self._runs[version, other]
+        ours, theirs = self._runs[version, line], self._runs[self.version, other]
         return [float(ours[seed][column]) / float(theirs[seed][column]) for seed in ours if seed in theirs]
 
     def ceilings(self, version, line):
-        """The thousands of samples a second at which the links into the servers would be full."""
-        return [LINK_BYTES_PER_S / size / 1e3 for size in self.values(version, line, "inward_bytes")]
+        """The thousands of samples a second at which the servers' links would be full in one direction."""
+        return [LINK_BYTES_PER_S / size / 1e3 for size in self.values(version, line, "busier_bytes")]
 
-    def is_peer_fair(self, version):
-        """A lead over a peer that did not fill its links says more about the machine than about embank."""
-        return statistics.median(self.values(version, "peer", "link_use") or [0]) >= FULL_LINKS
+    def leads(self, version, line):
+        """Measured speed over what the peer would reach on full links, so that its flaws do not count."""
+        peer = self.ceilings(self.version, "peer")
+        speeds = self.values(version, line, "k_samples_per_s")
+        return [speed / statistics.median(peer) for speed in speeds] if peer else []
 
     def rises(self, version, line):
         """How far the held-out log loss lies above that of synchronous training, in percent."""
@@ -152,7 +154,8 @@ def print_table(board):
     reference = text(board.values(board.version, "synchronous", "log_loss"), "{:.4f}")
     print(f"\n**`{board.workload}`**, speed over steps {steps // 2} to {steps}.", end=" ")
     print(f"Synchronous log loss: {reference}.\n")
-    print("| | Runs | Caches | Thousand samples/s | Over the peer | Log loss over synchronous |", end="")
+    print("| | Runs | Caches | Thousand samples/s | Over the peer on full links |", end="")
+    print(" Log loss over synchronous |", end="")
     print(" Bytes a sample | Links used | Thousand samples/s if they were full |\n|---|" + "--:|" * 8)
     for version, line, title in board.entries():
         speeds = board.values(version, line, "k_samples_per_s")
@@ -161,7 +164,7 @@ def print_table(board):
             str(len(speeds)),
             text(board.values(version, line, "caches"), "{:.0f}"),
             text(speeds, "{:.1f}"),
-            text(board.ratios(version, line, "peer"), "{:.2f}") if board.is_peer_fair(version) else "",
+            text(board.leads(version, line), "{:.2f}"),
             text(board.rises(version, line), "{:+.2f}%"),
             f"{statistics.median(board.values(version, line, 'bytes')):,.0f}",
             f"{statistics.median(board.values(version, line, 'link_use')):.0%}",
@@ -171,8 +174,6 @@ def print_table(board):
     factors = {name: text(board.ratios(board.version, *pair), "{:.2f}") for name, pair in FACTORS.items()}
     if known := [f"{name}, {factor}" for name, factor in factors.items() if factor]:
         print(f"\nSpeed is multiplied by: {'; '.join(known)}.")
-    if not board.is_peer_fair(board.version):
-        print("No run of the peer filled its links, so no lead over it is given.")
     if inward := text(board.ratios(board.version, "embank", "one-copy", "inward_bytes"), "{:.2f}"):
         print(f"The second copy multiplies the bytes that flow into the servers by {inward}.")
 
