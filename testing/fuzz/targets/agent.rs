@@ -10,7 +10,9 @@ use embank_agent::service::Service;
 use embank_cache::CacheConfig;
 use embank_client::{Counts, Session, Source, Wanted};
 use embank_fuzz::{catalog, values};
-use embank_host::{Flush, Gradients, Handle, Host, HostConfig, Lookup, Signal, Step, Threads, TrainerId};
+use embank_host::{
+    Flush, Gradients, Handle, Host, HostConfig, Lookup, Output, Signal, Step, Threads, TrainerId,
+};
 use embank_rows::{Batch, ShardId, TableId, TableSpec};
 use embank_wire::{Error, History, Result, Staleness, TableInfo, Time};
 
@@ -52,17 +54,18 @@ impl Session for Trainer {
 
     fn fetch(&self, source: Source, wanted: &mut [Wanted<'_>]) -> Result<()> {
         let batches = Vec::from_iter(wanted.iter().map(|it| (it.table, it.batch.clone())));
+        let outputs =
+            wanted.iter_mut().map(|it| Output { values: it.values, versions: it.versions.as_deref_mut() });
+        let outputs = &mut Vec::from_iter(outputs);
         self.call(|host, now, me| {
             if source == Source::Shards {
                 let mut read = host.begin_read(now, me, &batches)?;
-                let result = at_once(host.poll_read(&mut read));
+                let result = at_once(host.poll_read(&mut read, outputs));
                 host.cancel_read(read);
                 return result;
             }
             let mut lookup = Lookup::new(now, me, batches);
-            let result = at_once(host.poll_lookup(now, &mut lookup));
-            host.end_lookup(lookup);
-            result
+            at_once(host.poll_lookup(now, &mut lookup, outputs)).inspect_err(|_| host.cancel_lookup(lookup))
         })
     }
 
