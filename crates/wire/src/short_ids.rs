@@ -107,7 +107,7 @@ pub enum Remember {
 pub struct IdShortener {
     size: RingSize,
     ring: Ring,
-    /// By the hash of an id, the place of the last one that had that hash.
+    /// By the low bits of an id's hash, the last one that had them: the rest of its hash, and in those bits its place.
     index: Vec<u32>,
 }
 
@@ -135,14 +135,19 @@ impl IdShortener {
         let (kinds_start, place_bytes, mut cursor) = (short.len(), self.size.place_bytes(), 0);
         short.resize(kinds_start + ids.len().div_ceil(4), 0);
 
+        let mut last_in_order = 0;
         for i in 0..ids.len() {
             if self.ring.get(cursor) == id_at(i) {
-                cursor += 1;
+                (cursor, last_in_order) = (cursor + 1, i);
                 continue;
             }
-            prefetch(&self.index[self.slot(id_at(i + 2 * PREFETCH_DISTANCE))..][..1]);
-            prefetch(&self.ring.ids[self.index[self.slot(id_at(i + PREFETCH_DISTANCE))] as usize..][..1]);
-            let place = self.find(id_at(i), cursor);
+            prefetch(&self.index[self.hash(id_at(i + 2 * PREFETCH_DISTANCE)).0..][..1]);
+            prefetch(&self.ring.ids[self.probable_place(id_at(i + PREFETCH_DISTANCE)).unwrap_or(0)..][..1]);
+            let nearby =
+                if i < last_in_order + NEARBY { self.ring.distance_to(id_at(i), cursor) } else { None };
+            let place = nearby
+                .map(|distance| self.ring.wrap(cursor + distance))
+                .or_else(|| self.probable_place(id_at(i)).filter(|&place| self.ring.get(place) == id_at(i)));
             let kind = match place.map(|place| (place, self.ring.wrap(place.wrapping_sub(cursor)))) {
                 None => {
                     put(&mut short, id_at(i), id_bytes);
@@ -150,12 +155,12 @@ impl IdShortener {
                 }
                 Some((place, distance)) if distance < JUMP.into() => {
                     short.push(distance as u8);
-                    cursor = place + 1;
+                    (cursor, last_in_order) = (place + 1, i);
                     AHEAD
                 }
                 Some((place, _)) if self.ring.distance_to(id_at(i + 1), place + 1).is_some() => {
                     put(&mut short, (place as u64) << 8 | u64::from(JUMP), 1 + place_bytes);
-                    cursor = place + 1;
+                    (cursor, last_in_order) = (place + 1, i);
                     AHEAD
                 }
                 Some((place, _)) => {
@@ -166,21 +171,25 @@ impl IdShortener {
             short[kinds_start + i / 4] |= kind << (2 * (i % 4));
         }
         for i in 0..if remember == Remember::Yes { ids.len() } else { 0 } {
-            let slot = self.slot(id_at(i));
-            self.index[slot] = self.ring.add(id_at(i)) as u32;
+            let (slot, rest) = self.hash(id_at(i));
+            self.index[slot] = rest | self.ring.add(id_at(i)) as u32;
         }
         short
     }
 
+    /// Most ids that are not in the ring are told by their hash, which saves a miss in the processor's cache.
     #[inline]
-    fn find(&self, id: u64, cursor: usize) -> Option<usize> {
-        let indexed = || Some(self.index[self.slot(id)] as usize).filter(|&place| self.ring.get(place) == id);
-        self.ring.distance_to(id, cursor).map(|distance| self.ring.wrap(cursor + distance)).or_else(indexed)
+    fn probable_place(&self, id: u64) -> Option<usize> {
+        let (slot, rest) = self.hash(id);
+        Some((self.index[slot] ^ rest) as usize).filter(|&place| place < self.index.len())
     }
 
+    /// The id's slot in the index, and the rest of its hash.
     #[inline]
-    fn slot(&self, id: u64) -> usize {
-        self.ring.wrap(((id ^ id >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize)
+    fn hash(&self, id: u64) -> (usize, u32) {
+        let hash = ((id ^ id >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let slot = self.ring.wrap(hash as usize);
+        (slot, hash ^ slot as u32)
     }
 }
 
