@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use zerocopy::IntoBytes;
 
 use super::decode::decode_portably;
 use super::*;
@@ -229,7 +230,15 @@ fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
                 let (at, mut floats) =
                     (encoder.add_portably(row, precision, digest, &mut portable), vec![0.0; dim]);
                 decode_portably(&portable, at, &mut floats);
-                assert!(floats.iter().zip(found).all(|(a, b)| a.to_bits() == b.to_bits()));
+                assert_eq!(floats.as_bytes(), found.as_bytes());
+                #[cfg(target_arch = "x86_64")]
+                if let Some(avx2) = pulp::x86::V3::try_new() {
+                    avx2.vectorize(
+                        #[inline(always)]
+                        || decode_portably(&portable, at, &mut floats),
+                    );
+                    assert_eq!(floats.as_bytes(), found.as_bytes());
+                }
             }
             assert_eq!(portable, bytes);
             let words = bytes.into_iter().map(u32::from).chain(found.concat().into_iter().map(f32::to_bits));
