@@ -13,6 +13,8 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [cache-policy](cache-policy.md): which rows the cache keeps.
 - [max-age](max-age.md): how long a gradient may wait.
 - [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
+- [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
+- [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [client](client.md): one lock, one thread, one frame a step.
 - [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.

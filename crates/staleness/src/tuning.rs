@@ -177,7 +177,7 @@ tuning! {
     harmful_cost_factor: f32 = 3.0,
 
     /// The compact wire gives a gradient an error of this share of a typical one-sample gradient, as root mean
-    /// squares. `journal/compact-wire.md` has the runs behind this and the next four.
+    /// squares. `journal/predicted-rows.md` has the runs behind this and the next four.
     compact_push_error: f32 = 0.15,
     /// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
     compact_max_error: f32 = 0.2,
