@@ -30,6 +30,14 @@ def assert_no_server_filled(cluster: Cluster) -> None:
     assert not any("budget is spent" in server.log.read_text() for server in cluster.servers)
 
 
+def lose_a_server(cluster: Cluster, load: Load) -> tuple[dict[str, Any], int]:
+    """Destroy a server once training is under way. Return the last status before that, and its id."""
+    load.advance_for(seconds=4.0)
+    before, victim = cluster.wait_until_redundant(), cluster.id_of(cluster.servers[0])
+    cluster.servers[0].destroy()
+    return before, victim
+
+
 def untouched_by(victim: int, before: dict[str, Any], status: dict[str, Any], field: str) -> list[Any]:
     shards = zip(before["shards"], status["shards"], strict=True)
     return [shard[field] for old, shard in shards if victim not in old["in_sync"]]
@@ -39,9 +47,7 @@ def test_a_copy_that_fits_nowhere_is_reported_and_made_once_there_is_room(tmp_pa
     with Cluster(tmp_path, servers=4, shards=4) as cluster:
         fill_to(cluster, 77)
         with Load(cluster.address, rows=2000) as load:
-            load.advance_for(seconds=4.0)
-            before, victim = cluster.wait_until_redundant(), cluster.id_of(cluster.servers[0])
-            cluster.servers[0].destroy()
+            before, victim = lose_a_server(cluster, load)
 
             def states() -> list[str]:
                 return sorted(shard["state"] for shard in cluster.status()["shards"])
@@ -67,9 +73,7 @@ def test_one_of_twelve_servers_is_rebuilt_on_others_that_are_at_eighty_percent(t
     with Cluster(tmp_path, servers=12, shards=48) as cluster:
         fill_to(cluster, 80)
         with Load(cluster.address, rows=2000) as load:
-            load.advance_for(seconds=4.0)
-            before, victim = cluster.wait_until_redundant(), cluster.id_of(cluster.servers[0])
-            cluster.servers[0].destroy()
+            before, victim = lose_a_server(cluster, load)
             after = cluster.wait_until_redundant()
         pairs = [
             list(map(set, untouched_by(victim, before, status, "in_sync"))) for status in (before, after)
