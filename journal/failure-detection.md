@@ -30,6 +30,18 @@ The second line failed to provoke the old code, so it proves nothing. On the fir
 0.4 steps a second: what is gained is that no copy is deleted or sent again meanwhile. The default number of shards
 doubled between the two columns.
 
+Measured again later with release builds, on a machine with about as many busy threads as cores. Three runs of each:
+
+| Longest step when a primary… | Measured | Aim |
+|---|--:|--:|
+| is killed | 0.15 to 0.16 s | 0.3 s |
+| is stopped in order | 0.03 to 0.05 s | 0.1 s |
+| loses its machine | 1.01 to 1.06 s | 1.5 s |
+| is paused | 1.04 to 1.08 s | 3 s |
+| has its data threads hang | 4.1 to 4.2 s | 6 s |
+
+Ten more minutes on the lossy link changed no pair either. Its longest step was 37 s, which is TCP's backing off.
+
 ## A crash: act at once, and keep the lease short
 
 When a server's connection ends, the coordinator dials it. A refusal starts the failover 50 ms later. That wait

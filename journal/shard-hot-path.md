@@ -1,7 +1,8 @@
 # What a row costs a server
 
 **The problem.** A server spent about 1,200 ns of processor time for each row that was pulled or pushed, and a prototype without any of
-our promises spent a quarter of that. The aim was 0.55 times version 0.1's figure. **It was not reached.** The measure is `server_cpu_s`
+our promises spent a quarter of that. The aim was 0.55 times version 0.1's figure. **It was not reached:** after
+[a second attempt](#the-second-attempt) it is about 0.9. The measure is `server_cpu_s`
 over `rows_pulled + rows_pushed` in:
 
     embank bench --workload standin --rows 10000000 --servers 2 --workers 4 --shards 4 --wire int8 \
@@ -81,3 +82,68 @@ The remainder is the kernel's sockets and files, saving rows, and many small thi
 - The first bursts found each address just before its prefetch, and gained much less than the small loop had promised. Finding all 64
   addresses first made the prefetches' loop tighter, but the waits are still about twice that loop's.
 - The optimizer's step was believed to use AVX2. It was called through a shim that was not inlined, and used SSE.
+
+## The second attempt
+
+`python benchmarks/host_cache.py cpu`, its first line, alternating with version 0.1 on eight cores that nothing else used. The machine's other
+cores were busy, and share its memory and last cache. Every run verified its rows and versions. These runs push noise, and so have no loss.
+
+| Nanoseconds for a row moved | Version 0.1 | This version | Ratio |
+|---|--:|--:|--:|
+| Before, one pair, on a busier machine | 1,186 | 1,153 | 0.97 |
+| After, three pairs | 896, 792, 724 | 710, 698, 726 | 0.79, 0.88, 1.00 |
+
+The machine's other load moves these figures by more than our changes do, so each change was judged by its share of a profile.
+
+| Cause | Share before | What changed |
+|---|--:|---|
+| Page faults on buffers of a megabyte, which glibc gave back to the kernel each time | 7% | A server tells the allocator to keep them. Now 0.2% |
+| A table's first 16 MiB stayed on small pages: all of its index, and its hottest rows | Within the 15% that bursts wait | A full chunk is moved to huge pages. A random read takes 17 ns on them, and 35 on small ones |
+| Normal first values came from a table, in a loop that was never vectorised | 160 ns for a new row | A polynomial, within 0.002 standard deviations. About 60 ns |
+| Digests re-read a whole push, with three checksums for each row | 3% | A weighted sum, of 256 rows at most |
+| Mispredicted branches, on whether a row exists or has a window and on how many lines it spans; a division for each address | | Selects, and a multiplication |
+| Only AVX2 was used | | AVX-512 too. With the line above, an `int8` read fell from 175 to 140 ns, and a push by less than the noise |
+| Prefetches into the first-level cache | | Into the second, for about 10% less on a read in `cargo bench -p embank-shard --bench hot_path` |
+
+**Where the rest goes,** now:
+
+| | Share |
+|---|--:|
+| Waiting for memory: the index, rows and windows. A dependent load takes 260 ns on this machine | 18% |
+| The rest of applying a push, twice: decoding, the optimizer, windows, versions and marks | 27% |
+| Saving rows to extents: finding, copying and summing them, and the kernel's new pages | about 17% |
+| The rest of answering a read | 8% |
+| Sockets | 6% |
+| Waking threads | 6% |
+| Writing the log | 4% |
+| New pages for rows | 3% |
+
+The prototype takes 215 ns on the same cores. It has no extents, versions' marks, feed or growth, its memory is touched before it is timed, and its
+windows are a ring of 32,768. No part above is large enough to reach the aim by itself: all of them would have to halve.
+
+**Tried, with no gain that we could measure:**
+
+- **Fewer threads,** which bounds what a thread for each shard could give: 810, 782 and 774 ns with one, two and four. The gain that we saw the first time was the overload.
+- **No windows at all,** which bounds what smaller ones could give: 712 against 774 ns, in a run whose workers were 7% quicker too.
+- Bursts of 16 rows, not 64; one bucket prefetched, not two; rows prefetched 4 ahead, not 8; a gradient's scratch space aligned to cache lines.
+
+**Not tried:** writing extents over old files, as the log does, which might save 6% but takes disk; and saving less often, which lengthens a restart.
+
+## Small pushes
+
+In a large job a push has some 60 rows, and the profile is another: commits take a quarter of the time, in syncs, messages and wake-ups. The primary
+[gathered pushes](server.md#small-frames-commit-less-often) to share them, but stopped whenever a read waited. Since late reads, one nearly always does.
+
+Once 32 caches push, it now gathers a quarter of them, for 1 ms if a read waits and for 4 ms at most. These runs were made at the same time, once, on busy cores:
+
+    embank bench --workload standin --rows 3000000 --servers 2 --shards 8 --threads 2 --workers 64 --batch 32 \
+        --step-ms 60 --wire compact --steps 160 --warmup 50% --cache-bytes 32MiB --no-labels
+
+| Nanoseconds for a row moved, and a step's mean wait in ms | Free-running | With `--barrier` |
+|---|--:|--:|
+| A waiting read ends the gathering | 2,141 and 20 | 1,851 and 39 |
+| It waits only for the commit that is under way | 1,899 and 18 | 1,783 and 45 |
+| **It waits for 1 ms too, or for a quarter of the caches** | 1,792 and 18 | 1,579 and 44 |
+
+With 80 workers at a barrier on eight saturated cores it gained nothing, at 1,585 against 1,483 ns, and the wait rose from 26 to 34 ms: a saturated server gathers by itself.
+So this trades some latency for processor time. Syncs are still a seventh of that time, since each replica has its own log. One log for a whole server is the next thing to try.
