@@ -54,6 +54,21 @@ def is_running(pid: int) -> bool:
     return state.strip()[:1] not in ("", "Z")
 
 
+def pause(pid: int) -> None:
+    """Send SIGSTOP, and wait until it holds. On a busy machine a thread may answer a call before that."""
+
+    def is_still(thread: Path) -> bool:
+        with contextlib.suppress(OSError):
+            return (thread / "stat").read_text().rpartition(")")[2].split()[0] in "TtZX"
+        return True
+
+    os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + PATIENCE_S
+    while not all(map(is_still, Path(f"/proc/{pid}/task").glob("*"))):
+        assert time.monotonic() < deadline, f"process {pid} did not stop"
+        time.sleep(0.001)
+
+
 _ports_given: set[int] = set()
 
 
@@ -142,7 +157,7 @@ class Node:
         return code
 
     def pause(self) -> None:
-        self.process.send_signal(signal.SIGSTOP)
+        pause(self.pid)
 
     def resume(self) -> None:
         self.process.send_signal(signal.SIGCONT)

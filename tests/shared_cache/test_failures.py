@@ -16,7 +16,7 @@ from trainers import IDS, ONES, Trainer, agent_of, agent_sockets, open_table
 
 import embank
 from harness import Cluster, wait_until
-from harness.process import is_running
+from harness.process import is_running, pause
 
 
 def train(table: embank.Table, steps: int) -> None:
@@ -116,7 +116,7 @@ def test_when_the_agent_dies_each_trainer_is_told_how_many_of_its_updates_are_in
 def test_a_dead_agent_ends_a_call_that_is_waiting_and_a_frozen_one_does_too(connect, name):
     dead, frozen = open_table(connect(), name), open_table(connect(timeout=2), name)
     agent = agent_of(dead)
-    os.kill(agent, signal.SIGSTOP)
+    pause(agent)
     try:
         with ThreadPoolExecutor() as pool:
             waiting = pool.submit(dead.update, IDS, -ONES)
@@ -239,7 +239,7 @@ def test_the_agent_s_log_tells_of_a_dead_trainer_s_updates_that_were_refused(tmp
 def test_ctrl_c_is_not_swallowed_by_an_update_that_the_agent_accepts_all_the_same(start):
     trainer = start()
     agent = trainer.run("table.lookup(IDS) is None or agent_of(table)")
-    os.kill(agent, signal.SIGSTOP)
+    pause(agent)
     trainer.begin("table.update(IDS, -ONES)")
     time.sleep(1)
     trainer.signal(signal.SIGINT)
