@@ -29,7 +29,7 @@ from harness import embank_command, run_embank, wait_until
 from testing.audit.hosts import Network, Process, sandboxed
 
 WORKERS, BATCH = 4, 8192
-BASELINE_SECONDS = 6
+BASELINE_SECONDS, POLL_SECONDS = 6, 0.2
 
 
 def train(args, address, number, filled, stop, updates):
@@ -68,9 +68,11 @@ def run(fate, args, folder):
         return json.loads(run_embank(*command.split(), address, *more, "--json", "--timeout", 100).stdout)
 
     def speed():
-        before = updates.value
-        time.sleep(BASELINE_SECONDS)
-        return (updates.value - before) / BASELINE_SECONDS
+        began, before = time.monotonic(), updates.value
+        while time.monotonic() < began + BASELINE_SECONDS:
+            ask("status")  # As during the rebuild, since that takes a core too.
+            time.sleep(POLL_SECONDS)
+        return (updates.value - before) / (time.monotonic() - began)
 
     shards = args.shards or 4 * args.servers
     layout = ["--servers", args.servers, "--shards", shards]
@@ -110,7 +112,7 @@ def run(fate, args, folder):
         if args.verbose:
             rebuilds = [list(it["rebuild"].values())[:2] for it in status["shards"] if it["rebuild"]]
             print(f"{time.monotonic() - began:5.1f} s, {updates.value - updates_before}: {rebuilds}")
-        time.sleep(0.2)
+        time.sleep(POLL_SECONDS)
     seconds = time.monotonic() - began
     speed_during, speed_after = (updates.value - updates_before) / seconds, speed()
 
