@@ -1,8 +1,8 @@
 //! How fast a copy goes: it takes what training leaves of a link, and at least a set share of it.
 //!
 //! Pushes and reads wait behind whatever of the copy is queued on the link. So, as in LEDBAT, a window bounds the
-//! bytes on their way, and grows only while they are acknowledged nearly as fast as they ever were. If even the
-//! smallest window is delayed, the copy also rests. A busy processor or disk delays it too, with the same effect.
+//! bytes on their way, and grows only while they are acknowledged nearly as fast as they ever were.
+//! A busy processor or disk delays them too, with the same effect.
 //!
 //! By itself that rule would never end a copy on a link that is full, or merely jittery. So a copy stops giving way
 //! whenever it is behind either of two least speeds. One is that of the shard's log, which on a full link is a share
@@ -19,9 +19,6 @@ const GENTLE_DELAY: Duration = Duration::from_millis(1);
 const URGENT_DELAY: Duration = Duration::from_millis(100);
 /// Half a millisecond of a link of 1 Gbit/s.
 const MIN_WINDOW_BYTES: usize = 64 << 10;
-/// A rest is this many times as long as the delay that caused it.
-const REST_PER_DELAY: u32 = 4;
-const LONGEST_REST: Duration = Duration::from_millis(50);
 /// The speed is measured over spans of this length.
 const SPAN: Duration = Duration::from_millis(150);
 /// After this long a copy sprints once, until a span is not this much faster than all before it.
@@ -40,7 +37,6 @@ pub(crate) struct CopyPace {
     shortest_round_trip: Duration,
     /// The next block is due at this time, going by the highest pace that is allowed.
     due: Time,
-    rest_until: Time,
     began: Time,
     delivered_bytes: u64,
     /// When the current span began, and `delivered_bytes` then.
@@ -62,7 +58,6 @@ impl CopyPace {
             in_flight_bytes: 0,
             shortest_round_trip: Duration::MAX,
             due: now,
-            rest_until: now,
             began: now,
             delivered_bytes: 0,
             span: (now, 0),
@@ -83,7 +78,7 @@ impl CopyPace {
     /// When the next block may be sent, unless an acknowledgement has to come first.
     pub fn next_block_at(&self, config: &ReplicaConfig) -> Option<Time> {
         let has_room = self.in_flight_bytes + self.block_bytes(config) / 2 < self.window_bytes;
-        has_room.then(|| self.due.max(self.rest_until))
+        has_room.then_some(self.due)
     }
 
     pub fn note_sent(&mut self, now: Time, bytes: usize, config: &ReplicaConfig) {
@@ -115,12 +110,8 @@ impl CopyPace {
         let goal = self.shortest_round_trip + if self.gives_way(now) { GENTLE_DELAY } else { URGENT_DELAY };
         // Over one round trip this scales the window to the goal, but no more than doubles it.
         let growth = goal.div_duration_f64(round_trip).min(2.0) - 1.0;
-        let (wanted, least) = (self.window_bytes as f64 + growth * bytes as f64, min_window_bytes(config));
-        self.window_bytes = (wanted as usize).min(config.window_bytes).max(least);
-        if self.window_bytes == least && self.gives_way(now) {
-            let rest = round_trip.saturating_sub(goal) * REST_PER_DELAY;
-            self.rest_until = self.rest_until.max(now + rest.min(LONGEST_REST));
-        }
+        let wanted = self.window_bytes as f64 + growth * bytes as f64;
+        self.window_bytes = (wanted as usize).min(config.window_bytes).max(min_window_bytes(config));
     }
 
     fn is_sprinting(&self, at: Time) -> bool {
