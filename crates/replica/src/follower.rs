@@ -6,7 +6,6 @@ use embank_wire::{Epoch, LogIndex, ServerId};
 
 use crate::Core;
 use crate::message::{Ack, Append, Chunk, LeaseStamp, LogProbe, Message};
-use crate::saving::MAX_GATHERED_BLOCKS;
 
 /// With less than this to a turn, an extra turn would cost more than it saves.
 const HEAD_START_BYTES: u64 = 64 << 10;
@@ -67,8 +66,6 @@ impl Follower {
         if let Some(end) = self.copy_end.take_if(|end| *end <= core.log.tip()) {
             core.state.finish_copy(end, &mut core.log);
         }
-        let unacknowledged =
-            core.state.copy_backlog().map(|blocks| blocks.saturating_sub(MAX_GATHERED_BLOCKS));
         let ack = Ack {
             session: self.session,
             stamp: self.stamp,
@@ -79,7 +76,7 @@ impl Follower {
             headroom: core.headroom,
             spare_bytes: core.spare_bytes(),
             copy: self.copy,
-            chunks: unacknowledged.map(|count| self.chunks.saturating_sub(count)),
+            chunks: core.state.copy_backlog(&core.config).map(|backlog| self.chunks.saturating_sub(backlog)),
             is_flush_overdue: core.state.is_flush_overdue(),
         };
         // News of entries received is of no use until they are saved, and would double the messages.

@@ -17,8 +17,8 @@ use crate::log::Log;
 
 /// How many blocks of rows may be on their way to a disk. A busy one takes them a sync at a time.
 const BLOCKS_AT_ONCE: u64 = 8;
-/// How many may gather for the disk during a copy, or while a flush is behind.
-pub(crate) const MAX_GATHERED_BLOCKS: u64 = 32;
+/// How many may gather for the disk while a flush is behind, unless their extent ends first.
+const MAX_GATHERED_BLOCKS: u64 = 32;
 /// How many on a disk that is short of room. Replicas check the free space without knowing of each other's
 /// writes, so together they must not write much at once.
 const LOW_DISK_BLOCKS: u64 = 2;
@@ -130,9 +130,15 @@ pub(crate) struct SaveQueue {
 }
 
 impl SaveQueue {
-    /// How many blocks and manifests the disk has yet to take.
-    pub fn backlog(&self) -> u64 {
-        parts_of(&self.sent) + parts_of(&self.gathered)
+    /// How many blocks wait for the disk behind the first so many `bytes`.
+    pub fn blocks_beyond(&self, bytes: usize) -> u64 {
+        let mut bytes_ahead = 0;
+        let blocks = self.sent.blocks.iter().chain(&self.gathered.blocks);
+        let beyond = blocks.skip_while(|(_, block)| {
+            bytes_ahead += block.len();
+            bytes_ahead <= bytes
+        });
+        beyond.count() as u64
     }
 
     pub fn add_block(&mut self, extent: ExtentId, block: Bytes) {

@@ -268,9 +268,9 @@ impl AppliedState {
         }
     }
 
-    /// How many blocks of the arriving copy the disk has yet to take, or `None` if none is arriving.
-    pub fn copy_backlog(&self) -> Option<u64> {
-        matches!(self.rows, Rows::Arriving { .. }).then_some(self.queue.backlog())
+    /// How many blocks of the arriving copy are more than should wait for the disk, or `None` if none is arriving.
+    pub fn copy_backlog(&self, config: &ReplicaConfig) -> Option<u64> {
+        matches!(self.rows, Rows::Arriving { .. }).then(|| self.queue.blocks_beyond(config.window_bytes))
     }
 
     /// Forgets what a former primary was sending: digests, and a copy unless all of it is here.
