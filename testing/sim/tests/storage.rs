@@ -1,13 +1,13 @@
-//! Files that rot while their server runs, and rows that are removed.
+//! Files that rot while their server runs, copies and replays, and rows that are removed.
 
 #[allow(dead_code, reason = "the other scenarios use the rest")]
 mod staging;
 
 use embank_planted::Bug;
 use embank_sim::Host::{Server, Worker};
-use embank_sim::{Fault, Stop, run_with_removals};
+use embank_sim::{DiskFault, Fault, Plan, Stop, World, run_with_removals};
 
-use crate::staging::{seconds, stage, trains, wait};
+use crate::staging::{is_led_by, seconds, slow_copy, stage, trains, wait};
 
 #[test]
 fn files_that_rot_on_both_holders_of_an_idle_shard_are_repaired_before_a_power_cut() {
@@ -32,6 +32,86 @@ fn files_that_rot_on_both_holders_of_an_idle_shard_are_repaired_before_a_power_c
         assert!(counters["damaged files found by a scrub"] >= 10, "{prefix}");
         assert_eq!(counters.get("damaged logs found"), None);
     }
+}
+
+/// The log is never trimmed, and is read back 256 bytes at a time.
+fn slow_replay(plan: &mut Plan) {
+    (plan.replica.min_log_bytes, plan.replica.recent_bytes) = (1 << 30, 1024);
+    plan.disk_latency = seconds(0.01);
+}
+
+fn entries_behind(world: &World, primary: usize, backup: usize) -> u64 {
+    let applied = world.replica(backup, 0).unwrap().shard().unwrap().applied();
+    world.replica(primary, 0).unwrap().report().committed.index.0 - applied.0
+}
+
+fn restart_after_long_training(world: &mut World, server: usize) {
+    world.run_for(seconds(10.0));
+    world.inject(Fault::Stop(server, Stop::Kill));
+    world.inject(Fault::Start(Server(server)));
+}
+
+#[test]
+fn a_copy_that_is_whole_has_already_replayed_most_of_what_was_logged_meanwhile() {
+    let adjust = |plan: &mut Plan| {
+        slow_copy(plan);
+        (plan.replica.recent_bytes, plan.disk_latency) = (1 << 16, seconds(0.01));
+    };
+    stage(2, adjust, |world, primary, backup| {
+        let committed = |world: &World| world.replica(primary, 0).unwrap().report().committed.index.0;
+        let before = committed(world);
+        world.inject(Fault::Harm(backup, DiskFault::Wipe));
+        world.inject(Fault::Start(Server(backup)));
+        let has_copy = |world: &World| world.replica(backup, 0).is_some_and(|it| it.stats().bytes_saved > 0);
+        wait(world, |world| has_copy(world) && world.replica(backup, 0).unwrap().shard().is_some());
+        // This slow a copy has few blocks, and the log is replayed only as far as the last of them.
+        assert!(entries_behind(world, primary, backup) < (committed(world) - before) / 4);
+    });
+}
+
+#[test]
+fn a_primary_that_is_asked_to_stop_serves_on_while_its_restarted_backup_replays_a_long_log() {
+    let with_spare = |plan: &mut Plan| {
+        slow_replay(plan);
+        plan.spare_servers = 1;
+    };
+    stage(2, with_spare, |world, primary, backup| {
+        restart_after_long_training(world, backup);
+        world.run_for(seconds(0.5));
+        assert!(entries_behind(world, primary, backup) > 200);
+        world.inject(Fault::Start(Server(2)));
+        world.take_longest_wait();
+        world.inject(Fault::Leave(primary));
+        wait(world, |world| is_led_by(world, backup));
+        assert!(trains(world, 3.0) && world.take_longest_wait() < seconds(0.3));
+    });
+}
+
+#[test]
+fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
+    let time_to_heal = |returns: bool| {
+        let longest = std::cell::Cell::new(seconds(0.0));
+        stage(
+            3,
+            |plan| plan.replica.copy_bytes_per_s = 1024,
+            |world, _, backup| {
+                let began = world.now();
+                world.inject(Fault::Stop(backup, Stop::Kill));
+                world.inject(Fault::Refuse(backup));
+                world.run_for(seconds(0.2));
+                if returns {
+                    // Slow enough that it never catches up, but not so slow that it is given up.
+                    world.inject(Fault::SlowDisk(backup, seconds(2.0)));
+                    world.inject(Fault::Start(Server(backup)));
+                }
+                wait(world, |world| world.map().is_redundant());
+                longest.set(longest.get().max(world.now() - began));
+            },
+        );
+        longest.get()
+    };
+    let (with_it, without_it) = (time_to_heal(true), time_to_heal(false));
+    assert!(with_it < without_it + seconds(0.3), "{with_it:?} against {without_it:?}");
 }
 
 #[test]
