@@ -23,7 +23,7 @@ Ids in reads fell by 47%, 43% and 28%. Those workloads scatter their ids over 64
 
 ## Memory
 
-A server tells each connection how large its ring may be: up to 4 MiB, and less the more connections it has, so that all rings together stay under a sixteenth of its memory budget, or 64 MiB on a small one. A client
+A server tells each connection how large its ring may be: up to 4 MiB, and less the more connections it has, so that all rings together stay under a 128th of its memory budget, or 64 MiB on a small one. A client
 spends at most 24 MiB on all its servers. A ring that is too small for a step only costs bytes. A link between replicas takes 3 MiB at the primary and 2 at the follower. None of this exists until a compact request is sent.
 
 ## What we did not do

@@ -178,6 +178,13 @@ impl CachePolicy {
         terms.hold > 0 || self.is_alone()
     }
 
+    /// Whether a copy may serve so long that the rounding errors of its own pushes would add up. Any other is soon
+    /// replaced by the shard's row.
+    #[inline]
+    pub fn copy_lasts(&self, terms: CopyTerms) -> bool {
+        terms.hold > 1 || self.caches <= 1
+    }
+
     /// Whether a hot row has so many steps in flight that the worker should wait for them.
     ///
     /// They are staleness like any other. If only the write bound held workers back, a slow shard

@@ -11,8 +11,9 @@
 //! log2 of the ring's size x 8, plus the bytes of the largest id less one | number of ids | two bits for each | their bytes
 //! ```
 
+use std::hint::select_unpredictable;
+
 use bytes::Bytes;
-use embank_rows::prefetch;
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
@@ -30,8 +31,6 @@ const JUMP: u8 = u8::MAX;
 
 /// An id that was sent twice is in the ring twice. The index knows only the later place, so these are searched first.
 const NEARBY: usize = 8;
-/// How many ids ahead the index, and then the ring, are prefetched.
-const PREFETCH_DISTANCE: usize = 8;
 
 const DAMAGED: Malformed = Malformed::Content("short names of ids that are cut short or too many");
 
@@ -126,62 +125,58 @@ impl IdShortener {
 
     /// The short form of a `column` of ids, which are eight bytes each.
     pub fn shorten(&mut self, column: &[u8], remember: Remember) -> Vec<u8> {
-        let ids = column.as_chunks().0;
-        let id_at = |i: usize| ids.get(i).map_or(0, |&id| u64::from_le_bytes(id));
-        let id_bytes = (0..ids.len()).fold(1, |all, i| all | id_at(i)).ilog2() as usize / 8 + 1;
-        let mut short = Vec::with_capacity(16 + column.len() * 9 / 8);
-        short.push(self.size.log2 << 3 | (id_bytes - 1) as u8);
-        columns::put(&mut short, ids.len() as u64);
-        let (kinds_start, place_bytes, mut cursor) = (short.len(), self.size.place_bytes(), 0);
-        short.resize(kinds_start + ids.len().div_ceil(4), 0);
-
-        let mut last_in_order = 0;
-        for i in 0..ids.len() {
-            if self.ring.get(cursor) == id_at(i) {
-                (cursor, last_in_order) = (cursor + 1, i);
-                continue;
-            }
-            prefetch(&self.index[self.hash(id_at(i + 2 * PREFETCH_DISTANCE)).0..][..1]);
-            prefetch(&self.ring.ids[self.probable_place(id_at(i + PREFETCH_DISTANCE)).unwrap_or(0)..][..1]);
-            let nearby =
-                if i < last_in_order + NEARBY { self.ring.distance_to(id_at(i), cursor) } else { None };
-            let place = nearby
-                .map(|distance| self.ring.wrap(cursor + distance))
-                .or_else(|| self.probable_place(id_at(i)).filter(|&place| self.ring.get(place) == id_at(i)));
-            let kind = match place.map(|place| (place, self.ring.wrap(place.wrapping_sub(cursor)))) {
-                None => {
-                    put(&mut short, id_at(i), id_bytes);
-                    NEW
-                }
-                Some((place, distance)) if distance < JUMP.into() => {
-                    short.push(distance as u8);
-                    (cursor, last_in_order) = (place + 1, i);
-                    AHEAD
-                }
-                Some((place, _)) if self.ring.distance_to(id_at(i + 1), place + 1).is_some() => {
-                    put(&mut short, (place as u64) << 8 | u64::from(JUMP), 1 + place_bytes);
-                    (cursor, last_in_order) = (place + 1, i);
-                    AHEAD
-                }
-                Some((place, _)) => {
-                    put(&mut short, place as u64, place_bytes);
-                    ELSEWHERE
-                }
-            };
-            short[kinds_start + i / 4] |= kind << (2 * (i % 4));
+        let ids: Vec<_> = columns::ids(column).map(|id| id.0).collect();
+        let mut names = Names::new(self.size, &ids);
+        match remember {
+            Remember::Yes => self.name_and_remember(&ids, &mut names),
+            Remember::No => self.name_in_order(&ids, &mut names),
         }
-        for i in 0..if remember == Remember::Yes { ids.len() } else { 0 } {
-            let (slot, rest) = self.hash(id_at(i));
-            self.index[slot] = rest | self.ring.add(id_at(i)) as u32;
-        }
-        short
+        names.finish()
     }
 
-    /// Most ids that are not in the ring are told by their hash, which saves a miss in the processor's cache.
+    /// For ids that are scattered over the ring, or new. No loop here branches on which, so their cache misses overlap.
+    fn name_and_remember(&mut self, ids: &[u64], names: &mut Names) {
+        let places: Vec<_> = ids.iter().map(|&id| self.probable_place(id)).collect();
+        let there: Vec<_> = places.iter().map(|&place| self.ring.get(place)).collect();
+        for ((&id, place), there) in ids.iter().zip(places).zip(there) {
+            let (named, new) =
+                ((ELSEWHERE, place as u64, self.size.place_bytes()), (NEW, id, names.id_bytes));
+            let (kind, number, bytes) = select_unpredictable(there == id, named, new);
+            names.add(kind, number, bytes);
+            let (slot, rest) = self.hash(id);
+            self.index[slot] = rest | self.ring.add(id) as u32;
+        }
+    }
+
+    /// For ids that are mostly in the order in which they entered the ring.
+    fn name_in_order(&self, ids: &[u64], names: &mut Names) {
+        let (place_bytes, mut cursor) = (self.size.place_bytes(), 0);
+        for (i, &id) in ids.iter().enumerate() {
+            let place = match self.ring.distance_to(id, cursor) {
+                Some(distance) => cursor + distance,
+                None => self.probable_place(id),
+            };
+            let distance = self.ring.wrap(place.wrapping_sub(cursor));
+            if self.ring.get(place) != id {
+                names.add(NEW, id, names.id_bytes);
+            } else if distance < JUMP.into() {
+                names.add(if distance == 0 { NEXT } else { AHEAD }, distance as u64, distance.min(1));
+                cursor = place + 1;
+            } else if ids.get(i + 1).is_some_and(|&next| self.ring.distance_to(next, place + 1).is_some()) {
+                names.add(AHEAD, (place as u64) << 8 | u64::from(JUMP), 1 + place_bytes);
+                cursor = place + 1;
+            } else {
+                names.add(ELSEWHERE, place as u64, place_bytes);
+            }
+        }
+    }
+
+    /// Most ids that are not in the ring are told by their hash. They get place 0, which costs no cache miss to check.
     #[inline]
-    fn probable_place(&self, id: u64) -> Option<usize> {
+    fn probable_place(&self, id: u64) -> usize {
         let (slot, rest) = self.hash(id);
-        Some((self.index[slot] ^ rest) as usize).filter(|&place| place < self.index.len())
+        let place = (self.index[slot] ^ rest) as usize;
+        select_unpredictable(place < self.index.len(), place, 0)
     }
 
     /// The id's slot in the index, and the rest of its hash.
@@ -190,6 +185,40 @@ impl IdShortener {
         let hash = ((id ^ id >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let slot = self.ring.wrap(hash as usize);
         (slot, hash ^ slot as u32)
+    }
+}
+
+/// The short form of a column, while it is written.
+struct Names {
+    /// It has room for every id in full, and a word to spare.
+    bytes: Vec<u8>,
+    id_bytes: usize,
+    /// In units of two bits.
+    next_kind: usize,
+    len: usize,
+}
+
+impl Names {
+    fn new(ring: RingSize, ids: &[u64]) -> Self {
+        let id_bytes = ids.iter().fold(1, |all, id| all | id).ilog2() as usize / 8 + 1;
+        let mut bytes = vec![ring.log2 << 3 | (id_bytes - 1) as u8];
+        columns::put(&mut bytes, ids.len() as u64);
+        let (next_kind, len) = (4 * bytes.len(), bytes.len() + ids.len().div_ceil(4));
+        bytes.resize(len + 8 * (ids.len() + 1), 0);
+        Self { bytes, id_bytes, next_kind, len }
+    }
+
+    /// Adds a name of this `kind`, with the low `bytes` of a `number`.
+    #[inline]
+    fn add(&mut self, kind: u8, number: u64, bytes: usize) {
+        self.bytes[self.next_kind / 4] |= kind << (2 * (self.next_kind % 4));
+        self.bytes[self.len..][..8].copy_from_slice(&number.to_le_bytes());
+        (self.next_kind, self.len) = (self.next_kind + 1, self.len + bytes);
+    }
+
+    fn finish(mut self) -> Vec<u8> {
+        self.bytes.truncate(self.len);
+        self.bytes
     }
 }
 
@@ -239,8 +268,12 @@ impl IdExpander {
         let ids = column[start..].as_chunks_mut().0;
         for (i, bytes) in ids.iter_mut().enumerate() {
             let id = match kinds[i / 4] >> (2 * (i % 4)) & 3 {
-                NEW => take(&mut short, id_bytes)?,
-                ELSEWHERE => self.ring.get(take(&mut short, place_bytes)? as usize),
+                kind @ (NEW | ELSEWHERE) => {
+                    let is_new = kind == NEW;
+                    let number = take(&mut short, select_unpredictable(is_new, id_bytes, place_bytes))?;
+                    let named = self.ring.get(select_unpredictable(is_new, 0, number as usize));
+                    select_unpredictable(is_new, number, named)
+                }
                 kind => {
                     cursor = match if kind == NEXT { 0 } else { take(&mut short, 1)? as u8 } {
                         JUMP => take(&mut short, place_bytes)? as usize,
@@ -266,13 +299,6 @@ fn id_columns(request: &mut RequestBody) -> Option<(&mut Bytes, &mut Bytes, Reme
         RequestBody::Push(Push { rows, .. }) => Some((&mut rows.ids, &mut rows.short_ids, Remember::No)),
         RequestBody::Open(_) | RequestBody::Close(_) => None,
     }
-}
-
-/// Appends the low `bytes` of a `number`.
-#[inline]
-fn put(short: &mut Vec<u8>, number: u64, bytes: usize) {
-    short.extend_from_slice(&number.to_le_bytes());
-    short.truncate(short.len() - (8 - bytes));
 }
 
 #[inline]

@@ -89,7 +89,8 @@ impl PushDraft {
     ) {
         let noise = mix(count_row(&mut core.stats, cause) ^ core.seed);
         let is_compact = core.config.wire == Format::Compact;
-        let amends_copy = is_compact && core.can_step(&core.directory[slot]);
+        let entry = &core.directory[slot];
+        let amends_copy = is_compact && core.can_step(entry) && core.policy.copy_lasts(entry.terms());
         let (entry, (copy, buffer)) = (&mut core.directory[slot], core.values.both_mut(slot));
         let update = step.unwrap_or_else(|| std::mem::take(&mut entry.held).update(buffer, core.spec.dim));
         let row = PushedRow { id: entry.id, updates, samples, read_at: entry.version_read() };

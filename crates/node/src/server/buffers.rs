@@ -84,10 +84,10 @@ impl Buffers {
 
     /// The ring of ids that a connection may have, if it is one of so many `connections`.
     ///
-    /// The nth oldest connection was one of at least n, so all the rings take less than a pool: 1 + 1/2 + ... stays
-    /// under 16 for far more connections than a server takes.
+    /// The nth oldest connection was one of at least n, so all the rings take no more than a pool: 1 + 1/2 + ..., with its
+    /// first terms cut to the largest ring, stays under 8 for as many connections as a server takes.
     pub fn ring_size(&self, connections: usize) -> RingSize {
-        RingSize::at_most(self.pool_bytes / 16 / size_of::<u64>() / connections.max(1))
+        RingSize::at_most(self.pool_bytes / 8 / size_of::<u64>() / connections.max(1))
     }
 
     pub fn has_room_for_replies(&self) -> bool {
