@@ -118,3 +118,26 @@ def test_a_backup_and_a_replayed_log_decode_to_the_same_bits(tmp_path):
         cluster.kill_all()
         cluster.start_all()
         assert (table.read(IDS)[0] == rows).all()
+
+
+def test_pushes_that_name_rows_by_their_place_are_applied_once_through_a_failover(tmp_path):
+    """The new primary never saw the reads that those names refer to."""
+    cache, rng = embank.CacheConfig(wire="compact", bytes=0), np.random.default_rng(0)
+    ids, gradients = rng.integers(0, 2**63, (12, 500)), rng.normal(size=(12, 500, 16))
+    with (
+        Cluster(tmp_path, servers=3, shards=2) as cluster,
+        embank.connect(cluster.address, cache=cache) as client,
+    ):
+        table = client.table("ads", dim=16, optimizer=embank.Sgd(1.0), init=embank.Zeros())
+        for step in range(12):
+            table.lookup(ids[step])
+            if step == 6:
+                primary = cluster.holders()[0]
+                primary.pause()
+            table.update(ids[step], gradients[step])
+            if step == 6:
+                primary.kill()
+        table.flush()
+        values, versions = table.read(ids)
+        assert (versions == 1).all() and relative_error(values, -gradients) < 0.2
+        assert table.stats().retries > 0
