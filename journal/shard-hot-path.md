@@ -145,5 +145,6 @@ Once 32 caches push, it now gathers a quarter of them, for 1 ms if a read waits 
 | It waits only for the commit that is under way | 1,899 and 18 | 1,783 and 45 |
 | **It waits for 1 ms too, or for a quarter of the caches** | 1,792 and 18 | 1,579 and 44 |
 
-With 80 workers at a barrier on eight saturated cores it gained nothing, at 1,585 against 1,483 ns, and the wait rose from 26 to 34 ms: a saturated server gathers by itself.
+With 48 workers at a barrier, on overloaded cores, two more pairs gave 1,701 and 1,720 ns against 1,836 and 1,817. With 80 workers at a barrier
+on eight saturated cores it gained nothing, at 1,585 against 1,483 ns, and the wait rose from 26 to 34 ms: a saturated server gathers by itself.
 So this trades some latency for processor time. Syncs are still a seventh of that time, since each replica has its own log. One log for a whole server is the next thing to try.

@@ -17,9 +17,10 @@ def fill(cluster: Cluster) -> None:
 
 
 def copied_bytes(cluster: Cluster) -> float:
-    metrics = cluster.get(cluster.holders()[0], "/metrics")[1]
-    [copied] = re.findall(r"^embank_copied_bytes\S* (\S+)$", metrics, re.MULTILINE)
-    return float(copied)
+    """The rows that the shard's two holders have sent to new replicas."""
+    metrics = "".join(cluster.get(holder, "/metrics")[1] for holder in cluster.holders())
+    one, other = re.findall(r"^embank_copied_bytes\S* (\S+)$", metrics, re.MULTILINE)
+    return float(one) + float(other)
 
 
 def test_the_status_shows_how_far_a_rebuild_has_come_and_how_long_it_will_take(tmp_path: Path) -> None:
