@@ -52,9 +52,9 @@ def start_cluster(servers, folder, stack):
 
 
 def run(contender, options, arguments, hosts, servers):
-    """Returns the job's report, with the bytes that the servers and the hosts sent for each sample."""
+    """Returns the job's report, with the bytes that went into the servers for each sample."""
     script, *flags = CONTENDERS[contender]
-    before = [it.bytes_moved() for it in servers + hosts]
+    before = sum(it.bytes_received() for it in servers)
     with tempfile.TemporaryDirectory(prefix="embank-job-") as name, ExitStack() as stack:
         folder, launchers = Path(name), []
         if contender != "free":
@@ -70,12 +70,8 @@ def run(contender, options, arguments, hosts, servers):
             if it.stop(0, patience_s=3600):
                 sys.exit(f"{contender} failed on {it.name}:\n{it.log.read_text()[-3000:]}")
         report = json.loads((folder / "report.json").read_text())
-    sent = [it.bytes_moved()[0] - old[0] for it, old in zip(servers + hosts, before, strict=True)]
     samples = report["ranks"][0]["samples"] * len(hosts) * options.ranks
-    return report | {
-        "servers": sum(sent[: len(servers)]) / samples,
-        "hosts": sum(sent[len(servers) :]) / samples,
-    }
+    return report | {"bytes": (sum(it.bytes_received() for it in servers) - before) / samples}
 
 
 def step_seconds(report):
@@ -95,7 +91,7 @@ def describe(name, report, reports):
         if synchronous := reports.get("synchronous"):
             line += f" ({report['log_loss'] / synchronous['log_loss'] - 1:+.3%})"
     if ranks := report.get("ranks"):
-        line += f", hosts sent {report['hosts']:.0f} bytes a sample and servers {report['servers']:.0f}"
+        line += f", {report['bytes']:.0f} bytes a sample into the servers"
         if "wait_seconds" in ranks[0]:
             waited = sum(rank["wait_seconds"] for rank in ranks) / len(ranks) / report["steps"]
             line += f", lookups waited {1e3 * waited:.2f} ms"

@@ -103,11 +103,11 @@ class Host:
         _run(f"tc -netns {self.name} qdisc replace dev eth0 {limit}")
         _run(f"tc qdisc replace dev {self._port} {limit}")
 
-    def bytes_moved(self) -> tuple[int, int]:
-        """What it has sent and received so far."""
+    def bytes_received(self) -> int:
+        """So far, which is what its port on the switch has sent."""
         lines = (line.split(":") for line in Path("/proc/self/net/dev").read_text().splitlines())
         counts = next(line[1].split() for line in lines if line[0].strip() == self._port)
-        return int(counts[0]), int(counts[8])
+        return int(counts[8])
 
     def _load_rules(self) -> None:
         _batch(

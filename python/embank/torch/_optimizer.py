@@ -180,7 +180,17 @@ class Optimizer(torch.optim.Optimizer):
 
     @torch.no_grad()
     def _push_early(self, loss: float | None) -> None:
-        self._push(self._divisor(), loss)
+        # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
+        gradients = [gradient for it in self._by_table for part in it.parts for _, gradient in part.get()]
+        divisor = self._divisor()
+        for gradient in gradients:
+            gradient.div_(divisor)
+        try:
+            self._push(1, loss)
+        except BaseException:
+            for gradient in gradients:
+                gradient.mul_(divisor)
+            raise
 
     def _push(self, divisor: float, loss: float | None) -> None:
         for module in self._table_modules:
