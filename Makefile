@@ -101,7 +101,7 @@ torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="-
 	$(PY) examples/step_time.py $(ARGS)
 
 .PHONY: bench-pytorch
-bench-pytorch: setup .tools/bin/etcd .tools/bin/nft ## Time the example under DDP on capped links, against free rows (24 cores)
+bench-pytorch: setup ## Time the example under DDP on capped links, against free rows (24 cores)
 	$(PY) benchmarks/pytorch_job.py $(ARGS)
 
 .PHONY: torch-convert

@@ -120,11 +120,11 @@ def main():
     add("--ranks", type=int, default=4, help="on each host")
     add("--servers", type=int, default=4)
     add("--host-mbit", type=int, default=1000)
-    add("--server-mbit", type=int, default=200)
+    add("--server-mbit", type=int, default=500)
     add("--workload", choices=RATES, default="clicks")
     options, rest = parser.parse_known_args()
     if os.getpid() != 1:
-        os.execvp("unshare", sandboxed([sys.executable, *sys.argv]))
+        os.execvp("unshare", sandboxed([sys.executable, *sys.argv], tools=["ip"]))
     os.environ["PATH"] = PATH
     job = [f"--workload={options.workload}", f"--lr={RATES[options.workload]}", "--dim=64", "--steps=640"]
     arguments, network = [*job, "--device=cpu", *rest], Network()

@@ -19,13 +19,14 @@ PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 """Where a sandbox looks for tools. Ordinary users often lack the last two."""
 
 _DISK_BYTES = 2 << 30
+_PACKAGES = {"ip": "iproute2", "nft": "nftables", "etcd": "etcd-server"}
 
 
-def sandboxed(command: Sequence[str]) -> list[str]:
+def sandboxed(command: Sequence[str], tools: Iterable[str] = _PACKAGES) -> list[str]:
     """`command`, as the first process of new network, mount and process namespaces."""
-    for tool, package in {"ip": "iproute2", "nft": "nftables", "etcd": "etcd-server"}.items():
+    for tool in tools:
         if not shutil.which(tool, path=PATH):
-            raise RuntimeError(f"the audit needs `{tool}`: install {package}")
+            raise RuntimeError(f"this needs `{tool}`: install {_PACKAGES[tool]}")
     as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
     own = ["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
     return ["unshare", *as_root, *own, *command]
