@@ -58,3 +58,34 @@ pulls the rows' entries into the trainer's CPU cache, and on another core it doe
 - **Looking up a step early, on a thread.** It would hide nearly everything, but a served row would lack
   the worker's own last update, which the guarantees forbid.
 - **A cache in GPU memory.** The right next step for large batches on fast GPUs, and a project of its own.
+
+## Many tables (version 0.2)
+
+A converted DLRM with 26 tables took 1.5 times the original's step, and one with 400 took 2.3 to 3 times. We had blamed the cache. Timed by phase,
+its calls were a tenth of the step. The rest was a dozen small PyTorch operations for each table, and above all `index_select`'s backward pass, which
+we had chosen above on one thread: with four it made the whole backward pass 1.5 and 3 times the original's.
+
+Each line adds to the one before. The figures are the step over the original's at batch 2,048 with prefetch, on 8 cores while other jobs ran on the rest.
+
+| | 26 tables | 400 tables |
+|---|--:|--:|
+| Before | 1.43, 1.61 | 2.32, 2.98 |
+| One autograd node for each call, with a native backward pass; ids compared as bytes (`e80afa0`) | 1.12, 1.30 | 1.61, 1.66 |
+| **One node for all the modules that are fetched together, and native threads across tables** | 1.08, 1.12 | 0.98, 1.15 |
+| The same by `make torch-convert ARGS="--prefetch 1"`, the median of seven rounds | **1.15** | **1.13** |
+
+The losses of the two models agree to six digits in every run. The shared node rests on one more guess: that a module which returned a row for each id will do so
+again, in the same shape. A wrong guess is thrown away. Bags of several ids still get a node each, so a model of 400 long bags gains only the first step.
+The threads are as many as PyTorch has, and end with the call, because a pool would hang a forked child.
+
+With no prefetch the step also waits for a round trip, which takes 2.6 ms at batch 128: 26 tables on 4 shards are 104 requests, and the caller, the
+socket's thread and the server each work through them in turn. Asking at the start of `forward`, and waiting only at the first table, hides a little.
+
+| Batch | Before | Waiting at the start | **Waiting at the first table**, two runs | The aim is 1.5 |
+|--:|--:|--:|--:|---|
+| 2,048 | 1.27 | 1.27 | 1.18, 1.21 | met |
+| 512 | 1.53 | 1.58 | 1.53, 1.68 | missed |
+| 128 | 2.10 | 1.79 | 1.59, 1.83 | missed |
+
+The first column is from [an overloaded machine](convert.md), where the original's step was two to three times as long, so it flatters. At batch 128 the
+original's whole step is 4.9 ms, so the round trip alone breaks the aim. Use `prefetch` there. Python's garbage collector still takes a tenth of a step with 400 tables.

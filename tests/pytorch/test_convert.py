@@ -218,6 +218,30 @@ def test_a_wrong_guess_changes_no_result_and_is_corrected(client, monkeypatch):
     assert lookups == [1, 1, 1, 3, 1, 1] + [3] * 12
 
 
+def test_outputs_that_were_worked_out_ahead_are_dropped_if_a_call_differs(client):
+    class Moody(nn.Module):
+        """Its bags get the same ids in every step, but not always one to a bag, and not always at all."""
+
+        def __init__(self):
+            super().__init__()
+            self.bags = nn.ModuleList(nn.EmbeddingBag(ROWS, 4) for _ in range(2))
+            self.table, self.calls = nn.Embedding(ROWS, 4), 0
+
+        def forward(self, ids):
+            self.calls += 1
+            used = self.bags[: 1 if self.calls % 5 == 0 else 2]
+            pooled = sum(bag(ids.view(-1, 2 if self.calls % 3 == 0 else 1)).square().mean(0) for bag in used)
+            return pooled + self.table(ids.view(-1, 4) if self.calls % 4 == 0 else ids).sum(-2).square().mean(
+                0
+            )
+
+    plain, batches = Moody(), random_ids(16, 8)
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.01))
+    train(plain, torch.optim.SGD(plain.parameters(), 0.01), batches)
+    train(model, Optimizer(model), batches)
+    assert_same_weights(model, plain)
+
+
 def test_rows_that_were_fetched_ahead_do_not_outlive_a_step(client):
     class TwoSteps(nn.Module):
         def __init__(self):

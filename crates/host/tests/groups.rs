@@ -54,6 +54,16 @@ fn a_trainer_that_sat_a_step_out_is_awaited_in_the_next() {
 }
 
 #[test]
+fn a_trainer_that_hands_over_early_is_awaited_before_it_has_looked_up() {
+    let (mut host, [a, b]) = host_of(["", ""]);
+    [a, b].into_iter().for_each(|it| _ = host.signal(NOW, it, Signal::ClaimAlways));
+    [a, b].into_iter().for_each(|it| hand_over(&mut host, it, 1));
+    assert!(can_look_up(&mut host, a));
+    hand_over(&mut host, a, 2);
+    assert!(!can_look_up(&mut host, a));
+}
+
+#[test]
 fn a_call_never_waits_for_a_trainer_that_waits_for_it() {
     let (mut host, [a, b]) = host_of(["", ""]);
     hand_over(&mut host, a, 1);
