@@ -242,6 +242,28 @@ def test_outputs_that_were_worked_out_ahead_are_dropped_if_a_call_differs(client
     assert_same_weights(model, plain)
 
 
+class Towers(nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        self.left, self.right = nn.Embedding(ROWS, 4), nn.Embedding(ROWS, 4)
+
+    def forward(self, ids):
+        return self.left(ids[0]), self.right(ids[1])
+
+
+def test_tables_that_are_fetched_together_may_each_have_a_backward_pass_of_their_own(client):
+    plain = Towers()
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.1))
+    pairs = (model, Optimizer(model)), (plain, torch.optim.SGD(plain.parameters(), lr=0.1))
+    for ids in random_ids(4, 2, 6):
+        for it, optimizer in pairs:
+            optimizer.zero_grad()
+            for output in it(ids):
+                loss_of(output).backward()
+            optimizer.step()
+    assert_same_weights(model, plain)
+
+
 def test_rows_that_were_fetched_ahead_do_not_outlive_a_step(client):
     class TwoSteps(nn.Module):
         def __init__(self):

@@ -149,7 +149,7 @@ class _Parts(NamedTuple):
 class _Sums(torch.autograd.Function):
     @staticmethod
     def forward(ctx: Any, parts: _Parts, *_anchors: Tensor) -> tuple[Tensor, ...]:
-        ctx.rows, ctx.lengths = parts.rows, parts.lengths
+        ctx.rows, ctx.lengths, ctx.has_scales = parts.rows, parts.lengths, parts.scales is not None
         ctx.set_materialize_grads(False)
         if parts.scales is not None:
             ctx.save_for_backward(parts.scales)
@@ -157,7 +157,8 @@ class _Sums(torch.autograd.Function):
 
     @staticmethod
     def backward(ctx: Any, *gradients: Tensor | None) -> tuple[Tensor | None, ...]:
-        scales = ctx.saved_tensors[0].contiguous().numpy() if ctx.saved_tensors else None
+        # Each module that shares the node may have a backward pass, and in a second `saved_tensors` raises.
+        scales = ctx.saved_tensors[0].contiguous().numpy() if ctx.has_scales else None
         used, wanted = [], []
         for position, (rows, gradient) in enumerate(zip(ctx.rows, gradients, strict=True)):
             if gradient is not None:
