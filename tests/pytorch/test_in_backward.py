@@ -31,6 +31,29 @@ def test_two_modules_of_one_table_train_as_plain_pytorch_does(make_table):
     assert_close(weight_of(table), plain.weight)
 
 
+def test_a_module_that_is_unfrozen_later_is_trained_from_then_on(make_table):
+    model = nn.ModuleList([Embedding(make_table()).requires_grad_(False), Embedding(make_table())])
+    sparse, ids = Optimizer(model, in_backward=True), torch.tensor([3])
+    for step in range(4):
+        if step == 2:
+            model.requires_grad_(True)
+        sparse.zero_grad()
+        (model[0](ids) * model[1](ids)).sum().backward()
+        sparse.step()
+    assert [sum(versions_of(it.table)) for it in model] == [2, 4]
+
+
+def test_a_gradient_that_comes_after_the_push_raises_and_is_kept(make_table):
+    model = nn.ModuleList([Embedding(make_table()), Embedding(make_table())])
+    sparse, ids = Optimizer(model, in_backward=True), torch.tensor([3])
+    model[0].load_state_dict(model[0].state_dict(), assign=True)
+    (model[0](ids) * model[1](ids)).sum().backward()
+    with pytest.raises(RuntimeError, match="after the push"):
+        sparse.step()
+    sparse.step()
+    assert [sum(versions_of(it.table)) for it in model] == [1, 1]
+
+
 def test_a_push_that_fails_raises_in_step_and_keeps_its_gradient(trainer, monkeypatch):
     embedding, sparse = trainer
 

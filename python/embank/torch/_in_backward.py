@@ -19,12 +19,17 @@ class EarlyPush:
         self, model: nn.Module, modules: Sequence[TableModule], push: Callable[[float | None], None]
     ) -> None:
         self._push = WeakMethod(push)
+        self._gradients = [module._gradients for module in modules]
         self._has_pushed = False
         self._error: Exception | None = None
         # The cache only averages the losses, so it gets each one with the next step's gradients.
         self._last_loss: float | None = None
-        anchors = [module.anchor for module in modules if module.anchor.requires_grad]
+        anchors = [module.anchor for module in modules]
+        # A frozen module may be trained later, and only a tensor that requires a gradient takes a hook.
+        frozen = [anchor.requires_grad_() for anchor in anchors if not anchor.requires_grad]
         hook = torch.autograd.graph.register_multi_grad_hook(anchors, self._on_computed)
+        for anchor in frozen:
+            anchor.requires_grad_(False)
         for module in modules:
             module._gradients.early_push = hook
         _keep_out_of_ddp(model, modules)
@@ -37,6 +42,12 @@ class EarlyPush:
             raise RuntimeError("in_backward=True pushes gradients before a GradScaler can unscale them")
         if error:
             raise error
+        late = [it.names for it in self._gradients if any(part.get() for part in it.by_table)]
+        if has_pushed and late:
+            raise RuntimeError(
+                f"the gradients of {late[0]} came after the push in the backward pass, probably because "
+                "their module's parameter was replaced. With in_backward=True, make the optimizer after that."
+            )
         return has_pushed
 
     def _on_computed(self, _gradients: object) -> None:
