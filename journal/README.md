@@ -9,6 +9,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
 - [steering](steering.md): what several caches cost on real data, and how the default of `max_cost` was chosen.
+- [hot-rows](hot-rows.md): why shared caches cost 0.7% on the scoreboard's job, and two costs that the meter missed.
 - [feed](feed.md): shards announce the rows that have moved, against asking at every use.
 - [cache-policy](cache-policy.md): which rows the cache keeps.
 - [max-age](max-age.md): how long a gradient may wait.

@@ -91,6 +91,7 @@ class Staleness:
             0.1%. The tighter limits start small, and are steered until the measured cost is this. That
             needs the loss: pass it to `Optimizer.step` or `Table.update`.
         warmup_rounds: A new table's learning rate rises evenly to its full value over this many steps.
+            Set it to about 60 if dozens of workers start the table without waiting for each other.
         staleness_scale: A fixed factor for the tighter limits, in place of steering by `max_cost`. A
             larger value saves traffic and costs quality.
         window_rows: Gradients that were computed from the same version of a row are merged into one
