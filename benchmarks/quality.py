@@ -1,6 +1,6 @@
 """What does the cache cost in model quality? Whole runs on real servers, each against synchronous training.
 
-    python benchmarks/quality.py run [PATTERN] [--data DIR]   # about six hours on 8 cores, for all trials
+    python benchmarks/quality.py run [PATTERN] [--data DIR]   # about ten hours on 8 cores, for all trials
     python benchmarks/quality.py report                       # the table, and the plot for docs/tuning.md
 
 Both fail if a trial misses its limit on the loss or warns wrongly. A saving that falls short is only marked.

@@ -56,6 +56,7 @@ rounds,** or 3.5 times with many caches. The gate's run of 64 M samples outlasts
 A negative cost is no merit of the cache. A slight delay happens to damp the first swings, and a warm-up gains far more: 1.2% on this job.
 
 A row that was read late had also been prefetched, and so came twice. Leaving it out of the prefetch took the saving of 64 caches on `shop` from 1.21 to 1.26.
+In one run of each of the jobs of `benchmarks/host_cache.py rows`, 8 shared caches now move 0.48 of the rows of 64 separate ones on `clicks`, and 0.68 on `shop`.
 
 ## Trainers that run freely on shared caches
 
@@ -78,7 +79,8 @@ The sign is the damage itself: how many times larger the hottest rows' sums of s
 |---|---|---|---|
 | Costs of those runs, % | -0.03, 0.03, 0.08, 0.09 | -0.62, -0.03, -0.02, 0.07, 0.56, 0.80, 1.51, 1.55 | -0.52, 0.37, 0.49, 1.75, 1.77, 2.73 |
 
-The limit is 25. It also fires on lucky runs of a risky setting. Workers in lockstep inflate the sums as synchronous training does, so they are not warned.
+The limit is 25. Any one worker's figure is enough, so it also fires on lucky runs of a risky setting: in the final runs, on all three of `visits`, which lost nothing.
+Workers in lockstep inflate the sums as synchronous training does, so they are not warned.
 A cache knows that it is not in lockstep when the shards report a later round than it has reached.
 
 ## Two costs that the meter missed
@@ -115,6 +117,44 @@ Giving up the saving and the prefetch does not bring the real system under the g
 pushes. Only waiting for them in every step removes that, and no worker may wait for another host's. A single pair of runs also differs by about 0.12%, so
 eight pairs put the upper limit 0.08% above the mean. The one change that we kept is a longer start without prefetch when steps are long, which gained 0.03% in simulation and nothing that we could measure.
 
+Under the final rules and over 32 seeds, Adagrad lost 0.07% where it had lost 0.10%, and row-wise Adagrad 0.10% where it had lost 0.21%. SGD went from 0.03% to
+0.11%. That is within two standard errors, and we have not looked for a cause.
+
+## A generator that the rules had not seen
+
+`benchmarks/search_trace.py` was written once the rules were final. Its first result, over 5 seeds with 64 workers:
+
+| | Cost | Meter | Saving |
+|---|--:|--:|--:|
+| Separate caches | 0.054% | 0.063% | 1.17 |
+| 8 shared caches | **0.171%** | 0.048% | 2.60 |
+
+The second line misses the gate, with no warning, and so does `news` on shared caches, at 0.21%. We changed nothing afterwards. One seed of each shows two different causes:
+
+| 8 shared caches | Default | No prefetch | A scale of 0 |
+|---|--:|--:|--:|
+| `search` | 0.15% | 0.15% | 0.01% |
+| `news` | 0.25% | 0.07% | 0.25% |
+
+On `news` the pause never comes, probably because a shared cache pulls its hot rows anew for each step, and the meter probes only copies that are served again. A second
+reading, of prefetched rows, is what we would build next. We do not know why the meter reads under a third of the truth on `search`.
+
+## Each rule, removed in turn
+
+The factorisation machine under the final rules, with 8 caches. MovieLens has a fixed scale of 0.3 and errors of 0.004%, and Frappe has errors of about 0.8%.
+
+| Without | MovieLens | Frappe | Kept because |
+|---|--:|--:|---|
+| Nothing | 0.055% | -0.8% | |
+| Windows | 0.361% | 10.9% | Of these figures |
+| A window for a young row that missed nothing | 0.096% | 3.6% | The same |
+| The same for a row that occurred once, in the first rounds | 0.067% | -1.7% | The same, narrowly |
+| The first rounds without prefetch | 0.23% | 13.8% | The same |
+| Late reads | 0.062% | -1.2% | Of `clicks`, above |
+| The estimate of how many caches share a row | 0.050% | -1.0% | It moves 2% fewer rows here, and is meant for visitors' own rows |
+| A new window after the same writer's push | 0.057% | -1.3% | Without it, a cache's steps on an old copy collapse into one |
+| The limit on a hot row's steps in flight | 0.058% | -1.4% | It guards against overloaded shards, which these runs do not have |
+
 ## Attempts to move the trade-off
 
 All are *simulated*, with errors of about 0.005%. Each cell is a cost and a saving, at a tight and at a loose scale.
@@ -139,7 +179,9 @@ All are *simulated*, with errors of about 0.005%. Each cell is a cost and a savi
 ## `longtail`'s labels
 
 Its check failed for two reasons. The first cause above made the honest run noisy. And nearly all that the model could learn was in rows that come
-hundreds of times, whose first updates hardly matter: dropping those cost 0.03% ± 0.18. With the signal in ranks 30,000 to 3 million, it costs LONGTAIL.
+hundreds of times, whose first updates hardly matter: dropping those cost 0.03% ± 0.18. With the signal in ranks 30,000 to 3 million, it costs 0.59% to 0.75%
+over three seeds, the unbounded cache 19% or more, and the honest run at most 0.013%. We kept its default rates, though on one seed 1.4 times
+those were 0.1% to 0.2% better, and we did not try higher ones. We did not repeat the check of the other workloads, whose labels are unchanged.
 
 ## The rates
 
