@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import embank
+from harness.process import pause
 
 ADAGRAD = embank.RowwiseAdagrad(lr=1.0)
 
@@ -64,7 +65,7 @@ def test_a_worker_does_not_run_far_ahead_of_a_hot_young_row(client, workers):
     table, _ = workers(2, timeout=2.0, optimizer=ADAGRAD)
     table.lookup([7, 7])
     server, accepted = client.status()["servers"][0]["pid"], table.stats().updates_accepted
-    os.kill(server, signal.SIGSTOP)
+    pause(server)
     try:
         with pytest.raises(embank.Unavailable):
             for _ in range(10):

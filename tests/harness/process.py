@@ -80,10 +80,11 @@ def _port_locks() -> int:
 
 def free_port() -> int:
     """A port that neither the kernel nor another test is given, so it stays free while its node is down."""
+    locks = _port_locks()
     while True:
         port = random.SystemRandom().randrange(12_000, 32_000)
         with socket.socket() as probe, contextlib.suppress(OSError):
-            fcntl.lockf(_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
+            fcntl.lockf(locks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
             probe.bind(("127.0.0.1", port))
             if port not in _ports_given:
                 _ports_given.add(port)

@@ -67,6 +67,7 @@ class Trainer:
 
 
 def _obey(pipe, address: str, name: str, timeout: float) -> None:
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A job in the background inherits "ignore".
     client = embank.connect(address, timeout=timeout, cache=embank.CacheConfig(shared=name))
     names = globals() | {"client": client, "table": open_table(client, name)}
     pipe.send(None)
