@@ -25,6 +25,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 
 - [storage](storage.md): the index and rows in memory, the log and segments on disk.
 - [extents](extents.md): saving only the rows that changed, what that costs in writes, and why no library does it for us.
+- [rebuild](rebuild.md): a copy that gives way to training and replays as it arrives, and why extents are not sent.
 - [replication](replication.md): why two copies and a coordinator, and what the simulator found.
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 - [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.

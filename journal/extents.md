@@ -123,3 +123,33 @@ is one run, at the largest size that the disk held. Every run ended with the row
 - Nothing issues `LogEntry::Remove` yet, so the cluster's simulator never removes a row. A row that comes back starts at version 0, an incremental
   checkpoint does not name removed rows, and a table's memory is reused but not given back. Expiry has to settle these.
 - A cold extent is never read between restarts, so it could rot unnoticed on both servers. Segments were rewritten all the time. A slow scrub is wanted.
+
+## Later: scrubbing, back-pressure, removals and 100 M rows
+
+This settles the list above, but for the first item: [rebuild](rebuild.md) says why extents are not sent.
+
+**A scrub** reads the manifest, the extents and the log back once a day. The first idea was to treat damage as a restart does, by dropping the copy and fetching a new one.
+But the rows are in memory, and the other server may be the one that is missing. So a damaged extent is just compacted, a damaged manifest written again, and a damaged log flushed and
+trimmed. Memory has no tombstones, so for an extent of those, all older ones are compacted. The log matters too: an idle shard never trims it, and one bad record there costs the whole copy.
+In the simulator every file of both holders rots and then the power fails. Without the repair that shard never comes back.
+
+**Back-pressure.** Writes wait while either holder's flush is more than half its work behind its pace, which bounds the log at 1.75 intervals. Each eight bytes saved allow one more
+of log, so that a long compaction slows writes and does not stop them; that case is reasoned, not tested. At first an overdue flush slowed down,
+because its work in a turn followed the bytes logged, and none were. Two older tests caught that. It does not apply on a full disk, where writes are refused with a reason.
+
+**Removed rows.** A returning row must start above its old version, and a replay may not know that version, since the row may be missing from the extents. So a table counts all updates
+in its log, which bounds every version, and each removal moves the start of new rows to the next multiple of 2^36 above that. The low bits are then the row's age, with no new field in
+the row or on the wire. The staleness rules do not use that age yet, and an absent row is still served at version 0. A checkpoint cannot name removed rows, so a shard that has lost any writes all its rows.
+Free slots beyond a 32nd are filled by moving the last rows down, while nothing walks the table. `make sim SIM=--removals` checks all this but the checkpoints under faults.
+
+**At full size.** `make bench-restart ARGS='--servers 1 --rows 100000000 --updates 1.5'`, one run at `66b1366` on an idle virtual machine, with eight shards:
+
+| | | Aim |
+|---|--:|--:|
+| Restart with cold caches | 19.4 s | |
+| The same, over the 13.6 s that the disk needs for the rows' bytes | 1.43 | 2 |
+| Peak disk over rows, at 2.2 M updates a second | 1.77 | 2 |
+| Bytes written for an update | 795 | |
+
+The restart read 1.76 times the rows, so this disk again went faster than our probe, and 1.8 is the safer figure. The bytes written are well above the 590 of smaller runs, and we did not find out why.
+Shards under about 1 GB still peak at twice their rows or a little more, because of the log's least interval.

@@ -95,7 +95,7 @@ One simulated seed in 5,000 also found an older way to be stuck: if a copy's fir
 started further on, the same useless copy was offered for ever. It now starts anew.
 
 A server that *crashed* is another matter. The copy used to wait for it for as long as it took, on the theory that its own disk
-is the quicker source. It is not. `benchmarks/rebuild.py`, with 4 million rows of 64 floats under load:
+is the quicker source. It is not. `benchmarks/rebuild.py` as it was at `b2497cf` ([rebuild](rebuild.md) has the sequel), with 4 million rows of 64 floats under load:
 
 | Two whole copies again, after | With its disk | With its disk wiped |
 |---|--:|--:|

@@ -51,3 +51,11 @@ with three times as many busy threads as cores, and with the data in `/dev/shm`:
 - A change to the catalog takes time in proportion to the tables, of which there are at most 4,096.
 - A shard remembers only the last 65,536 closed writers, about 3 MB that the budget does not count. If a job with more writers than that
   is paused for over two minutes, its pushes that were in flight may be reported as of unknown outcome.
+
+## Later: at full size
+
+| | The bystander's longest wait |
+|---|--:|
+| After a table of 30 GB is dropped, on an idle machine and a real disk (`-- 0 0 28`) | 5 ms |
+| While that table was filled, by a writer that saturated the same shard | 182 ms |
+| While 400,000 writers expire, on a real disk and with six busy threads for each core | 172 ms |

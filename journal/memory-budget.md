@@ -85,3 +85,15 @@ I expected that hashing in the row's value would also make it right for gradient
 as ±1. It does not: the value keeps returning to the same few numbers, and far past 2^24 steps the sum grew at 6% of its true pace.
 No function of the row alone can count equal steps. Adam's bias corrections had the same stall, 0.03% short of 1 at
 `beta2=0.9999`, and now round up.
+
+## Later: asking the kernel
+
+Above, buffers were on top of `--memory`, and five kinds of memory were not counted at all. Counting each would never end, since the allocator keeps some too. So the server now reads its
+resident size twenty times a second, adds what its pools could still take, and gives the rows what is left. Rows are still counted exactly, since a push must be judged before it is logged.
+
+We did not reserve a fixed share instead. An eighth would have taken the room that a lost server's copies need on servers that are 80% full. For the same reason each pool is now a 128th of the budget.
+A slow reader cannot make the server refuse writes, because the pools count as full from the start.
+
+**Small servers are let off.** I guessed that a server needs at most 256 MiB besides its rows. A test with a budget of 87 MiB then refused writes: the pools are 160 MiB, and the process and the
+allocator had over 100 more. A budget is now let off 1 GiB less an eighth of itself, so the limit is strict from 8 GiB on. Memory that appears after the rows have filled the budget, such as new connections, can still pass it.
+`tests/cluster/test_full.py` holds the count against the kernel's, to 4 MiB.

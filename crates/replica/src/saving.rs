@@ -25,7 +25,7 @@ const LOW_DISK_BLOCKS: u64 = 2;
 /// A flush that is behind takes up to this many bytes in a turn for each byte logged since the last turn. A busy
 /// server gives few turns, so a fixed amount would let the log run away.
 const CATCH_UP_RATIO: u64 = 8;
-/// A flush is overdue once it is this share of its work behind its pace.
+/// A flush is overdue once it is this share of its work behind its pace, and more for each byte that is saved.
 const OVERDUE_SHARE: f64 = 0.5;
 /// How long to wait after the disk had no room.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub(crate) struct Pacer {
     /// How many bytes had been logged when the latest flush began.
     logged_at_flush: u64,
     logged_at_turn: u64,
+    /// How many bytes of rows have been saved since the latest flush began, by it or by compactions.
+    saved_since_flush: u64,
     next_block: Time,
     /// A flush is wanted however short the log is, so that the log can be trimmed.
     is_log_damaged: bool,
@@ -53,6 +55,7 @@ impl Pacer {
             jitter: mix(seed),
             logged_at_flush,
             logged_at_turn: logged_at_flush,
+            saved_since_flush: 0,
             next_block: Time::default(),
             is_log_damaged: false,
             is_overdue: false,
@@ -82,11 +85,13 @@ impl Pacer {
         let is_flush_due = logged - self.logged_at_flush >= interval || self.is_log_damaged;
         if self.saver.flush_progress().is_none() && is_flush_due {
             self.saver.begin_flush(shard);
-            (self.logged_at_flush, self.is_log_damaged) = (logged, false);
+            (self.logged_at_flush, self.saved_since_flush, self.is_log_damaged) = (logged, 0, false);
         }
         let due = 2.0 * (logged - self.logged_at_flush) as f64 / interval as f64;
+        // Compactions go first, and after a table is dropped they may take long. Writes must go on meanwhile.
+        let slack = OVERDUE_SHARE + 2.0 * (self.saved_since_flush / CATCH_UP_RATIO) as f64 / interval as f64;
         // Waiting is of no use if the disk is full. Writes are then refused, and told why.
-        self.is_overdue = self.saver.flush_progress().is_some_and(|progress| progress + OVERDUE_SHARE < due)
+        self.is_overdue = self.saver.flush_progress().is_some_and(|progress| progress + slack < due)
             && !is_disk_low
             && !queue.lacks_room;
         let logged_lately = logged - std::mem::replace(&mut self.logged_at_turn, logged);
@@ -107,6 +112,7 @@ impl Pacer {
             match self.saver.step(shard, is_disk_low)? {
                 SaveStep::Block(extent, block) => {
                     self.next_block = now + time_for(block.len(), config.save_bytes_per_s);
+                    self.saved_since_flush += block.len() as u64;
                     queue.add_block(extent, block);
                 }
                 SaveStep::Manifest(manifest) => queue.add_manifest(manifest),
