@@ -14,8 +14,6 @@ use embank_wire::{
     RequestId, TableInfo, Target, Time, WriterId,
 };
 
-use crate::worker::row;
-
 pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 pub(crate) const TABLE: &str = "removals";
 const ROWS_PER_SHARD: u64 = 16;
@@ -96,7 +94,8 @@ impl Removals {
 
     fn ids(&self, shard: ShardId, table: &TableInfo) -> impl Iterator<Item = RowId> + use<> {
         let (salt, shards) = (table.shard_salt(), self.shards);
-        let all = (FIRST_ROW..FIRST_ROW + ROWS_PER_SHARD * u64::from(shards)).map(row);
+        let all =
+            (FIRST_ROW..FIRST_ROW + ROWS_PER_SHARD * u64::from(shards)).map(|number| RowId(mix(number)));
         all.filter(move |id| id.shard(salt, shards) == shard)
     }
 }
