@@ -154,7 +154,7 @@ impl Agent {
         if !hello.is_first {
             return self.trainers.lock().get(&hello.secret).and_then(Weak::upgrade).ok_or(Error::Closed);
         }
-        let service = Arc::new(Service::new(self.host(hello)?.join(hello.timeout)));
+        let service = Arc::new(Service::new(Trainer::join(self.host(hello)?, hello.timeout)));
         let mut trainers = self.trainers.lock();
         trainers.retain(|_, service| service.strong_count() > 0);
         trainers.insert(hello.secret, Arc::downgrade(&service));
@@ -172,7 +172,7 @@ impl Agent {
         if control.routes()?.cluster != hello.identity.cluster {
             return Err(Cause::ClusterReplaced.into());
         }
-        Ok(host.insert((RunningHost::start(control, hello.identity.cache)?, timeout)).0.clone())
+        Ok(host.insert((RunningHost::start(control, hello.identity.cache, true)?, timeout)).0.clone())
     }
 }
 

@@ -15,6 +15,7 @@ use crate::options::Options;
 use crate::running::RunningHost;
 use crate::session::{HostStats, Session};
 use crate::table::Table;
+use crate::trainer::Trainer;
 
 /// One worker's connections to a cluster. Any number of threads may share it.
 ///
@@ -29,8 +30,8 @@ impl Client {
     /// of the client's tables, and is its own.
     pub fn connect(address: &str, options: Options, cache: CacheConfig) -> Result<Self> {
         let control = Arc::new(ControlClient::new(address, options)?);
-        let host = RunningHost::start(control.clone(), cache)?;
-        Ok(Self::with_session(control, Arc::new(host.into_only_trainer())))
+        let host = RunningHost::start(control.clone(), cache, false)?;
+        Ok(Self::with_session(control, Arc::new(Trainer::alone(host))))
     }
 
     /// A client whose cache is behind `session`.

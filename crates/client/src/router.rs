@@ -41,7 +41,8 @@ pub(crate) async fn run(shared: Arc<Shared>, coordinators: Vec<String>, routes: 
         tokio::select! {
             biased;
             _ = inbox.recv_many(&mut heard, MAX_EVENTS) => {}
-            () = shared.wake_router.notified() => {}
+            // The call that woke it may have left frames to write, which should not wait for the next turn.
+            () = shared.wake_router.notified() => tokio::task::yield_now().await,
             () = &mut timer => {}
         }
     }

@@ -15,7 +15,6 @@ use crate::error::{Error, Result};
 use crate::router;
 use crate::shared::Shared;
 use crate::state::ClientState;
-use crate::trainer::Trainer;
 
 /// Telling shards that a writer is done is a courtesy, since it would expire anyway.
 const CLOSE_WRITERS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -24,7 +23,7 @@ const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most threads that a cache takes unless told otherwise. The trainers need the other cores.
 const MAX_THREADS: usize = 8;
 
-/// One cache with its connections, for any number of [`Trainer`]s. It runs until it is closed.
+/// One cache with its connections, for any number of [`crate::Trainer`]s. It runs until it is closed.
 pub struct RunningHost {
     pub(crate) shared: Arc<Shared>,
     pub(crate) control: Arc<ControlClient>,
@@ -34,11 +33,13 @@ pub struct RunningHost {
 }
 
 impl RunningHost {
-    /// Starts a cache of the cluster that `control` calls.
-    pub fn start(control: Arc<ControlClient>, cache: CacheConfig) -> Result<Arc<Self>> {
+    /// Starts a cache of the cluster that `control` calls. It `is_shared` if it is for several trainers.
+    pub fn start(control: Arc<ControlClient>, cache: CacheConfig, is_shared: bool) -> Result<Arc<Self>> {
         let (options, routes) = (control.options().clone(), control.routes()?);
         let cores = || std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
-        let threads = Arc::new(Threads::new(options.cache_threads.unwrap_or_else(cores)));
+        let threads = options.cache_threads.unwrap_or_else(cores);
+        let threads =
+            Arc::new(if is_shared { Threads::for_joint_steps(threads) } else { Threads::new(threads) });
         // Both within the timeout, so that a caller goes on or hears the reason, rather than that time ran out.
         let step_timeout = options.timeout / 2;
         let config = HostConfig { cache, step_timeout, full_timeout: FULL_TIMEOUT.min(step_timeout) };
@@ -54,17 +55,6 @@ impl RunningHost {
         });
         let thread = thread.map_err(|error| Error::unavailable(format!("cannot start a thread: {error}")))?;
         Ok(Arc::new(Self { shared, control, config: cache, threads, router: Mutex::new(Some(thread)) }))
-    }
-
-    /// Adds a trainer whose calls wait for `timeout` at most.
-    pub fn join(self: &Arc<Self>, timeout: Duration) -> Trainer {
-        Trainer::new(self.clone(), timeout, false)
-    }
-
-    /// The trainer of a cache that is not shared. Closing it closes the cache.
-    pub(crate) fn into_only_trainer(self: Arc<Self>) -> Trainer {
-        let timeout = self.shared.options.timeout;
-        Trainer::new(self, timeout, true)
     }
 
     /// At most so many updates were refused, or had an unknown outcome, whose trainer had gone without closing.

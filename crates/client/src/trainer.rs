@@ -26,7 +26,18 @@ pub struct Trainer {
 }
 
 impl Trainer {
-    pub(crate) fn new(host: Arc<RunningHost>, timeout: Duration, owns_host: bool) -> Self {
+    /// Adds a trainer to `host`, whose calls wait for `timeout` at most.
+    pub fn join(host: Arc<RunningHost>, timeout: Duration) -> Self {
+        Self::new(host, timeout, false)
+    }
+
+    /// The trainer of a cache that is not shared. Closing it closes the cache.
+    pub(crate) fn alone(host: Arc<RunningHost>) -> Self {
+        let timeout = host.shared.options.timeout;
+        Self::new(host, timeout, true)
+    }
+
+    fn new(host: Arc<RunningHost>, timeout: Duration, owns_host: bool) -> Self {
         let id = host.shared.state.lock().add_trainer();
         Self { host, id, timeout, owns_host, is_closed: AtomicBool::new(false) }
     }

@@ -10,9 +10,9 @@ use embank_wire::{Error, History, Lost, Refusal, Reply, RequestBody, TableInfo, 
 
 use crate::lockstep::{Lockstep, Signal};
 use crate::partitions::Recipe;
+use crate::step::Step;
 use crate::tables::Tables;
 use crate::threads::Threads;
-use crate::writing::Step;
 use crate::{Handle, TrainerId};
 
 /// How long a lone trainer's pushes and prefetches wait for its next lookup, so that all share a frame.

@@ -19,6 +19,7 @@ mod lookups;
 mod partitions;
 mod reading;
 mod right_of_way;
+mod step;
 mod table;
 mod tables;
 mod threads;
@@ -29,8 +30,9 @@ pub use host::{Host, HostConfig};
 pub use joint::Output;
 pub use lockstep::Signal;
 pub use reading::{Lookup, Read};
+pub use step::{Gradients, Step};
 pub use threads::Threads;
-pub use writing::{Flush, Gradients, Step};
+pub use writing::Flush;
 
 embank_rows::number! {
     /// One of a host's trainers. Never reused.

@@ -259,7 +259,14 @@ impl Host {
             self.is_prefetch_due = true;
             self.hold(now, trainer);
         } else {
-            self.start_batches(now, true);
+            // A prefetch that would be sent after the late reads anyway is worked on during their round trip.
+            match self.rows_to_start() > 0
+                && self.tables.has_late_reads_to_send_first()
+                && std::env::var_os("NODEFER").is_none()
+            {
+                true => self.is_prefetch_due = true,
+                false => self.start_batches(now, true),
+            }
             self.release(now, trainer);
         }
         Ok(())

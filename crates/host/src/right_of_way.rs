@@ -39,14 +39,8 @@ impl RightOfWay {
 
     /// What the `touched` tables may send now, in order. Tables that need wait no longer are added to them.
     pub fn scopes(&mut self, now: Time, all: &[Table], touched: &mut BTreeSet<Handle>) -> &'static [Scope] {
-        let caches = |handle: &Handle| all[handle.0 as usize].partitions.all.iter().map(|it| &it.cache);
-        if self.until.is_none()
-            && let Some(late) =
-                touched.iter().find(|it| caches(it).flat_map(Cache::late_reads).any(|was_sent| !was_sent))
-            && let Recipe { table, shards, .. } = &all[late.0 as usize].partitions.recipe
-            && let cold_rows = touched.iter().flat_map(caches).map(Cache::cold_rows).sum::<usize>()
-            && cold_rows / *shards as usize >= table.staleness.tuning.cold_push_rows as usize
-        {
+        let caches = |handle: &Handle| caches(all, *handle);
+        if self.until.is_none() && Self::is_wanted(all, touched) {
             self.until = Some(now + self.longest);
         }
         let Some(until) = self.until else { return &[Scope::All] };
@@ -67,7 +61,22 @@ impl RightOfWay {
         &[Scope::Reads, Scope::All]
     }
 
+    /// Whether the `touched` tables have a late read to send, and enough cold rows that would delay it.
+    pub fn is_wanted(all: &[Table], touched: &BTreeSet<Handle>) -> bool {
+        let caches = |handle: &Handle| caches(all, *handle);
+        let late = touched.iter().find(|it| caches(it).flat_map(Cache::late_reads).any(|was_sent| !was_sent));
+        late.is_some_and(|late| {
+            let Recipe { table, shards, .. } = &all[late.0 as usize].partitions.recipe;
+            let cold_rows: usize = touched.iter().flat_map(caches).map(Cache::cold_rows).sum();
+            cold_rows / *shards as usize >= table.staleness.tuning.cold_push_rows as usize
+        })
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.until
     }
+}
+
+fn caches(all: &[Table], handle: Handle) -> impl Iterator<Item = &Cache> {
+    all[handle.0 as usize].partitions.all.iter().map(|partition| &partition.cache)
 }

@@ -162,6 +162,11 @@ impl Tables {
         self.each(serving, 0, |table, (), spread| table.advance(now, spread)).contains(&true)
     }
 
+    /// Whether late reads are about to be sent ahead of everything else.
+    pub fn has_late_reads_to_send_first(&self) -> bool {
+        RightOfWay::is_wanted(&self.all, &self.touched)
+    }
+
     /// Runs the timers that are due, and hands every request to `send`.
     pub fn poll_requests(&mut self, now: Time, mut send: impl FnMut(Target, History, RequestBody)) {
         if !self.touched.is_empty() && self.share_at <= now {

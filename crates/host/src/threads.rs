@@ -7,12 +7,16 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Below this many rows, waking other threads costs more than they save.
 pub(crate) const ROWS_WORTH_A_THREAD: usize = 8192;
+/// The same where trainers share the cache. They all wait for a joint step, so their cores are free for it.
+const JOINT_ROWS_WORTH_A_THREAD: usize = 2048;
 
 /// A pool of threads, which starts when a call is first large enough to need it.
 pub struct Threads {
     count: usize,
     /// The fewest rows of a step for which a table gets another partition.
     pub rows_a_partition: usize,
+    /// The fewest rows for which a call uses the pool.
+    rows_for_the_pool: usize,
     pool: OnceLock<Option<ThreadPool>>,
 }
 
@@ -23,7 +27,25 @@ pub(crate) struct Spread(bool);
 impl Threads {
     /// With a `count` of 1, all work is done on the calling thread.
     pub fn new(count: usize) -> Self {
-        Self { count: count.max(1), rows_a_partition: ROWS_WORTH_A_THREAD, pool: OnceLock::new() }
+        Self::with_rows(count, ROWS_WORTH_A_THREAD)
+    }
+
+    /// The threads of a cache that several trainers share, which spreads smaller calls too.
+    pub fn for_joint_steps(count: usize) -> Self {
+        let e = |n, d| std::env::var(n).map_or(d, |it| it.parse().unwrap());
+        Self {
+            rows_for_the_pool: e("RT", 4096),
+            ..Self::with_rows(count, e("RP", JOINT_ROWS_WORTH_A_THREAD))
+        }
+    }
+
+    fn with_rows(count: usize, rows_a_partition: usize) -> Self {
+        Self {
+            count: count.max(1),
+            rows_a_partition,
+            rows_for_the_pool: 2 * rows_a_partition,
+            pool: OnceLock::new(),
+        }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -36,7 +58,7 @@ impl Threads {
             let builder = ThreadPoolBuilder::new().thread_name(|i| format!("embank-cache-{i}"));
             builder.num_threads(self.count).build().ok()
         };
-        let is_worth_it = self.count > 1 && rows >= 2 * ROWS_WORTH_A_THREAD;
+        let is_worth_it = self.count > 1 && rows >= self.rows_for_the_pool;
         match is_worth_it.then(|| self.pool.get_or_init(start)) {
             Some(Some(pool)) => pool.install(|| work(Spread(true))),
             _ => work(Spread(false)),
