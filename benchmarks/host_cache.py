@@ -6,7 +6,7 @@ To compare with version 0.1, run this with the Python of an environment that has
 import argparse
 import multiprocessing
 from functools import partial
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 from runner import bench
@@ -69,26 +69,31 @@ def frames(_old):
 
 
 def tables(_old):
-    """The same with 100 tables, which are prefetched and updated together but looked up one by one."""
+    """The same with 100 tables, which are prefetched and updated together but looked up one by one.
+
+    A send of over 256 KB is cut into frames of 64 KB on purpose, as that of the larger batch is.
+    """
     context = multiprocessing.get_context("spawn")
     with embank.local() as cluster, context.Manager() as manager:
-        for trainers in 8, 16:
-            train = partial(train_many_tables, cluster.address, trainers, manager.Barrier(2 * trainers))
+        for trainers, ids in product([8, 16], [2, 64]):
+            train = partial(train_many_tables, cluster.address, trainers, ids, manager.Barrier(2 * trainers))
             with context.Pool(2 * trainers) as pool:
-                yield f"{trainers} trainers: {pool.map(train, range(2 * trainers), 1)[0]:.2f}"
+                count, size = pool.map(train, range(2 * trainers), 1)[0]
+            yield f"{trainers} trainers, {ids} ids a table: {count:.2f}, of {size / count / 1e3:.0f} KB each"
 
 
-def train_many_tables(address, trainers, barrier, rank):
-    """Returns the frames that the trainer's host sent in each step of the second half."""
+def train_many_tables(address, trainers, ids, barrier, rank):
+    """Returns the frames and bytes that the trainer's host sent in each step of the second half."""
     random, sent = np.random.default_rng(rank), []
     with embank.connect(address, cache=embank.CacheConfig(shared=f"{address}-{rank // trainers}")) as client:
         client.expect_numbered_steps()
-        opened = [client.table(f"t{trainers}-{number}", dim=16) for number in range(100)]
-        steps = [[(table, embank.Batch(random.zipf(1.2, 64))) for table in opened] for _ in range(81)]
+        opened = [client.table(f"t{trainers}-{ids}-{number}", dim=16) for number in range(100)]
+        steps = [[(table, embank.Batch(random.zipf(1.2, ids))) for table in opened] for _ in range(81)]
         for step, (now, later) in enumerate(pairwise(steps)):
             client.prefetch_many(later)
             updates = [(table, batch, table.lookup(batch) + 0.01) for table, batch in now]
-            sent.append(opened[0].stats().host.frames_sent)
+            host = opened[0].stats().host
+            sent.append(np.array([host.frames_sent, host.bytes_sent]))
             barrier.wait()
             client.update_many(updates, loss=1.0, step=step)
     return (sent[79] - sent[39]) / 40
