@@ -260,10 +260,7 @@ impl Host {
             self.hold(now, trainer);
         } else {
             // A prefetch that would be sent after the late reads anyway is worked on during their round trip.
-            match self.rows_to_start() > 0
-                && self.tables.has_late_reads_to_send_first()
-                && std::env::var_os("NODEFER").is_none()
-            {
+            match self.rows_to_start() > 0 && self.tables.has_late_reads_to_send_first() {
                 true => self.is_prefetch_due = true,
                 false => self.start_batches(now, true),
             }

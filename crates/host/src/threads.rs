@@ -8,7 +8,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// Below this many rows, waking other threads costs more than they save.
 pub(crate) const ROWS_WORTH_A_THREAD: usize = 8192;
 /// The same where trainers share the cache. They all wait for a joint step, so their cores are free for it.
-const JOINT_ROWS_WORTH_A_THREAD: usize = 2048;
+const JOINT_ROWS_WORTH_A_THREAD: usize = 4096;
 
 /// A pool of threads, which starts when a call is first large enough to need it.
 pub struct Threads {
@@ -32,11 +32,7 @@ impl Threads {
 
     /// The threads of a cache that several trainers share, which spreads smaller calls too.
     pub fn for_joint_steps(count: usize) -> Self {
-        let e = |n, d| std::env::var(n).map_or(d, |it| it.parse().unwrap());
-        Self {
-            rows_for_the_pool: e("RT", 4096),
-            ..Self::with_rows(count, e("RP", JOINT_ROWS_WORTH_A_THREAD))
-        }
+        Self::with_rows(count, JOINT_ROWS_WORTH_A_THREAD)
     }
 
     fn with_rows(count: usize, rows_a_partition: usize) -> Self {
