@@ -19,6 +19,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [client](client.md): one lock, one thread, one frame a step.
 - [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.
+- [cache-speed](cache-speed.md): making that cache faster, the aims that it still misses, and why.
 - [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
 
 **Keeping the rows**

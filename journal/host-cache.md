@@ -37,6 +37,8 @@ other tables that were prefetched together. Those rows may wait 200 ms for their
 
 ## What it measured
 
+[cache-speed](cache-speed.md) has later figures, from a quiet machine.
+
 `python benchmarks/host_cache.py CASE` repeats each line, and `benchmarks/converted_step.py --prefetch 1 --tables N` the last. The commit is `f21af3a`,
 and version 0.1 is `7b446d1`. **Other jobs kept the machine's 32 cores at a load of 30 to 50, so no time below is more than a hint.** Where there are two
 figures they are two runs, alternating with 0.1's; the others are single runs. The differences from 0.1 include the new cache's, and not only this page's changes.
