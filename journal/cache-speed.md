@@ -26,7 +26,7 @@ version 0.1 (`7b446d1`), on 32 EPYC cores that ran nothing else. Frames were cou
 makes the shared line dearer than it now is. Held-out log loss was 0.554 against 0.1's 0.569 in `calls`, 0.544 against 0.561 in `lone`, and 0.527 and 0.530 against the peer's 0.60 to 0.63.
 The two versions label `clicks` with different hidden models, so those losses show only that training works, and `lone` times two different generators. `cpu` has no labels.
 
-On a busy Xeon, three alternating pairs gave 471, 373 and 311 ns for an id against 0.1's 552, 405 and 326. The first version had taken 1.2 to 1.3 times 0.1's.
+On a busy Xeon, three alternating pairs gave 471, 373 and 311 ns for an id against 0.1's 552, 405 and 326. The first version had taken 1.2 to 1.3 times as long as 0.1, on an overloaded machine.
 
 ## Where the time goes
 
@@ -49,7 +49,7 @@ Paired runs on the busy Xeon, unless said. Differences under 10% are within its 
 | Starting a prefetch only once the late reads have left | On the EPYC, 233 against 220 thousand samples/s on `clicks` and 148 against 140 on `standin`, with ranges that overlap | Yes |
 
 **Partitions for a joint step.** With a model of 1 ms, a trace showed the host's lock busy for nearly the whole step, so I expected more threads to cure it. On the EPYC, with `peer`'s settings
-(KNOBS has the switches):
+(the commit "Try more partitions for joint steps" has the switches):
 
 | Rows for each partition | `clicks`, thousand samples/s | Its ns for an id | `standin` | Its ns for an id |
 |---|--:|--:|--:|--:|
