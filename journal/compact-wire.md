@@ -1,6 +1,6 @@
 # The compact wire
 
-This entry tells of the first codec, which [predicted rows](predicted-rows.md) has replaced. The rules on skipping and on amending copies still hold.
+This entry tells of the first codec, which [predicted rows](predicted-rows.md) has replaced. The rules on skipping and on amending copies still hold, though only copies that last are amended now.
 
 On a limited network, speed is bytes on the servers' links. Most of them belong to cold rows that no cache can save, and
 every pushed row enters a server twice, once from the worker and once from the primary. `int8` spends 66 bytes on each at 64 floats.

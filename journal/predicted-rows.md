@@ -99,13 +99,37 @@ The rise in held-out log loss against `f32`, with its standard error. One worker
 | `longtail` (0.037% before) | 3 | +0.016% (0.002) | 6.0% |
 
 Adagrad divides each column by its own squares, and so magnifies the error in small columns. It and Adam now get the tighter limit. Frappe, which overfits, ended 1.9% *better* (0.2): there the noise regularises.
-[The quality gate](../docs/tuning.md) has the runs with caches. For example:
+
+With 8 caches and 16 floats, the factorisation machine on MovieLens lost 0.025% (0.005) against `f32` in 8 pairs, and it passes [the quality gate](../docs/tuning.md).
+**DeepFM misses that gate with `compact`, as it does with `f32`,** and under row-wise Adagrad by more: 0.24% on 8 seeds, against 0.10% on 32. We looked for the cause with one uncached worker, over 24 pairs against `f32`.
+`compact` gave -0.04% (0.04), a third of the pulls' error +0.05% (0.03), and a third of the pushes' +0.02% (0.02). So the format alone shows no harm there, and we changed nothing.
+Whether the rest is chance, or comes from the format and the caches together, is not known.
+
+One of the runs above:
 
     embank bench --trace DIR --workers 1 --batch 1024 --no-cache --dim 64 --optimizer adagrad --lr 0.03 --wire compact --tune compact_column_error=0.2
 
 ## Bytes, speed and disk against `int8`
 
-RESULTS
+`make bench-wire` repeats these, and `benchmarks/results/wire.csv` has the runs. Bytes are counted at the interfaces, in the scoreboard's job cut short, with one seed.
+
+| Bytes a sample | Steps | `int8`: in, out | `compact`: in, out | Cut in the busier direction | Log loss against `int8` |
+|---|--:|--:|--:|--:|--:|
+| `clicks` | 240 | 756, 605 | 236, 249 | 3.0 | +0.30% |
+| `shop` | 200 | 760, 572 | 251, 223 | 3.0 | +0.004% |
+| `shop`, 3% clicks | 200 | 722, 533 | 157, 140 | 4.6 | +0.002% |
+| `standin` | 70 | 2,157, 1,614 | 565, 535 | 3.8 | +0.03% |
+| `longtail` | 8 | 20,943, 13,302 | 4,627, 2,949 | 4.5 | -0.03% |
+
+Those runs came before the cure for the caches' cost on `clicks`, when its loss varied that much by chance: three other pairs gave -0.14%, +0.26% and -0.12%.
+`longtail` had its old labels.
+
+With no cap on the links, 16 workers on 2 hosts ran at **0.88, 0.87 and 0.87 of `int8`'s speed** on `clicks`, `shop` and `standin` (medians of three pairs on 16 cores, each from 0.85 to 0.94).
+We had allowed 0.85, and `clicks` first ran at 0.83. Two changes went in together: [short names](short-ids.md) are made without branches, and among several caches a copy is amended only if it will last.
+The machine's other cores were busy, and single pairs outside this set were as low as 0.74.
+
+The servers wrote 2.2 times fewer bytes to disk on `clicks` (404 and 184 a sample, one run each). On `standin` it was 4,791 and 481, which overstates it: a shard saves its rows when its log
+has grown, and the run was probably too short for `compact`'s log to get there. Only the log shrinks with the wire. Extents hold `f32`.
 
 ## CPU, and other processors
 

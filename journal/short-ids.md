@@ -30,4 +30,4 @@ spends at most 24 MiB on all its servers. A ring that is too small for a step on
 
 Sorting ids and sending their differences would save 1.2 bytes of a new id's 8, at 3,400 rows a push. But it would part the rows of a bag, whose shared gradient saves more.
 
-`f32` and `int8` keep their full ids. By calculation they would gain 3% and 9%, and they are what one chooses when CPU is shorter than bandwidth: shortening took about 30 ns an id.
+`f32` and `int8` keep their full ids. By calculation they would gain 3% and 9%, and they are what one chooses when CPU is shorter than bandwidth: shortening first took 30 to 55 ns an id, on the thread that every step waits for.
