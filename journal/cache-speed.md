@@ -49,7 +49,7 @@ Paired runs on the busy Xeon, unless said. Differences under 10% are within its 
 | Starting a prefetch only once the late reads have left | On the EPYC, 233 against 220 thousand samples/s on `clicks` and 148 against 140 on `standin`, with ranges that overlap | Yes |
 
 **Partitions for a joint step.** With a model of 1 ms, a trace showed the host's lock busy for nearly the whole step, so I expected more threads to cure it. On the EPYC, with `peer`'s settings
-(the commit "Try more partitions for joint steps" has the switches):
+(`259e713` has the switches `RP`, `RT` and `NODEFER`):
 
 | Rows for each partition | `clicks`, thousand samples/s | Its ns for an id | `standin` | Its ns for an id |
 |---|--:|--:|--:|--:|
