@@ -101,7 +101,8 @@ mod tests {
         PeerShortener::default().shorten(&mut message);
         frame::serialize(&whole, &mut whole_bytes);
         frame::serialize(&message, &mut short_bytes);
-        assert!(short_bytes.len() + 650 < whole_bytes.len());
+        // The second push's hundred ids take 3.25 bytes each, and the first's 8.25.
+        assert!(short_bytes.len() + 400 < whole_bytes.len());
         PeerExpander::default().expand(&mut message).unwrap();
         assert_eq!(message, whole);
     }
