@@ -32,7 +32,7 @@ CONTENDERS = {
     "embank": [TRAIN, "--wire=compact"],
     "no-overlap": [TRAIN, "--wire=compact", "--no-overlap"],
 }
-# The rows' rates that are best for synchronous training.
+# The rows' rates that are best for synchronous training; see journal/pytorch-job.md.
 RATES = {"clicks": 0.02, "longtail": 0.02}
 
 
@@ -120,7 +120,7 @@ def main():
     add("--ranks", type=int, default=4, help="on each host")
     add("--servers", type=int, default=4)
     add("--host-mbit", type=int, default=1000)
-    add("--server-mbit", type=int, default=500)
+    add("--server-mbit", type=int, default=250)
     add("--workload", choices=RATES, default="clicks")
     options, rest = parser.parse_known_args()
     if os.getpid() != 1:

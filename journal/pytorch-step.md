@@ -71,7 +71,7 @@ Each line adds to the one before. The figures are the step over the original's a
 |---|--:|--:|
 | Before | 1.43, 1.61 | 2.32, 2.98 |
 | One autograd node for each call, with a native backward pass; ids compared as bytes (`e80afa0`) | 1.12, 1.30 | 1.61, 1.66 |
-| **One node for all the modules that are fetched together, and native threads across tables** | 1.08, 1.12 | 0.98, 1.15 |
+| **One node for all the modules that are fetched together, and native threads across tables** (`4679e02`) | 1.08, 1.12 | 0.98, 1.15 |
 | The same by `make torch-convert ARGS="--prefetch 1"`, the median of seven rounds | **1.15** | **1.13** |
 
 The losses of the two models agree to six digits in every run. The shared node rests on one more guess: that a module which returned a row for each id will do so
