@@ -101,7 +101,7 @@ fn shared_round(rig: &mut Rig, total: u64, busy: Range<usize>, rows: Range<u64>)
 }
 
 #[test]
-fn a_thousand_caches_stay_within_one_limit_and_use_most_of_it() {
+fn a_thousand_caches_stay_within_one_limit_and_use_most_of_its_room_for_rows() {
     let total = 64 << 20;
     let mut rig =
         Rig::new(SGD, fixed(1_000_000, 64), &[CacheConfig { bytes: total, ..CacheConfig::default() }; 1000]);
@@ -116,6 +116,8 @@ fn a_thousand_caches_stay_within_one_limit_and_use_most_of_it() {
         }
         rig.workers = caches;
         shared_round(&mut rig, total, 0..0, 0..0);
+        let rows_bytes: u64 = rig.workers.iter().map(|cache| cache.stats().bytes).sum();
+        assert!(rows_bytes <= total / 2, "{rows_bytes} bytes leave no room for the caches' own");
     }
     let cached: u64 = rig.workers.iter().map(|cache| cache.stats().cached_rows).sum();
     // The other half goes to what the caches need besides their rows.
