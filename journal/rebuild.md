@@ -49,7 +49,7 @@ Where the disk is the limit, a wiped server is refilled by one other, so eight c
 |--:|--:|--:|--:|
 | 16 M | | 2.54, 0.93 | 1.44, 0.90 and 1.55, 0.88 |
 | 36 M | | | 1.52, 0.93 |
-| 100 M | 3.08, 0.96 | 2.33, 0.96 | not run |
+| 100 M | 3.08, 0.96 | 2.33, 0.96 | 1.80, 0.94 (at `8383388`) |
 
     make bench-rebuild ARGS='wiped --servers 2 --rows 100000000 --link-mbit 0 --away 0 --threads 8 --others-in-memory'
 

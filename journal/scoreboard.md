@@ -148,3 +148,24 @@ six digits as in the first measurement. The results also hold a synchronous run 
 
 We did not measure `longtail`, separate caches, `f32`, one copy, or workers with no barrier. Two later commits change the host and the warm-up (`0dc9714`, `e50a654`),
 and are not in these figures.
+
+## After the links were filled
+
+Three changes followed: [late reads go first](full-links.md), [a new codec](predicted-rows.md) halves `compact`'s bytes again, and
+[hot rows take one step a round](hot-rows.md), which was why `clicks` failed the gate. The scoreboard changed in two ways as well.
+
+- **Its links are 250 Mbit/s, not 500.** At 500, full links would mean a million samples a second under `compact`, which 32 cores cannot do.
+- **The peer is credited with full links.** It still uses only 60% to 79% of them, in bursts: its median wait was 140 ms in one run, and its p99 840.
+  We had refused to print a lead in that case. Dividing by the most that it could do is simpler, and cannot flatter us.
+
+[Performance](../docs/performance.md#the-scoreboard) has the table for `c4be48c`, from which no run is left out. The figures at 500 Mbit/s are in
+`benchmarks/results/scoreboard.csv` of `b2497cf`.
+
+| `compact` over the peer on full links | `clicks` | `shop` | `standin` | `longtail` |
+|---|--:|--:|--:|--:|
+| Our aim | 3 | 2.2 | 2 | 1.5 |
+| Measured, three seeds | 2.46 (1.77 to 2.54) | 2.00 (1.62 to 2.01) | 1.84 (1.74 to 1.90) | 1.39 (1.28 to 1.41) |
+| If our links were full too | 3.4 | 2.4 | 2.3 | 2.3 |
+
+**All four aims are missed, and all twelve runs are within 0.04% of the synchronous loss, or below it.** The bytes would now allow each aim. `int8` fills
+87% to 89% of its links, and `compact` only 54% to 80%. Our guess is the host's [joint step](cache-speed.md), during which its link has nothing to send.
