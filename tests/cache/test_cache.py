@@ -87,11 +87,17 @@ def test_an_idle_worker_sends_what_it_buffered_with_no_flush(worker: embank.Clie
     assert table.stats().pushed_aged == 1000
 
 
-def test_the_process_grows_by_little_more_than_cache_bytes_on_endless_new_ids(client: embank.Client) -> None:
-    command = [sys.executable, "-c", PREAMBLE + ENDLESS_IDS, client.address]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+def growth_and_evictions(script: str, address: str, timeout: float) -> tuple[int, int]:
+    """Runs a trainer in a process of its own, so that its memory can be measured."""
+    command = [sys.executable, "-c", PREAMBLE + script, address]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
     assert done.returncode == 0, done.stderr
     grown, evictions = map(int, done.stdout.split())
+    return grown, evictions
+
+
+def test_the_process_grows_by_little_more_than_cache_bytes_on_endless_new_ids(client: embank.Client) -> None:
+    grown, evictions = growth_and_evictions(ENDLESS_IDS, client.address, timeout=2 * PATIENCE_S)
     assert evictions > 1_000_000
     # The rest is the sockets' buffers and the allocator's slack.
     assert grown < 80 << 20
@@ -99,9 +105,6 @@ def test_the_process_grows_by_little_more_than_cache_bytes_on_endless_new_ids(cl
 
 def test_hundreds_of_tables_stay_within_the_caches_bytes() -> None:
     with embank.local() as cluster:
-        command = [sys.executable, "-c", PREAMBLE + MANY_TABLES, cluster.address]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=4 * PATIENCE_S)
-    assert done.returncode == 0, done.stderr
-    grown, evictions = map(int, done.stdout.split())
+        grown, evictions = growth_and_evictions(MANY_TABLES, cluster.address, timeout=4 * PATIENCE_S)
     assert evictions > 50_000
     assert grown < 48 << 20
