@@ -2,7 +2,7 @@
 //!
 //! For a sample of the copies that are served again, the cache also reads the shard's row: a *probe*. The
 //! step's gradient times the difference between the two is, to first order, how much the stale copy raised
-//! that step's loss. Nothing waits for a probe, and it changes no copy.
+//! that step's loss. A probe changes no copy, but later lookups wait for it as for any earlier read.
 //!
 //! The move that the cache holds back is taken off that difference too. If all workers' data are alike, that adds
 //! about nothing. If they differ, each copy drifts to where it suits its own worker, and the difference alone would
