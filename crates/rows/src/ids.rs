@@ -32,7 +32,7 @@ macro_rules! number {
 }
 
 number! {
-    /// How many updates a row's shard has applied to it. A row that was never written is at 0.
+    /// How many optimizer steps a row has taken on its shard. A row that was never written is at 0.
     ///
     /// Once a table has lost rows, its new rows start higher, in a later *generation*, so that no id's version falls.
     #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -43,7 +43,7 @@ impl Version {
     /// A generation has this many versions. A row that outgrows it goes on into the next.
     const GENERATION: u64 = 1 << 36;
 
-    /// How many updates the row has had since it was made, if those are fewer than 68 billion.
+    /// How many steps the row has taken since it was made, if those are fewer than 68 billion.
     #[inline]
     pub fn age(self) -> u64 {
         self.0 % Self::GENERATION

@@ -14,6 +14,7 @@ mod init;
 mod invalid;
 mod local_steps;
 mod optimizer;
+mod precision;
 mod row_at;
 mod simd;
 mod table;
@@ -29,6 +30,7 @@ pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
+pub use precision::{PullPrecision, TypicalGradient};
 pub use row_at::RowAt;
 pub use simd::{accumulate, largest_magnitude, mean_square, prefetch, prefetch_at};
 pub use table::{MAX_DIM, TableSpec};

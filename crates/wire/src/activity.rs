@@ -26,12 +26,9 @@ pub struct Activity {
     pub rows_pushed: u64,
     pub updates_lost: u64,
     pub retries: u64,
-    pub costly_steps: u64,
-    pub oscillating_steps: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub rows_moved: Vec<u64>,
-    pub staleness: Histogram,
     pub wait_us: Histogram,
 }
 
@@ -46,8 +43,6 @@ pub struct Holdings {
     pub unacknowledged: u64,
     /// Memory in caches.
     pub cache_bytes: u64,
-    /// The highest cost of staleness that any table shows, in millionths of the loss. `None` if no loss is passed.
-    pub staleness_cost_ppm: Option<u32>,
 }
 
 impl Activity {
@@ -76,28 +71,15 @@ impl Activity {
             rows_pushed: join(self.rows_pushed, other.rows_pushed),
             updates_lost: join(self.updates_lost, other.updates_lost),
             retries: join(self.retries, other.retries),
-            costly_steps: join(self.costly_steps, other.costly_steps),
-            oscillating_steps: join(self.oscillating_steps, other.oscillating_steps),
             bytes_sent: join(self.bytes_sent, other.bytes_sent),
             bytes_received: join(self.bytes_received, other.bytes_received),
             rows_moved: shards.map(|shard| join(moved(self, shard), moved(other, shard))).collect(),
-            staleness: histograms(&self.staleness, &other.staleness),
             wait_us: histograms(&self.wait_us, &other.wait_us),
         }
     }
 }
 
 impl Holdings {
-    /// Takes one table's cost of staleness, as a share of the loss.
-    pub fn add_staleness_cost(&mut self, cost: Option<f64>) {
-        self.staleness_cost_ppm = self.staleness_cost_ppm.max(cost.map(|share| (share * 1e6).round() as u32));
-    }
-
-    /// The highest cost of staleness, as a share of the loss.
-    pub fn staleness_cost(&self) -> Option<f64> {
-        self.staleness_cost_ppm.map(|ppm| f64::from(ppm) / 1e6)
-    }
-
     /// Both together.
     pub fn plus(self, other: Self) -> Self {
         Self {
@@ -105,7 +87,6 @@ impl Holdings {
             caches: self.caches.saturating_add(other.caches),
             unacknowledged: self.unacknowledged.saturating_add(other.unacknowledged),
             cache_bytes: self.cache_bytes.saturating_add(other.cache_bytes),
-            staleness_cost_ppm: self.staleness_cost_ppm.max(other.staleness_cost_ppm),
         }
     }
 }

@@ -1,8 +1,10 @@
 //! The names of a cluster's parts, and the two pieces of its map that travel furthest.
 
 use embank_rows::{Invalid, ShardId, ShardSalt, TableId, TableSpec, number};
-use embank_staleness::Staleness;
+
 use serde::{Deserialize, Serialize};
+
+use crate::staleness::Staleness;
 
 number! {
     /// Drawn at random when a cluster is created, so that disks and workers cannot stray into another.

@@ -3,8 +3,10 @@
 //! Each call gets one answer, in order, and is safe to repeat.
 
 use embank_rows::{ShardId, TableId, TableSpec};
-use embank_staleness::Staleness;
+
 use serde::{Deserialize, Serialize};
+
+use crate::staleness::Staleness;
 
 use crate::activity::WorkerReport;
 use crate::cluster::{Catalog, ClusterId, LogIndex, Routes, ServerId, TableInfo};

@@ -92,6 +92,8 @@ pub enum Cause {
     /// Something that only a person can act on, such as a drain that would leave too few machines.
     #[error("{0}")]
     Other(String),
+    #[error("the job {job:?} can take no more steps: {detail}")]
+    JobEnded { job: String, detail: String },
 }
 
 /// What is wrong with a file of a checkpoint or an export.

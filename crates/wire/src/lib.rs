@@ -18,6 +18,7 @@ mod protobuf;
 mod pulled;
 mod pushed;
 mod short_ids;
+mod staleness;
 pub mod status;
 mod time;
 pub mod transfer;
@@ -26,18 +27,18 @@ pub mod zero_copy;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES};
-pub use embank_staleness::{CacheReport, Staleness, Tuning};
 pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
 pub use found_values::FoundValues;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
 pub use malformed::Malformed;
 pub use protobuf::strict;
-pub use pulled::{Found, FoundRows, FoundRowsBuilder, FoundState, WantedRow, WantedRows, WantedRowsBuilder};
+pub use pulled::{Found, FoundRows, FoundRowsBuilder, RowLease, WantedRow, WantedRows, WantedRowsBuilder};
 pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt};
 pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
+pub use staleness::Staleness;
 pub use time::Time;
 pub use worker::{
-    Feed, Push, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Rows, Sequence, Subject,
-    Target, WriterId,
+    JobId, MAX_ROUND_BYTES, Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody,
+    RequestId, RoundTag, Rows, Sequence, Step, Subject, TablePush, TableRead, TableRows, WriterId,
 };

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use embank_rows::{Block, BlockBuilder, Format, Precision, RowId, TableSpec, Version};
-use embank_staleness::{CopyTerms, HeldCopy};
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
@@ -14,36 +13,40 @@ use crate::malformed::Malformed;
 pub struct WantedRow {
     /// Which row.
     pub id: RowId,
-    /// The cache's copy. The row is then sent only if that is no longer good.
-    pub held: Option<HeldCopy>,
-    /// Whether the cache needs the whole optimizer state too, to take exact steps on its copy.
+    /// The version of the host's copy. The row is then sent only if it has changed.
+    pub held: Option<Version>,
+    /// Whether the host needs the optimizer's state too.
     pub with_state: bool,
-    /// Whether the values serve one batch only, so that the compact format may send them coarsely.
-    pub is_used_once: bool,
+    /// Whether a solo cache will keep the row, so that the compact format must send it finely.
+    pub is_kept: bool,
 }
 
-const WANTS_STATE: u64 = 1;
-const HOLDS_COPY: u64 = 2;
-const USED_ONCE: u64 = 4;
-const WANTED_FLAG_BITS: u32 = 3;
+const WANTS_STATE: u8 = 1;
+const HOLDS_COPY: u8 = 2;
+const IS_KEPT: u8 = 4;
 
 /// The rows that a read asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WantedRows {
     format: Format,
     pub(crate) ids: Bytes,
-    /// For each row its copy's own updates and flags; and with a copy, its version.
+    /// For each row its flags, and with a copy its version. It is empty if every row has just the `usual_flags`.
     counts: Bytes,
     /// Stands for `ids` on a connection, and is empty everywhere else.
     pub(crate) short_ids: Bytes,
+    usual_flags: u8,
 }
 
 impl WantedRows {
+    /// The most bytes that one row takes, in a read or in its answer.
+    pub fn max_row_bytes(format: Format, spec: &TableSpec) -> usize {
+        // A question has an id, flags and a version. An answer has flags, a version and a lease.
+        8 + 1 + 10 + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats())
+    }
+
     /// The most rows whose answer is sure to fit in one message.
     pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
-        // A question's id and counts can be longer than an answer's version and terms.
-        (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES)
-            / (8 + 5 + 10 + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
+        (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES) / Self::max_row_bytes(format, spec)
     }
 
     /// How the values are to be encoded.
@@ -66,11 +69,9 @@ impl WantedRows {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = WantedRow> {
         let mut counts = &self.counts[..];
         self.ids().map(move |id| {
-            let flags = columns::take(&mut counts).unwrap_or(0);
-            let version = if flags & HOLDS_COPY == 0 { None } else { columns::take(&mut counts) };
-            let own_updates = (flags >> WANTED_FLAG_BITS) as u32;
-            let held = version.map(|version| HeldCopy { version: Version(version), own_updates });
-            WantedRow { id, held, with_state: flags & WANTS_STATE != 0, is_used_once: flags & USED_ONCE != 0 }
+            let flags = counts.split_off_first().map_or(self.usual_flags, |&flags| flags);
+            let held = if flags & HOLDS_COPY == 0 { None } else { columns::take(&mut counts).map(Version) };
+            WantedRow { id, held, with_state: flags & WANTS_STATE != 0, is_kept: flags & IS_KEPT != 0 }
         })
     }
 
@@ -90,74 +91,83 @@ pub struct WantedRowsBuilder {
 impl WantedRowsBuilder {
     /// Sets aside room for about `rows` rows.
     pub fn new(rows: usize) -> Self {
-        Self { ids: Vec::with_capacity(rows * 8), counts: Vec::with_capacity(rows * 3) }
+        Self { ids: Vec::with_capacity(rows * 8), counts: Vec::with_capacity(rows * 2) }
     }
 
-    /// Asks for a row's values, whatever the cache holds.
+    /// Asks for a row's values, whatever the host holds.
     #[inline]
     pub fn add_id(&mut self, id: RowId) {
-        self.add(WantedRow { id, held: None, with_state: false, is_used_once: false });
+        self.add(WantedRow { id, held: None, with_state: false, is_kept: false });
     }
 
     /// Adds a row.
     #[inline]
-    pub fn add(&mut self, WantedRow { id, held, with_state, is_used_once }: WantedRow) {
+    pub fn add(&mut self, WantedRow { id, held, with_state, is_kept }: WantedRow) {
         self.ids.extend_from_slice(&id.0.to_le_bytes());
-        let flags = (WANTS_STATE * u64::from(with_state)) | (USED_ONCE * u64::from(is_used_once));
-        let Some(HeldCopy { version, own_updates }) = held else { return self.counts.push(flags as u8) };
-        columns::put(&mut self.counts, (u64::from(own_updates) << WANTED_FLAG_BITS) | HOLDS_COPY | flags);
-        columns::put(&mut self.counts, version.0);
+        let flags = (WANTS_STATE * u8::from(with_state)) | (IS_KEPT * u8::from(is_kept));
+        self.counts.push(flags | (HOLDS_COPY * u8::from(held.is_some())));
+        held.inspect(|version| columns::put(&mut self.counts, version.0));
     }
 
     /// The rows, to be answered in `format`.
-    pub fn finish(self, format: Format) -> WantedRows {
-        WantedRows { format, ids: self.ids.into(), counts: self.counts.into(), short_ids: Bytes::new() }
+    pub fn finish(mut self, format: Format) -> WantedRows {
+        let usual_flags = self.counts.first().map_or(0, |flags| flags & !HOLDS_COPY);
+        if self.counts.iter().all(|&flags| flags == usual_flags) {
+            self.counts.clear();
+        }
+        WantedRows {
+            format,
+            ids: self.ids.into(),
+            counts: self.counts.into(),
+            short_ids: Bytes::new(),
+            usual_flags,
+        }
     }
+}
+
+/// What a host of a job may do with a row, from the step for which it has read it. The default allows nothing beyond
+/// that step, and is all that a plain read gets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RowLease {
+    /// The row is due so many steps later. Until then the host only adds up its gradients.
+    pub due_in: u16,
+    /// Whether the copy may be served until then too. It may not if it was read before an earlier due step was over.
+    pub is_lasting: bool,
+    /// Whether its gradients go in the first part of a round.
+    pub is_urgent: bool,
+    /// A host that holds the gradients of more occurrences than this pushes them at once. 0 if `due_in` is.
+    pub max_occurrences: u32,
 }
 
 /// What a shard found for one wanted row.
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Found<'a> {
-    /// The row is at version 0. The worker computes its value from the table's initialiser.
-    Unwritten,
-    /// The held copy may still be used, though the row is now at `version`.
-    StillGood { version: Version, terms: CopyTerms },
-    /// The row.
-    Row { version: Version, terms: CopyTerms, values: FoundValues<'a>, state: FoundState<&'a [u8]> },
+    /// The row is at version 0. The host computes its value from the table's initialiser.
+    Unwritten { lease: RowLease },
+    /// The row is urgent, and will change before it is used. The host must peek at it.
+    Deferred,
+    /// The host's copy is still the row.
+    Unchanged { lease: RowLease },
+    /// The row. If its `state` was asked for, it is for [`Format::decode_state`], and otherwise it is empty.
+    Row { version: Version, lease: RowLease, values: FoundValues<'a>, state: &'a [u8] },
 }
 
-/// What comes with a row of its optimizer state.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum FoundState<Floats> {
-    /// All of it. In an answer, it is for [`Format::decode_state`].
-    Whole(Floats),
-    /// Only [`embank_rows::Optimizer::squares`], where the whole would take more room and was not asked for.
-    MeanSquare(f32),
-}
-
-impl Found<'_> {
-    /// The row's version on its shard.
-    #[inline]
-    pub fn version(&self) -> Version {
-        match *self {
-            Self::Unwritten => Version(0),
-            Self::StillGood { version, .. } | Self::Row { version, .. } => version,
-        }
-    }
-}
-
-const HAS_VALUES: u64 = 1;
-const HAS_STATE: u64 = 2;
-const WATCHED: u64 = 4;
-const LATE: u64 = 8;
-const IS_CHANGE: u64 = 16;
-const FOUND_FLAG_BITS: u32 = 5;
+const UNWRITTEN: u8 = 0;
+const DEFERRED: u8 = 1;
+const UNCHANGED: u8 = 2;
+const ROW: u8 = 3;
+const KIND: u8 = 3;
+const HAS_STATE: u8 = 4;
+const IS_CHANGE: u8 = 8;
+const IS_DUE_LATER: u8 = 16;
+const IS_LASTING: u8 = 32;
+const IS_URGENT: u8 = 64;
 
 /// The answer to [`WantedRows`], in the same order and without the ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundRows {
-    /// For each row its version; unless that is 0, its terms and flags; and if it is sent, its state.
+    /// For each row its kind and flags; if it is due later, its lease; and if it is sent, its version and state.
     #[serde(with = "crate::zero_copy")]
     counts: Bytes,
     /// Of the rows that are sent.
@@ -182,22 +192,24 @@ impl FoundRows {
             (Block { format, bytes: &self.values }, format.state_bytes(spec.state_floats()));
         let (mut counts, mut rows) = (&self.counts[..], block.rows(spec.dim));
         std::iter::from_fn(move || {
-            let version = Version(columns::take(&mut counts)?);
-            if version == Version(0) {
-                return Some(Found::Unwritten);
+            let &flags = counts.split_off_first()?;
+            let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
+            let mut lease = RowLease { is_lasting, is_urgent, ..RowLease::default() };
+            if flags & IS_DUE_LATER != 0 {
+                lease.due_in = columns::take(&mut counts)?.try_into().ok()?;
+                lease.max_occurrences = columns::take(&mut counts)?.try_into().ok()?;
             }
-            let flags = columns::take(&mut counts)?;
-            let hold = (flags >> FOUND_FLAG_BITS) as u16;
-            let terms = CopyTerms { hold, watched: flags & WATCHED != 0, late: flags & LATE != 0 };
-            if flags & HAS_VALUES == 0 {
-                return Some(Found::StillGood { version, terms });
-            }
-            let values = FoundValues { block, at: rows.next()?, is_change: flags & IS_CHANGE != 0 };
-            let state = match flags & HAS_STATE {
-                0 => FoundState::MeanSquare(f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?)),
-                _ => FoundState::Whole(counts.split_off(..state_bytes)?),
-            };
-            Some(Found::Row { version, terms, values, state })
+            Some(match flags & KIND {
+                UNWRITTEN => Found::Unwritten { lease },
+                DEFERRED => Found::Deferred,
+                UNCHANGED => Found::Unchanged { lease },
+                _ => Found::Row {
+                    version: Version(columns::take(&mut counts)?),
+                    lease,
+                    values: FoundValues { block, at: rows.next()?, is_change: flags & IS_CHANGE != 0 },
+                    state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
+                },
+            })
         })
     }
 }
@@ -220,39 +232,41 @@ impl FoundRowsBuilder {
 
     /// Adds a [`Found::Unwritten`].
     #[inline]
-    pub fn unwritten(&mut self) {
-        self.rows_left = self.rows_left.saturating_sub(1);
-        self.counts.push(0);
+    pub fn unwritten(&mut self, lease: RowLease) {
+        self.begin_row(UNWRITTEN, lease);
     }
 
-    /// Adds a [`Found::StillGood`].
+    /// Adds a [`Found::Deferred`].
     #[inline]
-    pub fn still_good(&mut self, version: Version, terms: CopyTerms) {
-        self.written(version, terms, 0);
+    pub fn deferred(&mut self) {
+        self.begin_row(DEFERRED, RowLease::default());
     }
 
-    /// Adds a [`Found::Row`]. `precision` and `noise` are as for [`BlockBuilder::add`].
+    /// Adds a [`Found::Unchanged`].
+    #[inline]
+    pub fn unchanged(&mut self, lease: RowLease) {
+        self.begin_row(UNCHANGED, lease);
+    }
+
+    /// Adds a [`Found::Row`], whose `state` is whole or empty. `precision` and `noise` are as for
+    /// [`BlockBuilder::add`].
     #[inline]
     pub fn row(
         &mut self,
         (id, version): (RowId, Version),
-        terms: CopyTerms,
+        lease: RowLease,
         values: &[f32],
-        state: FoundState<&[f32]>,
+        state: &[f32],
         precision: Precision,
         noise: u64,
     ) {
         let is_change = self.values.add(id, values, precision, noise, self.rows_left);
-        let has_state = matches!(state, FoundState::Whole(_));
-        self.written(
-            version,
-            terms,
-            HAS_VALUES | (HAS_STATE * u64::from(has_state)) | (IS_CHANGE * u64::from(is_change)),
+        self.begin_row(
+            ROW | (HAS_STATE * u8::from(!state.is_empty())) | (IS_CHANGE * u8::from(is_change)),
+            lease,
         );
-        match state {
-            FoundState::Whole(state) => self.format.encode_state(state, &mut self.counts),
-            FoundState::MeanSquare(squares) => self.counts.extend_from_slice(&squares.to_le_bytes()),
-        }
+        columns::put(&mut self.counts, version.0);
+        self.format.encode_state(state, &mut self.counts);
     }
 
     /// The rows, ready to send.
@@ -261,12 +275,15 @@ impl FoundRowsBuilder {
     }
 
     #[inline]
-    fn written(&mut self, version: Version, terms: CopyTerms, flags: u64) {
-        assert!(version > Version(0), "a stored row has had an update, or was imported as if by one");
+    fn begin_row(&mut self, flags: u8, lease: RowLease) {
+        let RowLease { due_in, is_lasting, is_urgent, max_occurrences } = lease;
         self.rows_left = self.rows_left.saturating_sub(1);
-        let flags = flags | (WATCHED * u64::from(terms.watched)) | (LATE * u64::from(terms.late));
-        columns::put(&mut self.counts, version.0);
-        columns::put(&mut self.counts, (u64::from(terms.hold) << FOUND_FLAG_BITS) | flags);
+        let flags = flags | (IS_LASTING * u8::from(is_lasting)) | (IS_URGENT * u8::from(is_urgent));
+        self.counts.push(flags | (IS_DUE_LATER * u8::from(due_in > 0)));
+        if due_in > 0 {
+            columns::put(&mut self.counts, due_in.into());
+            columns::put(&mut self.counts, max_occurrences.into());
+        }
     }
 }
 
@@ -278,41 +295,55 @@ mod tests {
 
     #[test]
     fn wanted_rows_tell_version_zero_from_nothing_held() {
-        let held = |version, own_updates| Some(HeldCopy { version: Version(version), own_updates });
+        let wanted = [(0, None, true), (u64::MAX, Some(0), false), (5, Some(u64::MAX), true)].map(
+            |(id, held, with_state)| WantedRow {
+                id: RowId(id),
+                held: held.map(Version),
+                with_state,
+                is_kept: id == 5,
+            },
+        );
+        for wanted in [&wanted[..], &wanted[1..], &wanted[1..2]] {
+            let mut builder = WantedRowsBuilder::default();
+            wanted.iter().for_each(|&row| builder.add(row));
+            assert_eq!(builder.finish(Format::F32).iter().collect::<Vec<_>>(), wanted);
+        }
+    }
+
+    #[test]
+    fn rows_that_are_all_wanted_alike_take_only_their_ids() {
         let wanted =
-            [(0, None, true), (u64::MAX, held(0, 0), false), (5, held(u64::MAX, u32::MAX), true)].map(
-                |(id, held, with_state)| WantedRow { id: RowId(id), held, with_state, is_used_once: id == 5 },
-            );
+            [1, 2].map(|id| WantedRow { id: RowId(id), held: None, with_state: true, is_kept: false });
         let mut builder = WantedRowsBuilder::default();
         wanted.iter().for_each(|&row| builder.add(row));
-        assert_eq!(builder.finish(Format::F32).iter().collect::<Vec<_>>(), wanted);
+        let rows = builder.finish(Format::F32);
+        assert_eq!((rows.bytes(), rows.iter().collect::<Vec<_>>()), (16, wanted.to_vec()));
     }
 
     #[test]
     fn only_the_floats_that_are_sent_take_room() {
         let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
-        let (version, terms) = (Version(300), CopyTerms { hold: u16::MAX, watched: true, late: true });
+        let lease =
+            RowLease { due_in: u16::MAX, is_lasting: true, is_urgent: true, max_occurrences: u32::MAX };
+        let (version, none) = (Version(300), RowLease::default());
         let (spec, row) = (TableSpec { dim: 1, optimizer, init: Init::Zeros }, (RowId(7), version));
         let mut builder = FoundRowsBuilder::new(Format::F32, &spec, 3);
-        builder.unwritten();
-        builder.row(row, terms, &[1.0], FoundState::Whole(&[2.5]), Precision::FINEST, 0);
-        builder.row(row, terms, &[3.0], FoundState::MeanSquare(0.5), Precision::FINEST, 0);
-        builder.still_good(version, terms);
+        builder.unwritten(none);
+        builder.row(row, lease, &[1.0], &[2.5], Precision::FINEST, 0);
+        builder.deferred();
+        builder.row(row, none, &[3.0], &[], Precision::FINEST, 0);
+        builder.unchanged(lease);
         let found = builder.finish();
         let block = Block { format: Format::F32, bytes: &[1f32, 3.0].map(f32::to_le_bytes).concat() };
         let values = |row| FoundValues { block, at: block.rows(1).nth(row).unwrap(), is_change: false };
         assert_eq!(
             found.iter(Format::F32, &spec).collect::<Vec<_>>(),
             [
-                Found::Unwritten,
-                Found::Row {
-                    version,
-                    terms,
-                    values: values(0),
-                    state: FoundState::Whole(&2.5f32.to_le_bytes())
-                },
-                Found::Row { version, terms, values: values(1), state: FoundState::MeanSquare(0.5) },
-                Found::StillGood { version, terms },
+                Found::Unwritten { lease: none },
+                Found::Row { version, lease, values: values(0), state: &2.5f32.to_le_bytes() },
+                Found::Deferred,
+                Found::Row { version, lease: none, values: values(1), state: &[] },
+                Found::Unchanged { lease },
             ]
         );
     }

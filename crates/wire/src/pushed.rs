@@ -3,20 +3,20 @@
 use bytes::Bytes;
 use embank_rows::{
     Basis, Block, BlockBuilder, Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowAt, RowId, RowUpdate,
-    TableSpec, Version,
+    TableSpec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
 
-/// Most rows are one sample's plain gradient, and their counts are only twice the version that it was computed on.
+/// Most rows are one trainer's plain gradient, and their counts are only twice their occurrences.
 const IS_LONG: u64 = 1;
 const HAS_LR: u64 = 2;
 const HAS_STATE: u64 = 4;
 const FLAG_BITS: u32 = 3;
-/// The most that a row takes besides its floats: id, updates, samples, version, learning rate and steps.
-const MAX_HEADER_BYTES: usize = 8 + 5 + 5 + 10 + 4 + 3;
+/// The most that a row takes besides its floats: id, occurrences, updates, steps and learning rate.
+const MAX_HEADER_BYTES: usize = 8 + 5 + 5 + 3 + 4;
 
 /// What a push says about one row, besides its update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,9 +26,7 @@ pub struct PushedRow {
     /// How many updates it stands for. At least 1.
     pub updates: u32,
     /// How many occurrences of the id those came from.
-    pub samples: u32,
-    /// The newest version that they were computed on, counting the cache's own earlier updates.
-    pub read_at: Version,
+    pub occurrences: u32,
 }
 
 /// Where one row's update lies in its push, for [`PushedRows::decode`].
@@ -37,8 +35,16 @@ pub struct UpdateAt {
     lr: f32,
     state_offset: u32,
     gradient: RowAt,
-    /// The local steps behind the state, or 0 if there is no state.
     steps: u16,
+    has_state: bool,
+}
+
+impl UpdateAt {
+    /// How many optimizer steps the update stands for, and so raises its row's version by. At least 1.
+    #[inline]
+    pub fn steps(self) -> u16 {
+        self.steps
+    }
 }
 
 /// Updates of rows, to be applied in order. Check them with [`Self::check`] before they reach a log.
@@ -85,28 +91,31 @@ impl PushedRows {
                 lr: self.lr,
                 state_offset: states_end as u32,
                 gradient: gradients.next()?,
-                steps: 0,
+                steps: 1,
+                has_state: false,
             };
             let flags = columns::take(&mut counts)?;
             if flags & IS_LONG == 0 {
-                return Some((PushedRow { id, updates: 1, samples: 1, read_at: Version(flags >> 1) }, at));
+                return Some((PushedRow { id, updates: 1, occurrences: (flags >> 1).try_into().ok()? }, at));
             }
-            let updates = (flags >> FLAG_BITS).try_into().ok().filter(|&updates| updates > 0)?;
-            let samples = columns::take(&mut counts)?.try_into().ok()?;
-            let read_at = Version(columns::take(&mut counts)?);
+            let occurrences = (flags >> FLAG_BITS).try_into().ok()?;
+            let updates = columns::take(&mut counts)?.try_into().ok().filter(|&updates| updates > 0)?;
+            at.steps = columns::take(&mut counts)?.try_into().ok().filter(|&steps| steps > 0)?;
             if flags & HAS_LR != 0 {
                 at.lr = f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?);
             }
             if flags & HAS_STATE != 0 {
-                at.steps = columns::take(&mut counts)?
-                    .try_into()
-                    .ok()
-                    .filter(|&steps| steps > 0 && state_bytes > 0)?;
-                states_end += state_bytes;
+                (at.has_state, states_end) = (true, states_end + state_bytes);
             }
-            let is_whole = states_end <= self.states.len();
-            is_whole.then_some((PushedRow { id, updates, samples, read_at }, at))
+            let is_whole = states_end <= self.states.len() && (state_bytes > 0 || !at.has_state);
+            is_whole.then_some((PushedRow { id, updates, occurrences }, at))
         })
+    }
+
+    /// The most steps that any of its rows takes, which is what a plain push adds to the table's clock. A sound
+    /// host names no row twice in one block.
+    pub fn most_steps(&self, spec: &TableSpec) -> u16 {
+        self.iter(spec).map(|(_, at)| at.steps).max().unwrap_or(0)
     }
 
     /// Decodes the update of a row of `dim` values into `scratch`, which is as wide as the row with its state.
@@ -114,8 +123,8 @@ impl PushedRows {
     pub fn decode<'a>(&self, at: UpdateAt, dim: usize, scratch: &'a mut [f32]) -> RowUpdate<'a> {
         let (gradient, state) = scratch.split_at_mut(dim);
         self.block().decode(at.gradient, gradient);
-        if at.steps == 0 {
-            return RowUpdate::plain(gradient, at.lr);
+        if !at.has_state {
+            return RowUpdate { steps: at.steps, ..RowUpdate::plain(gradient, at.lr) };
         }
         let encoded = &self.states[at.state_offset as usize..][..self.format.state_bytes(state.len())];
         self.format.decode_state(encoded, state);
@@ -129,7 +138,7 @@ impl PushedRows {
         ensure(self.block().is_whole(rows, spec.dim), "gradients of the wrong width")?;
         let (mut whole, mut with_state, mut are_rates_sound) = (0, 0, true);
         for (_, at) in self.iter(spec) {
-            (whole, with_state) = (whole + 1, with_state + usize::from(at.steps > 0));
+            (whole, with_state) = (whole + 1, with_state + usize::from(at.has_state));
             are_rates_sound &= (0.0..=MAX_LR).contains(&at.lr);
         }
         ensure(
@@ -174,16 +183,26 @@ impl PushedRowsBuilder {
             format,
             lr,
             ids: Vec::with_capacity(rows * 8),
-            counts: Vec::with_capacity(rows * 5),
+            counts: Vec::with_capacity(rows * 2),
             gradients: BlockBuilder::new(format, dim, rows, basis),
             states: Vec::new(),
         }
     }
 
+    /// The most bytes that one row can add.
+    pub fn max_row_bytes(format: Format, spec: &TableSpec) -> usize {
+        MAX_HEADER_BYTES + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats())
+    }
+
     /// The most rows that are sure to fit in one push.
     pub fn max_rows(format: Format, spec: &TableSpec) -> usize {
-        (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES)
-            / (MAX_HEADER_BYTES + format.row_bytes(spec.dim) + format.state_bytes(spec.state_floats()))
+        (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES) / Self::max_row_bytes(format, spec)
+    }
+
+    /// The size of the rows so far.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.ids.len() + self.counts.len() + self.gradients.block().bytes.len() + self.states.len()
     }
 
     /// Adds a row with a plain gradient, at the push's own learning rate.
@@ -205,22 +224,24 @@ impl PushedRowsBuilder {
             lr: update.lr,
             state_offset: self.states.len() as u32,
             gradient: self.gradients.add(update.gradient, precision, noise),
-            steps: if has_state { update.steps } else { 0 },
+            steps: update.steps,
+            has_state,
         };
         self.ids.extend_from_slice(&row.id.0.to_le_bytes());
         let flags = IS_LONG | (HAS_LR * u64::from(has_lr)) | (HAS_STATE * u64::from(has_state));
-        if (flags, row.updates, row.samples, row.read_at.0 >> 63) == (IS_LONG, 1, 1, 0) {
-            columns::put(&mut self.counts, row.read_at.0 << 1);
+        if (flags, row.updates, update.steps) == (IS_LONG, 1, 1) {
+            columns::put(&mut self.counts, u64::from(row.occurrences) << 1);
             return at;
         }
-        for count in [(u64::from(row.updates) << FLAG_BITS) | flags, row.samples.into(), row.read_at.0] {
+        for count in
+            [(u64::from(row.occurrences) << FLAG_BITS) | flags, row.updates.into(), update.steps.into()]
+        {
             columns::put(&mut self.counts, count);
         }
         if has_lr {
             self.counts.extend_from_slice(&update.lr.to_le_bytes());
         }
         if has_state {
-            columns::put(&mut self.counts, update.steps.into());
             self.format.encode_state(update.state, &mut self.states);
         }
         at
@@ -258,8 +279,7 @@ mod tests {
 
     use super::*;
 
-    const ROW: PushedRow =
-        PushedRow { id: RowId(u64::MAX), updates: 3, samples: 300, read_at: Version(1 << 40) };
+    const ROW: PushedRow = PushedRow { id: RowId(u64::MAX), updates: 3, occurrences: 300 };
 
     fn spec(dim: usize) -> TableSpec {
         let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
@@ -292,10 +312,14 @@ mod tests {
     }
 
     #[test]
-    fn one_samples_gradient_needs_only_its_version() {
-        for (read_at, bytes) in [(0, 1), (63, 1), (64, 2), (u64::MAX >> 1, 10), (u64::MAX, 12)] {
-            let row = PushedRow { updates: 1, samples: 1, read_at: Version(read_at), ..ROW };
-            let rows = push(row, &[1.0], &[], 0.1);
+    fn one_trainers_gradient_needs_only_its_occurrences() {
+        for (occurrences, bytes) in [(1, 1), (63, 1), (64, 2), (u32::MAX, 5)] {
+            let (row, mut builder) = (
+                PushedRow { updates: 1, occurrences, ..ROW },
+                PushedRowsBuilder::new(Format::F32, 1, 0.1, 1),
+            );
+            builder.add(row, &[1.0], 0);
+            let rows = builder.finish();
             assert_eq!((rows.iter(&spec(1)).next().unwrap().0, rows.counts.len()), (row, bytes));
         }
     }

@@ -14,6 +14,7 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
+use embank_rows::Format;
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
@@ -118,7 +119,7 @@ impl IdShortener {
 
     /// Shortens the ids of a compact request, which must then be sent on this connection, and after all before it.
     pub fn shorten_request(&mut self, request: &mut RequestBody) {
-        if let Some((ids, short_ids, remember)) = id_columns(request).filter(|(ids, ..)| !ids.is_empty()) {
+        for (ids, short_ids, remember) in id_columns(request).filter(|(ids, ..)| !ids.is_empty()) {
             *short_ids = self.shorten(&std::mem::take(ids), remember).into();
         }
     }
@@ -236,9 +237,7 @@ impl IdExpander {
 
     /// Undoes [`IdShortener::shorten_request`]. It must see all of a connection's requests, in order.
     pub fn expand_request(&mut self, request: &mut RequestBody) -> Result<(), Malformed> {
-        if let Some((ids, short_ids, remember)) =
-            id_columns(request).filter(|(_, short, _)| !short.is_empty())
-        {
+        for (ids, short_ids, remember) in id_columns(request).filter(|(_, short, _)| !short.is_empty()) {
             let mut column = Vec::new();
             self.expand(&std::mem::take(short_ids), remember, &mut column)?;
             *ids = Bytes::from(column);
@@ -291,14 +290,17 @@ impl IdExpander {
     }
 }
 
-/// A compact request's ids in full and in short, one of which is empty, and whether they enter the ring.
-fn id_columns(request: &mut RequestBody) -> Option<(&mut Bytes, &mut Bytes, Remember)> {
-    match request {
-        _ if !request.is_compact() => None,
-        RequestBody::Read(Read { rows, .. }) => Some((&mut rows.ids, &mut rows.short_ids, Remember::Yes)),
-        RequestBody::Push(Push { rows, .. }) => Some((&mut rows.ids, &mut rows.short_ids, Remember::No)),
-        RequestBody::Open(_) | RequestBody::Close(_) => None,
-    }
+/// Each compact block's ids in full and in short, one of which is empty, and whether they enter the ring.
+fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &mut Bytes, Remember)> {
+    let (reads, pushes) = match request {
+        RequestBody::Read(Read { tables, .. }) => (&mut tables[..], &mut [][..]),
+        RequestBody::Push(Push { tables, .. }) => (&mut [][..], &mut tables[..]),
+        RequestBody::Open(_) | RequestBody::Close(_) => (&mut [][..], &mut [][..]),
+    };
+    let reads = reads.iter_mut().map(|it| &mut it.rows).filter(|it| it.format() == Format::Compact);
+    let pushes = pushes.iter_mut().map(|it| &mut it.rows).filter(|it| it.format == Format::Compact);
+    (reads.map(|it| (&mut it.ids, &mut it.short_ids, Remember::Yes)))
+        .chain(pushes.map(|it| (&mut it.ids, &mut it.short_ids, Remember::No)))
 }
 
 #[inline]

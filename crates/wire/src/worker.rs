@@ -1,10 +1,9 @@
-//! The conversation between a worker and a shard's primary.
+//! The conversation between a host and a shard's primary. `docs/training.md` follows one step through it.
 //!
-//! Requests may be lost or repeated, and a worker repeats one until it is answered. Reads are answered
-//! at once; the answers to the others wait for the log, so they may be overtaken.
+//! Requests may be lost or repeated, and a host repeats one until it is answered. Some answers wait for the log or
+//! for other hosts, so they may be overtaken.
 
-use embank_rows::{Format, RowId, ShardId, TableId, number};
-use embank_staleness::{CacheReport, ShardReport};
+use embank_rows::{Format, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, LogIndex};
@@ -12,8 +11,11 @@ use crate::error::{Cause, Error, Full};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
+/// The most bytes of rows in one round. Each of a job's hosts may send an equal share of them.
+pub const MAX_ROUND_BYTES: usize = 32 << 20;
+
 number! {
-    /// One worker's stream of pushes to one table on one shard. It is the index of the log entry
+    /// One host's stream of pushes to one shard, for all of its tables. It is the index of the log entry
     /// that opened it, so a writer that was closed can never be taken for a new one.
     WriterId(u64)
 }
@@ -28,22 +30,21 @@ number! {
     RequestId(u64)
 }
 
-/// The part of a table that a message is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Target {
-    /// Which shard.
-    pub shard: ShardId,
-    /// Which table.
-    pub table: TableId,
-    /// Tells apart several handles on one table that share a connection. Only echoed.
-    pub handle: u32,
+number! {
+    /// A hash of a job's name.
+    JobId(u64)
+}
+
+number! {
+    /// One of a job's steps, counted by its calls of `step()`.
+    Step(u64)
 }
 
 /// From a worker to a primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     /// Whom it is for.
-    pub target: Target,
+    pub shard: ShardId,
     /// The cluster that the worker joined: another may since have started at the same address.
     pub cluster: ClusterId,
     /// The history that the worker's copies and retries belong to.
@@ -61,19 +62,8 @@ pub enum RequestBody {
     Push(Push),
     /// To settle for good which of a writer's pushes count: [`ReplyBody::Closed`].
     Close(WriterId),
-    /// For rows and the feed: [`ReplyBody::Rows`].
+    /// For rows: [`ReplyBody::Rows`].
     Read(Read),
-}
-
-impl RequestBody {
-    /// The size of its block of rows, if it has one.
-    pub fn row_bytes(&self) -> usize {
-        match self {
-            Self::Push(push) => push.rows.bytes(),
-            Self::Read(read) => read.rows.bytes(),
-            Self::Open(_) | Self::Close(_) => 0,
-        }
-    }
 }
 
 /// Gradients that a shard applies together or not at all. The log holds them in this form.
@@ -81,38 +71,129 @@ impl RequestBody {
 pub struct Push {
     /// Whose they are.
     pub writer: WriterId,
-    /// Only the writer's next push is applied. An earlier one is acknowledged again.
+    /// Only the writer's next push is applied. An earlier one is acknowledged again, whatever its tag.
     pub sequence: Sequence,
-    /// How far the cache's training has come, and what staleness costs it.
-    pub report: CacheReport,
-    /// The rows and their updates.
+    /// The round that it is part of. A push without one is *plain*, and is applied on arrival.
+    pub tag: Option<RoundTag>,
+    /// The rows and their updates. A table may be named more than once.
+    pub tables: Vec<TablePush>,
+}
+
+/// Which round a push is part of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoundTag {
+    /// Whose round it is.
+    pub job: JobId,
+    /// The step that the host has taken.
+    pub step: Step,
+    /// The host's number, from 0.
+    pub host: u32,
+    /// How many hosts the job has.
+    pub hosts: u32,
+    /// Which of the host's parts this is.
+    pub part: Part,
+    /// The step's learning rate for each table for which the host had gradients. The rates inside the pushed rows
+    /// do not count in a round, since a host also pushes rows that fall due in a step in which it had none.
+    pub rates: Vec<(TableId, f32)>,
+}
+
+/// A host's part in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// In a synchronous job: the urgent rows. Peeks are answered once every host's has come.
+    First,
+    /// In a synchronous job: all other rows, under the next sequence number. The round closes once every host's has come.
+    Last,
+    /// In a free-running job: all rows of the step. It joins whichever round is open.
+    Free,
+}
+
+/// One table's rows in a push.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct TablePush {
+    pub table: TableId,
     pub rows: PushedRows,
 }
 
-/// A read of any number of rows. With none, it only asks for the feed.
+impl Push {
+    /// The size of its rows.
+    pub fn row_bytes(&self) -> usize {
+        self.tables.iter().map(|it| it.rows.bytes()).sum()
+    }
+
+    /// How many rows it has.
+    pub fn row_count(&self) -> usize {
+        self.tables.iter().map(|it| it.rows.ids().len()).sum()
+    }
+}
+
+/// A read of any number of rows. A table that it names with no rows is only asked for its clock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     /// Echoed in the answer.
     pub id: RequestId,
-    /// The [`crate::TableInfo::revision`] whose bounds the worker keeps.
-    pub revision: u64,
     /// The writer to report on in [`Rows::applied`].
     pub writer: Option<WriterId>,
-    /// Hold the answer until that writer's pushes up to this one are applied. 0 does not wait.
+    /// Hold the answer until that writer's pushes up to this one are in it. 0 does not wait.
     pub after: Sequence,
-    /// The position up to which the worker has heard the feed, if it wants the rest.
-    pub cursor: Option<LogIndex>,
     /// Ask the backup whether this is still the primary, instead of trusting the lease and clocks.
     pub confirm: bool,
-    /// The rows, and the versions of them that the worker holds.
+    /// What the rows are for.
+    pub kind: ReadKind,
+    /// The rows. Their answers together must fit in [`crate::MAX_ROWS_BYTES`].
+    pub tables: Vec<TableRead>,
+}
+
+/// What a read's rows are for, which decides when it is answered and with what leases.
+///
+/// The answer to a synchronous job's read follows from the read and the log alone, so a retry gets the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum ReadKind {
+    /// The committed rows, with no leases.
+    Plain,
+    /// For a synchronous job's `step`, once the round before it is applied.
+    Current { step: Step },
+    /// For a synchronous job's `step`, one round earlier than that. An urgent row that is due in the round between
+    /// is answered with [`crate::Found::Deferred`].
+    Ahead { step: Step },
+    /// For the deferred rows of `step`. It is answered once the round that holds the writer's push `after` has every
+    /// host's first part, with the values that those parts give the rows.
+    Peek { step: Step },
+    /// For a free-running host, so many `steps_ahead` of its next one. The rows have in them what the open round
+    /// holds so far, which is enough for `after`.
+    Free { steps_ahead: u32 },
+}
+
+/// One table's rows in a read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableRead {
+    /// Which table.
+    pub table: TableId,
+    /// The [`crate::TableInfo::revision`] whose bounds the host keeps.
+    pub revision: u64,
+    /// The rows, and the versions of them that the host holds.
     pub rows: WantedRows,
+}
+
+impl Read {
+    /// The size of its rows.
+    pub fn row_bytes(&self) -> usize {
+        self.tables.iter().map(|it| it.rows.bytes()).sum()
+    }
+
+    /// How many rows it asks for.
+    pub fn row_count(&self) -> usize {
+        self.tables.iter().map(|it| it.rows.ids().len()).sum()
+    }
 }
 
 /// From a primary to a worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     /// As in the request.
-    pub target: Target,
+    pub shard: ShardId,
     /// What the shard says.
     pub body: ReplyBody,
 }
@@ -134,6 +215,9 @@ pub enum ReplyBody {
     /// For the connection itself, after its first compact request: it may use [short names](crate::IdShortener) for
     /// up to so many `ids`.
     Remembers { ids: u32 },
+    /// Said every second while a round is open: the writer's pushes up to `staged` are kept for it, and it waits
+    /// for these `hosts`.
+    Waiting { writer: WriterId, staged: Sequence, hosts: Vec<u32> },
 }
 
 /// Rows, all read at one position of the log.
@@ -143,38 +227,34 @@ pub struct Rows {
     pub id: RequestId,
     /// The last entry applied. It covers all that the shard had acknowledged to anyone.
     pub position: LogIndex,
-    /// The rows contain the named writer's pushes up to this one. 0 if none was named.
+    /// The named writer's pushes up to this one are applied at that position. 0 if none was named.
     pub applied: Sequence,
-    /// Who trains the table, for how long, and at what cost.
-    pub report: ShardReport,
-    /// The rows that passed a mark after the cursor, up to `position`.
-    pub feed: Feed,
     /// In the order asked for.
-    pub rows: FoundRows,
+    pub tables: Vec<TableRows>,
 }
 
-/// News about marks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Feed {
-    /// The read had no cursor or too old a one, or the table has no feed. Any copy read before this
-    /// position may have passed a mark.
-    Lapsed,
-    /// All the rows that passed a mark, eight bytes each. [`Feed::announced`] reads them.
-    Marked(bytes::Bytes),
+/// The answer to a [`TableRead`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TableRows {
+    /// The table was dropped.
+    Dropped,
+    /// The table's bounds were changed, so the host must open it again.
+    BoundsChanged,
+    /// Its rows.
+    Found {
+        /// The table's clock on this shard. It rises at least as fast as any row's version: by 1 in each round that
+        /// has rows of the table, and by [`PushedRows::most_steps`] for each [`TablePush`] of a plain push.
+        clock: u64,
+        /// In the order asked for.
+        rows: FoundRows,
+    },
 }
 
-impl Feed {
-    /// A feed of these ids.
-    pub fn marked(ids: impl IntoIterator<Item = RowId>) -> Self {
-        Self::Marked(ids.into_iter().flat_map(|id| id.0.to_le_bytes()).collect())
-    }
-
-    /// The ids in the feed, or `None` if it lapsed.
-    pub fn announced(&self) -> Option<impl ExactSizeIterator<Item = RowId> + Clone + '_> {
-        match self {
-            Self::Lapsed => None,
-            Self::Marked(ids) => Some(crate::columns::ids(ids)),
-        }
+impl Rows {
+    /// The size of its rows.
+    pub fn row_bytes(&self) -> usize {
+        let bytes = |it: &TableRows| if let TableRows::Found { rows, .. } = it { rows.bytes() } else { 0 };
+        self.tables.iter().map(bytes).sum()
     }
 }
 
@@ -189,11 +269,20 @@ pub enum Subject {
 }
 
 impl RequestBody {
+    /// The size of its rows, if it has any.
+    pub fn row_bytes(&self) -> usize {
+        match self {
+            Self::Push(push) => push.row_bytes(),
+            Self::Read(read) => read.row_bytes(),
+            Self::Open(_) | Self::Close(_) => 0,
+        }
+    }
+
     /// Whether it has rows in the compact format.
     pub fn is_compact(&self) -> bool {
         match self {
-            Self::Push(push) => push.rows.format == Format::Compact,
-            Self::Read(read) => read.rows.format() == Format::Compact,
+            Self::Push(push) => push.tables.iter().any(|it| it.rows.format == Format::Compact),
+            Self::Read(read) => read.tables.iter().any(|it| it.rows.format() == Format::Compact),
             Self::Open(_) | Self::Close(_) => false,
         }
     }
@@ -212,7 +301,7 @@ impl RequestBody {
 impl Request {
     /// The reply that refuses this request.
     pub fn refuse(&self, refusal: Refusal) -> Reply {
-        Reply { target: self.target, body: ReplyBody::Refused { subject: self.body.subject(), refusal } }
+        Reply { shard: self.shard, body: ReplyBody::Refused { subject: self.body.subject(), refusal } }
     }
 }
 
@@ -234,12 +323,9 @@ pub enum Refusal {
     /// The shard no longer knows the writer, so the outcome of its unacknowledged pushes is unknown.
     #[error("the writer expired long ago")]
     UnknownWriter,
-    /// Open the table again.
-    #[error("the table's bounds were changed")]
-    BoundsChanged,
-    /// Give up.
+    /// Give up on that table, and send the rest again.
     #[error("the table was dropped")]
-    Dropped,
+    Dropped(TableId),
     /// Give up: the cluster was restored, lost data or was replaced.
     #[error("the cluster has started a new history")]
     HistoryChanged,
@@ -257,8 +343,7 @@ impl Refusal {
                 Error::unavailable(self.to_string())
             }
             Self::Full(full) => Cause::Full(full).into(),
-            Self::BoundsChanged => Cause::StalenessChanged { table }.into(),
-            Self::Dropped => Cause::TableDropped { table }.into(),
+            Self::Dropped(_) => Cause::TableDropped { table }.into(),
             Self::HistoryChanged => Error::HistoryChanged,
             Self::Invalid(why) => Cause::Other(why).into(),
         }

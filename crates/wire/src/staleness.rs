@@ -1,0 +1,57 @@
+//! A table's limits on staleness, as plain data.
+
+use embank_rows::{Invalid, Optimizer, require};
+use serde::{Deserialize, Serialize};
+
+/// A table's limits on staleness. They can be changed between training runs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Staleness {
+    /// How long the rows' leases are in a job of several hosts. 0 is exact training, and `None` is the default for
+    /// the table's optimizer.
+    pub slack: Option<f32>,
+    /// R: how many optimizer steps a served row may lack.
+    pub read_bound: u32,
+    /// S: how many of one trainer's updates to a row may be unacknowledged.
+    pub write_bound: u32,
+    /// Whether a row must earn its lease. Otherwise only R and S apply.
+    pub adaptive: bool,
+}
+
+impl Default for Staleness {
+    fn default() -> Self {
+        Self { slack: None, read_bound: 128, write_bound: 64, adaptive: true }
+    }
+}
+
+impl Staleness {
+    /// The default slack under both kinds of Adagrad. `journal/leases.md` has the runs behind it.
+    pub const ADAGRAD_SLACK: f32 = 0.05;
+    /// No row lease covers more steps than this, whatever the bounds are.
+    pub const MAX_LEASE_STEPS: u32 = 1024;
+
+    /// The slack of a table with this `optimizer`. The steps of SGD and Adam never shrink, so their rows never
+    /// become mature enough for a lease.
+    pub fn slack_under(&self, optimizer: &Optimizer) -> f32 {
+        self.slack.unwrap_or(if optimizer.is_adagrad() { Self::ADAGRAD_SLACK } else { 0.0 })
+    }
+
+    /// The most steps that one row lease covers in such a table. With 0, its jobs train exactly: they hold no
+    /// gradient back, and read no row before the step that changes it is over.
+    ///
+    /// A gradient can show in a lookup two steps after its lease has ended, and must show within S.
+    pub fn longest_lease(&self, optimizer: &Optimizer) -> u32 {
+        if self.slack == Some(0.0) || (self.adaptive && self.slack_under(optimizer) == 0.0) {
+            return 0;
+        }
+        self.read_bound.min(self.write_bound.saturating_sub(2)).min(Self::MAX_LEASE_STEPS)
+    }
+
+    /// Refuses bounds that no worker could keep.
+    pub fn check(&self) -> Result<(), Invalid> {
+        require!(self.write_bound >= 1, "write_bound must be at least 1, since an update in flight counts");
+        let slack = self.slack.unwrap_or_default();
+        require!(slack.is_finite() && slack >= 0.0, "slack must be finite and not negative; got {slack}");
+        Ok(())
+    }
+}
