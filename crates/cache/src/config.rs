@@ -1,37 +1,44 @@
-//! The settings that each worker chooses for itself. The table's own are [`embank_staleness::Staleness`].
+//! What a host is told when it starts, and what follows from that for each of its tables.
 
 use std::time::Duration;
 
-use embank_rows::{Format, Invalid, TableSpec};
+use embank_rows::{Format, Init, Invalid, TableSpec, number, require};
+use embank_wire::{History, JobId, Step, TableInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::Directory;
-use crate::eviction;
-use crate::values::Values;
-
-/// Buffered gradients are sent by a timer, which cannot be trusted with less.
+/// Held gradients are sent by a timer, which cannot be trusted with less.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
+/// What a cached row takes besides its floats: its entry, its share of the index, and the allocator's overhead.
+const ROW_OVERHEAD_BYTES: usize = 240;
+/// What the sender of short names spends on each id that it remembers.
+const NAME_BYTES: u64 = 12;
+/// Several steps of the largest batches.
+const MAX_NAMED_IDS: u64 = 1 << 21;
 
-/// So that slots fit in 32 bits, with room for the rows that pass through.
-pub(crate) const MAX_ROWS: usize = 1 << 30;
+number! {
+    /// One of a host's open tables. A table gets a new one in each history.
+    Handle(u32)
+}
 
-/// How one worker caches one table.
+number! {
+    /// A trainer's number on its host, from 0.
+    Rank(u32)
+}
+
+/// How a client caches its tables. A table's own settings are [`embank_wire::Staleness`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheConfig {
     /// D: how old the news may be on which a copy is served. With zero, every lookup asks.
     pub max_read_delay: Duration,
-    /// The longest that a gradient waits before it is sent.
+    /// The longest that a gradient waits before it is sent, except in a synchronous job.
     pub flush_interval: Duration,
     /// The most memory for copies, gradients and their bookkeeping. With 0, nothing is kept.
     ///
     /// The rows of batches in use and of pushes in flight are held in any case. They count against
     /// this up to half of it, and come on top beyond that.
     pub bytes: u64,
-    /// How rows and gradients travel.
-    pub wire: Format,
-    /// Whether to follow the shards' feeds. Without them every copy is checked at every use, which
-    /// is only good for measuring what they save.
-    pub feed: bool,
+    /// How rows and gradients travel. By default `f32` where training is meant to be exact, and otherwise `compact`.
+    pub wire: Option<Format>,
 }
 
 impl Default for CacheConfig {
@@ -40,8 +47,7 @@ impl Default for CacheConfig {
             max_read_delay: Duration::from_secs(1),
             flush_interval: Duration::from_secs(30),
             bytes: 1 << 30,
-            wire: Format::F32,
-            feed: true,
+            wire: None,
         }
     }
 }
@@ -49,31 +55,175 @@ impl Default for CacheConfig {
 impl CacheConfig {
     /// Refuses settings that could not be kept on such a table.
     pub fn check(&self, spec: &TableSpec) -> Result<(), Invalid> {
-        let row_bytes = bytes_per_row(spec);
-        if (1..row_bytes).contains(&self.bytes) {
-            return Err(Invalid(format!(
-                "a cache with bytes={} cannot hold one row, which takes {row_bytes} bytes with its buffer \
-                 and bookkeeping; 0 turns the cache off",
-                self.bytes
-            )));
-        }
-        if self.bytes > 0 && !self.flush_interval.is_zero() && self.flush_interval < MIN_FLUSH_INTERVAL {
-            return Err(Invalid(format!(
-                "flush_interval={:?} is too short to keep: give at least {MIN_FLUSH_INTERVAL:?}, or 0 to send \
-                 every update at once",
-                self.flush_interval
-            )));
-        }
+        let (bytes, row_bytes, interval) = (self.bytes, row_bytes(spec.row_floats()), self.flush_interval);
+        require!(
+            !(1..row_bytes.into()).contains(&bytes),
+            "a cache with bytes={bytes} cannot hold one row, which takes {row_bytes} bytes with its buffer and \
+             bookkeeping; 0 turns the cache off"
+        );
+        require!(
+            bytes == 0 || interval.is_zero() || interval >= MIN_FLUSH_INTERVAL,
+            "flush_interval={interval:?} is too short to keep: give at least {MIN_FLUSH_INTERVAL:?}, or 0 to send \
+             every update at once"
+        );
         Ok(())
     }
 
-    /// How many of such a table's rows fit.
-    pub fn rows(&self, spec: &TableSpec) -> usize {
-        (self.bytes / bytes_per_row(spec)).min(MAX_ROWS as u64) as usize
+    /// How many ids all connections together may remember for their short names. They get an eighth of `bytes` at
+    /// most, unless the cache is off.
+    pub fn named_ids(&self) -> usize {
+        (if self.bytes == 0 { MAX_NAMED_IDS } else { MAX_NAMED_IDS.min(self.bytes / 8 / NAME_BYTES) })
+            as usize
+    }
+
+    /// The part of `bytes` that is left for rows.
+    pub(crate) fn row_budget(&self) -> u64 {
+        self.bytes.saturating_sub(self.named_ids() as u64 * NAME_BYTES)
     }
 }
 
-/// The most memory that one cached row costs, wherever it is spent.
-pub(crate) fn bytes_per_row(spec: &TableSpec) -> u64 {
-    (Directory::BYTES_PER_ROW + Values::bytes_per_row(spec) + eviction::BYTES_PER_ROW) as u64
+/// A host's place in a job. All of its trainers declare the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// The same on all hosts, and new for each attempt.
+    pub name: String,
+    /// This host's number, from 0.
+    pub host: u32,
+    /// How many hosts the job has.
+    pub hosts: u32,
+    /// How many trainers this host has.
+    pub trainers: u32,
+    /// Whether the hosts wait for each other in every step.
+    pub is_synchronous: bool,
+    /// The number of the first step: 0, unless the job resumes.
+    pub first_step: Step,
+}
+
+impl JobSpec {
+    /// The most trainers on one host, and the most hosts in one job.
+    const MAX_MEMBERS: u32 = 4096;
+
+    /// Refuses a job in which the trainer of this `rank` could not take part.
+    pub fn check(&self, rank: Rank) -> Result<(), Invalid> {
+        let &Self { host, hosts, trainers, .. } = self;
+        require!(!self.name.is_empty(), "a job needs a name");
+        require!(
+            hosts.max(trainers) <= Self::MAX_MEMBERS,
+            "hosts and trainers must be at most {}",
+            Self::MAX_MEMBERS
+        );
+        require!(host < hosts, "host must be from 0 to hosts - 1; got host {host} of {hosts}");
+        require!(
+            rank.0 < trainers,
+            "trainer must be from 0 to trainers - 1; got trainer {rank} of {trainers}"
+        );
+        require!(self.first_step.0 < 1 << 62, "first_step is too large: {}", self.first_step);
+        Ok(())
+    }
+
+    pub(crate) fn id(&self) -> JobId {
+        JobId(Init::default_seed(&self.name))
+    }
+}
+
+/// All that a host's [`crate::Group`] and [`crate::Partition`]s are made from.
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    /// The user's settings.
+    pub cache: CacheConfig,
+    /// `None` for a client that has declared no job. It is one trainer, and each of its updates is a step.
+    pub job: Option<JobSpec>,
+    /// How many shards the cluster has.
+    pub shards: u32,
+    /// How long a leaving host waits for its open round.
+    pub leave_timeout: Duration,
+    /// How long a server may refuse a push for being full before that is taken as final.
+    pub full_timeout: Duration,
+    /// Random. No result of a declared job depends on it.
+    pub seed: u64,
+}
+
+/// How a host trains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Mode {
+    /// It runs the optimizer on its own copies, and sends plain pushes.
+    Solo,
+    /// It adds up gradients under row leases, and sends two parts of a round in each step.
+    Synchronous,
+    /// The same, but it sends one part and waits for no other host.
+    FreeRunning,
+}
+
+impl HostConfig {
+    pub(crate) fn mode(&self) -> Mode {
+        match &self.job {
+            Some(job) if job.hosts > 1 && job.is_synchronous => Mode::Synchronous,
+            Some(job) if job.hosts > 1 => Mode::FreeRunning,
+            _ => Mode::Solo,
+        }
+    }
+
+    pub(crate) fn first_step(&self) -> u64 {
+        self.job.as_ref().map_or(0, |job| job.first_step.0)
+    }
+
+    pub(crate) fn trainers(&self) -> u32 {
+        self.job.as_ref().map_or(1, |job| job.trainers)
+    }
+}
+
+/// A table as one host trains it.
+#[derive(Debug)]
+pub(crate) struct Table {
+    pub handle: Handle,
+    pub info: TableInfo,
+    pub history: History,
+    pub format: Format,
+    /// The most steps that a row lease covers. With 0, a job of several hosts trains the table exactly.
+    pub longest_lease: u32,
+    /// A solo host pushes a row once it holds so many steps of it.
+    pub most_held_steps: u16,
+    /// What one of its rows costs the cache.
+    pub row_bytes: u32,
+    /// Seeds the rounding of its gradients on this host.
+    pub noise: u64,
+}
+
+impl Table {
+    pub fn new(handle: Handle, info: TableInfo, history: History, config: &HostConfig) -> Self {
+        let (cache, TableInfo { spec, staleness, .. }) = (&config.cache, &info);
+        let is_solo = config.mode() == Mode::Solo;
+        let is_meant_to_be_exact = is_solo || staleness.slack == Some(0.0);
+        // The rest of the write bound lets a row take more updates while its push is on the way.
+        let most_held_steps = staleness.write_bound - staleness.write_bound / 8;
+        let host = config.job.as_ref().map_or(config.seed, |job| job.host.into());
+        Self {
+            handle,
+            history,
+            format: cache.wire.unwrap_or(if is_meant_to_be_exact { Format::F32 } else { Format::Compact }),
+            longest_lease: if cache.max_read_delay.is_zero() {
+                0
+            } else {
+                staleness.longest_lease(&spec.optimizer)
+            },
+            most_held_steps: if cache.flush_interval.is_zero() {
+                1
+            } else {
+                most_held_steps.min(1 << 15) as u16
+            },
+            row_bytes: row_bytes(if is_solo { spec.row_floats() } else { spec.dim + 1 }),
+            noise: embank_rows::mix(Init::default_seed(&info.name) ^ embank_rows::mix(host)),
+            info,
+        }
+    }
+
+    #[inline]
+    pub fn spec(&self) -> &TableSpec {
+        &self.info.spec
+    }
+}
+
+/// The most memory that a cached row costs: a copy of so many `floats`, and as many for what it holds back.
+fn row_bytes(floats: usize) -> u32 {
+    (ROW_OVERHEAD_BYTES + 2 * floats * size_of::<f32>()) as u32
 }

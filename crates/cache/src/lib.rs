@@ -1,43 +1,34 @@
-//! One worker's view of one table: its copies of rows, the optimizer steps that it holds back, and its
-//! conversation with each shard. `docs/coherence.md` explains the protocol.
+//! A host's cache: the copies of rows that its trainers share, the gradients that it holds back, and its
+//! conversation with each shard. `docs/training.md` follows one step through it.
 //!
-//! [`Cache`] does no I/O and reads no clock. Its owner makes the calls, sends what
-//! [`Cache::poll_requests`] yields, hands back the replies, and polls a pending call again after each
-//! of them. Giving up on a call that stays pending is the owner's business.
+//! ```text
+//! trainers --Call--> Group --Command--> Partition --Request--> shards
+//!          <-Outcome-      <--Event---            <--Reply---
+//! ```
 //!
-//! Every row in use has an entry, whether or not it is worth keeping afterwards. So there is one
-//! path through the code, and a cache of no bytes is the uncached baseline.
+//! The [`Group`] is where trainers meet. It counts their steps, decides when a call is accepted, and touches no row.
+//! It turns the calls into one ordered stream of [`Command`]s, which every [`Partition`] gets. A partition owns the
+//! rows of some shards, for all tables, and shares nothing with the others, so each can have a thread of its own.
+//!
+//! A cache serves one job, or one client that has declared none. Neither part does I/O or reads a clock, so the
+//! simulator drives the same entry points as a real trainer.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod backoff;
-mod cache;
+mod batch;
+mod call;
+mod command;
 mod config;
-mod core;
-mod directory;
-mod entry;
-mod eviction;
-mod index;
-mod invariants;
-mod lookup;
-mod memory;
-mod meter;
-mod oscillation;
-mod pages;
-mod planted_bugs;
-mod read;
+mod group;
+mod partition;
+mod shard;
 mod stats;
-mod steps;
-mod traffic;
-mod update;
-mod values;
-mod write;
+mod stream;
 
-pub use cache::{Cache, Scope};
-pub use config::CacheConfig;
-pub use embank_wire::Histogram;
-pub use embank_wire::{Error, Lost};
-pub use lookup::{ExactRead, Lookup, ServedRows};
-pub use memory::share_bytes;
-pub use stats::{Combine, Counter, Stats};
-pub use update::{Flush, StepLoss};
+pub use batch::FetchedRows;
+pub use call::{Call, Gradients, Outcome, PendingCall};
+pub use command::{Command, Event};
+pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
+pub use group::Group;
+pub use partition::Partition;
+pub use stats::{Count, Counter, Stats};

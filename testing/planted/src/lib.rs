@@ -64,6 +64,8 @@ bugs! {
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
     HalfAppliedPush = "half-applied-push",
+    /// A cache serves a copy however far its table's clock has risen since it was read.
+    IgnoresClock = "ignores-clock",
     /// A coordinator has rows copied to a server without asking whether they fit.
     IgnoresFreeSpace = "ignores-free-space",
     /// Updates in flight do not count towards the write bound.
@@ -94,10 +96,6 @@ bugs! {
     ReplaysOverNewerRows = "replays-over-newer-rows",
     /// A host hands out rows that it looked up in advance, however long ago that was.
     ServesEarlyRows = "serves-early-rows",
-    /// A trainer is given a copy that its cache has dropped since the joint lookup was served.
-    ServesDroppedCopy = "serves-dropped-copy",
-    /// A cache ignores some of the feed's invalidations.
-    SkippedAnnouncement = "skipped-announcement",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.
     StaleAfterReadDelay = "stale-after-read-delay",
     /// A restarted server is trusted to hold all that it acknowledged before.

@@ -1,0 +1,103 @@
+//! What a trainer can ask of its host's cache.
+
+use std::sync::Arc;
+
+use embank_rows::{Batch, Invalid, TableId, check_gradients, check_lr};
+use embank_wire::{Error, History, TableInfo, Time};
+
+use crate::batch::{FetchedRows, SplitBatch};
+use crate::command::Ticket;
+use crate::config::{Handle, Rank};
+
+/// One call of one trainer. A call that fails, or is cancelled before it is ready, has accepted no gradient.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Call {
+    /// Opens a table as a coordinator has just described it, or takes up its new bounds: [`Outcome::Opened`].
+    Open { table: TableInfo, history: History },
+    /// Announces batches. In a job they are for the step that is `steps_ahead` of the trainer's current one, and go
+    /// out with its next [`Call::Step`]. Otherwise they are for the next lookups, and go out at once.
+    Prefetch { batches: Vec<(Handle, Arc<Batch>)>, steps_ahead: u32 },
+    /// For rows to train on, within the read bound: [`Outcome::Rows`].
+    Lookup(Vec<(Handle, Arc<Batch>)>),
+    /// For rows exactly as their shards have them: [`Outcome::Rows`].
+    Read(Vec<(Handle, Arc<Batch>)>),
+    /// Hands over the trainer's gradients for its current step, if it has any: [`Outcome::Accepted`]. The host takes
+    /// the step once all of its trainers have.
+    Step(Vec<Gradients>),
+    /// Sends all that is held of these tables, or else of all, and waits until it is acknowledged.
+    Flush(Option<Vec<Handle>>),
+    /// Drops the copies of these tables, which another cache is about to train.
+    Evict(Vec<Handle>),
+    /// Waits until all that was sent is acknowledged, and changes nothing.
+    Settle,
+    /// Forgets a table that was dropped or replaced on purpose, and gives up its updates without reporting them.
+    /// The handle of its `successor` is spared, since a restore may keep a table's id.
+    Abandon { table: TableId, successor: Option<Handle> },
+    /// Ends the trainer's part in its job, and so the job, and then flushes.
+    Leave,
+    /// Gives up on all that is unacknowledged, for this reason, and waits until the shards know that the host has gone.
+    Stop(Error),
+}
+
+/// What a [`Call`] returns.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Outcome {
+    Done,
+    Opened(Handle),
+    /// One for each batch, in order.
+    Rows(Vec<FetchedRows>),
+    /// The gradients are accepted. With them, the host has so many updates `pending` in all.
+    Accepted {
+        pending: u64,
+    },
+}
+
+/// One trainer's checked gradients for one table in one step.
+#[derive(Clone, Debug)]
+pub struct Gradients {
+    pub(crate) table: Handle,
+    pub(crate) batch: Arc<Batch>,
+    pub(crate) values: Vec<f32>,
+    pub(crate) lr: f32,
+}
+
+impl Gradients {
+    /// `values` has a gradient for each distinct row of `batch`. Refuses those that could harm a row.
+    pub fn new(table: Handle, batch: Arc<Batch>, values: Vec<f32>, lr: f32) -> Result<Self, Invalid> {
+        check_lr(lr)?;
+        check_gradients(&values)?;
+        Ok(Self { table, batch, values, lr })
+    }
+}
+
+/// A call under way. Poll it with [`crate::Group::poll`] until it is ready, or else [`crate::Group::cancel`] it.
+#[derive(Debug)]
+#[must_use]
+pub struct PendingCall {
+    pub(crate) rank: Rank,
+    pub(crate) call: Call,
+    pub(crate) began: Time,
+    pub(crate) progress: Progress,
+}
+
+/// How far a call has come.
+#[derive(Debug, Default)]
+pub(crate) enum Progress {
+    #[default]
+    NotBegun,
+    /// The gradients' batches are split, and wait to be accepted.
+    Split(Vec<Arc<SplitBatch>>),
+    /// Each batch's rows are being fetched.
+    Fetching(Vec<(Ticket, Arc<SplitBatch>)>),
+    /// Every shard has to say that it is done.
+    Awaiting(Ticket),
+}
+
+impl PendingCall {
+    /// A `call` that the trainer of this `rank` begins `now`.
+    pub fn new(now: Time, rank: Rank, call: Call) -> Self {
+        Self { rank, call, began: now, progress: Progress::NotBegun }
+    }
+}

@@ -1,0 +1,120 @@
+//! What a host's group tells its partitions, and what they tell it. A driver only passes these on, in order.
+
+use std::sync::{Arc, OnceLock};
+
+use embank_rows::{ShardId, TypicalGradient, number};
+use embank_wire::{Error, History, Lost, Time};
+
+use crate::batch::{BatchId, Piece, SplitBatch};
+use crate::config::{Handle, Table};
+use crate::stats::Stats;
+
+number! {
+    /// Matches events with the order that asked for them.
+    Ticket(u64)
+}
+
+/// From a [`crate::Group`] to every [`crate::Partition`].
+#[derive(Clone, Debug)]
+pub struct Command(pub(crate) Arc<Order>);
+
+/// From a [`crate::Partition`] to its [`crate::Group`].
+#[derive(Debug)]
+pub struct Event(pub(crate) ShardId, pub(crate) Report);
+
+#[derive(Debug)]
+pub(crate) enum Order {
+    /// Starts on a table, or takes up its new bounds.
+    Open(Arc<Table>),
+    /// Forgets a table, and reports its pending updates as lost.
+    Forget(Handle),
+    /// Forgets every table and the writer, of which the next history knows nothing.
+    EndHistory,
+    /// Reads the rows that these batches lack.
+    Prefetch(Vec<Arc<SplitBatch>>),
+    /// These batches will not be named again.
+    Release(Vec<BatchId>),
+    /// Reports a batch's rows, checked against news from `horizon` or later.
+    Lookup { ticket: Ticket, batch: Arc<SplitBatch>, horizon: Time },
+    /// Reports a batch's rows as the shard has them.
+    Read { ticket: Ticket, batch: Arc<SplitBatch> },
+    /// Nobody waits for this ticket any more.
+    Cancel(Ticket),
+    /// A shard gets no other step until it has reported [`Report::Ready`].
+    Step(Arc<JointStep>),
+    /// Pushes what is held of these tables, and reports when that is acknowledged.
+    Flush { ticket: Ticket, tables: Vec<Handle> },
+    /// Pushes what is held of these tables, which are in order, and drops their copies.
+    Evict(Vec<Handle>),
+    /// Reports when all pushes so far are acknowledged.
+    Settle(Ticket),
+    /// Ends the job once its open round is over, or has had its time. The host is solo from then on.
+    Leave,
+    /// Gives up on all that is pending, and reports when the writer is closed.
+    Stop { ticket: Ticket, reason: Error },
+}
+
+/// One step of all of a host's trainers.
+#[derive(Debug, Default)]
+pub(crate) struct JointStep {
+    /// In order of handle.
+    pub tables: Vec<TableGradients>,
+    /// The batches that will not be named again, in order.
+    pub finished: Vec<BatchId>,
+    /// Batches whose rows are now to be read, with the step that will use them. In order of step, table and rank.
+    pub announced: Vec<(u64, Arc<SplitBatch>)>,
+}
+
+/// All trainers' gradients for one table.
+#[derive(Debug)]
+pub(crate) struct TableGradients {
+    pub table: Arc<Table>,
+    pub lr: f32,
+    /// In order of rank, which is the order in which they are added up.
+    pub parts: Vec<(Arc<SplitBatch>, Vec<f32>)>,
+    /// Measured by whichever partition needs it first.
+    pub typical: OnceLock<TypicalGradient>,
+}
+
+impl JointStep {
+    /// Whether it has a gradient for any of a shard's rows.
+    pub fn touches(&self, shard: ShardId) -> bool {
+        self.tables.iter().flat_map(|it| &it.parts).any(|(batch, _)| !batch.positions(shard).is_empty())
+    }
+}
+
+impl TableGradients {
+    pub fn typical(&self) -> &TypicalGradient {
+        self.typical.get_or_init(|| {
+            let (batch, values) =
+                self.parts.iter().max_by_key(|it| it.0.rows()).expect("a trainer had gradients");
+            TypicalGradient::of(batch.batch.counts(), values, self.table.spec().dim)
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Report {
+    /// The shard can take another step within the write bound.
+    Ready,
+    /// Rows of a lookup or a read. They were within the read bound by the shard's word from `as_of` or later.
+    Rows { ticket: Ticket, piece: Piece, as_of: Time },
+    /// A flush or a stop is complete on this shard.
+    Done(Ticket),
+    /// Rows of this table that were reported earlier may since have been overtaken.
+    Outdated(Handle),
+    /// What has happened to a table since the last such report.
+    Counted(Handle, Box<Stats>),
+    /// Updates that will never be acknowledged.
+    Lost(Handle, Lost),
+    /// The shard says that the table was dropped.
+    Dropped(Handle),
+    /// The shard says that the table's bounds are no longer those of this revision.
+    BoundsChanged(Handle, u64),
+    /// The shard says that this history is over.
+    HistoryOver(History),
+    /// The open round waits for these hosts.
+    Waiting(Vec<u32>),
+    /// The job cannot go on, for this reason.
+    Broken(String),
+}

@@ -1,0 +1,228 @@
+//! The batches whose rows the partitions hold on to, from a batch's announcement until its step.
+//!
+//! A lookup gives only ids, so this is the one place that recognises a batch by them. One that is not recognised is
+//! simply a new batch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embank_rows::Batch;
+
+use crate::batch::{BatchId, SplitBatch};
+use crate::command::{JointStep, Ticket};
+use crate::config::{Handle, HostConfig, Mode, Rank, Table};
+
+/// A trainer has at most so many batches of one table at a time. Beyond that the oldest is released.
+const MAX_BATCHES: usize = 32;
+
+pub(super) struct Batches {
+    /// Oldest first.
+    known: BTreeMap<(Handle, Rank), Vec<Known>>,
+    /// Without a job there are no step numbers, and a table's batches are taken to be used in order.
+    has_job: bool,
+    mode: Mode,
+    shards: u32,
+    last_id: BatchId,
+    released: Vec<BatchId>,
+    discarded: Vec<Ticket>,
+}
+
+struct Known {
+    batch: Arc<SplitBatch>,
+    /// The step that uses it.
+    step: u64,
+    /// The step with which the partitions are told of it, until they have been.
+    announce_in: Option<u64>,
+    /// The fetch that gathers its rows before they are asked for.
+    early: Option<Ticket>,
+    is_looked_up: bool,
+    /// It is released as soon as no lookup needs it.
+    is_over: bool,
+    lookups: u32,
+}
+
+impl Batches {
+    pub fn new(config: &HostConfig) -> Self {
+        Self {
+            known: BTreeMap::new(),
+            has_job: config.job.is_some(),
+            mode: config.mode(),
+            shards: config.shards,
+            last_id: BatchId::default(),
+            released: Vec::new(),
+            discarded: Vec::new(),
+        }
+    }
+
+    /// A batch that the partitions do not hold on to.
+    pub fn split(&mut self, table: &Table, batch: &Arc<Batch>) -> Arc<SplitBatch> {
+        self.last_id = self.last_id.next();
+        Arc::new(SplitBatch::new(self.last_id, table, batch.clone(), self.shards))
+    }
+
+    /// Notes a batch that a trainer in `step` will use so many `steps_ahead`, unless it is too late for that.
+    pub fn announce(
+        &mut self,
+        rank: Rank,
+        table: &Table,
+        batch: &Arc<Batch>,
+        step: u64,
+        steps_ahead: u32,
+    ) -> Option<Arc<SplitBatch>> {
+        if self.has_job && steps_ahead == 0 {
+            return None;
+        }
+        // Rows are read a step before they are used, unless they have to be exact and other hosts change them.
+        let lead = if self.mode != Mode::Solo && table.longest_lease == 0 { 1 } else { 2 };
+        let used_in = step + u64::from(steps_ahead);
+        let announce_in = self.has_job.then_some(step.max(used_in.saturating_sub(lead)));
+        Some(self.add(rank, table, batch, used_in, announce_in).batch.clone())
+    }
+
+    /// Finds or adds the batch of a lookup, which must be [ended](Self::end_lookup). Also returns its early fetch.
+    pub fn look_up(
+        &mut self,
+        rank: Rank,
+        table: &Table,
+        batch: &Arc<Batch>,
+        step: u64,
+    ) -> (Arc<SplitBatch>, Option<Ticket>) {
+        let (key, has_job) = ((table.handle, rank), self.has_job);
+        let known = self.known.entry(key).or_default();
+        let is_expected = |it: &Known| !it.is_looked_up && !it.is_over && (!has_job || it.step == step);
+        let found = known.iter().position(|it| is_expected(it) && it.batch.is_of(batch));
+        if !has_job {
+            let skipped = found.unwrap_or(0);
+            known.iter_mut().enumerate().for_each(|(i, it)| it.is_over |= it.is_looked_up || i < skipped);
+        }
+        let it = match found {
+            Some(i) => &mut known[i],
+            None => self.add(rank, table, batch, step, None),
+        };
+        (it.is_looked_up, it.lookups) = (true, it.lookups + 1);
+        let found = (it.batch.clone(), it.early.take());
+        // This lookup may show newer versions than rows that were gathered before it.
+        self.discarded
+            .extend(self.known.get_mut(&key).into_iter().flatten().filter_map(|it| it.early.take()));
+        self.sweep(key);
+        found
+    }
+
+    pub fn end_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
+        if let Some(it) = self.find(rank, batch) {
+            it.lookups -= 1;
+            self.sweep((batch.table, rank));
+        }
+    }
+
+    /// The batch of a trainer's gradients in `step`: the one that it has looked up, if they are for just that.
+    pub fn for_gradients(
+        &mut self,
+        rank: Rank,
+        table: &Table,
+        batch: &Arc<Batch>,
+        step: u64,
+    ) -> Arc<SplitBatch> {
+        let mut known = self.known.get(&(table.handle, rank)).into_iter().flatten();
+        let found =
+            known.find(|it| it.is_looked_up && (!self.has_job || it.step == step) && it.batch.is_of(batch));
+        found.map(|it| it.batch.clone()).unwrap_or_else(|| self.split(table, batch))
+    }
+
+    /// Fills in which batches are finished and announced with the step of this `number`, which has gradients for the
+    /// `stepped` tables. Returns each trainer's next batch of each table.
+    pub fn finish_step(
+        &mut self,
+        number: u64,
+        stepped: &[Handle],
+        step: &mut JointStep,
+    ) -> Vec<(Rank, Arc<SplitBatch>)> {
+        let keys = match self.has_job {
+            true => Vec::from_iter(self.known.keys().copied()),
+            false => stepped.iter().map(|&table| (table, Rank(0))).collect(),
+        };
+        let mut next = Vec::new();
+        for key in keys {
+            let mut is_first = true;
+            for it in self.known.get_mut(&key).into_iter().flatten() {
+                self.discarded.extend(it.early.take());
+                it.is_over |= if self.has_job { it.step <= number } else { it.is_looked_up };
+                if it.is_over {
+                    continue;
+                }
+                if it.announce_in.take_if(|announce_in| *announce_in <= number).is_some() {
+                    step.announced.push((it.step, it.batch.clone()));
+                }
+                if (!self.has_job || it.step == number + 1) && std::mem::take(&mut is_first) {
+                    next.push((key.1, it.batch.clone()));
+                }
+            }
+            self.sweep(key);
+        }
+        step.announced.sort_by_key(|(step, _)| *step);
+        step.finished = self.take_released();
+        step.finished.sort();
+        next
+    }
+
+    pub fn note_early(&mut self, rank: Rank, batch: &SplitBatch, ticket: Ticket) {
+        self.find(rank, batch).expect("it was just listed").early = Some(ticket);
+    }
+
+    pub fn discard_early(&mut self, table: Handle) {
+        let known =
+            self.known.range_mut((table, Rank(0))..(table.next(), Rank(0))).flat_map(|(_, known)| known);
+        self.discarded.extend(known.filter_map(|it| it.early.take()));
+    }
+
+    pub fn forget(&mut self, table: Handle) {
+        for key in Vec::from_iter(self.known.keys().copied().filter(|key| key.0 == table)) {
+            self.known.get_mut(&key).into_iter().flatten().for_each(|it| it.is_over = true);
+            self.sweep(key);
+        }
+    }
+
+    /// The batches that the partitions must be told to let go of.
+    pub fn take_released(&mut self) -> Vec<BatchId> {
+        std::mem::take(&mut self.released)
+    }
+
+    /// The early fetches that nobody will use.
+    pub fn take_discarded(&mut self) -> Vec<Ticket> {
+        std::mem::take(&mut self.discarded)
+    }
+
+    fn add(
+        &mut self,
+        rank: Rank,
+        table: &Table,
+        batch: &Arc<Batch>,
+        step: u64,
+        announce_in: Option<u64>,
+    ) -> &mut Known {
+        let (key, batch) = ((table.handle, rank), self.split(table, batch));
+        self.known
+            .entry(key)
+            .or_default()
+            .iter_mut()
+            .rev()
+            .skip(MAX_BATCHES - 1)
+            .for_each(|it| it.is_over = true);
+        self.sweep(key);
+        let new =
+            Known { batch, step, announce_in, early: None, is_looked_up: false, is_over: false, lookups: 0 };
+        self.known.entry(key).or_default().push_mut(new)
+    }
+
+    fn find(&mut self, rank: Rank, batch: &SplitBatch) -> Option<&mut Known> {
+        self.known.get_mut(&(batch.table, rank))?.iter_mut().find(|it| it.batch.id == batch.id)
+    }
+
+    fn sweep(&mut self, key: (Handle, Rank)) {
+        let known = self.known.get_mut(&key).into_iter();
+        for it in known.flat_map(|known| known.extract_if(.., |it| it.is_over && it.lookups == 0)) {
+            self.released.push(it.batch.id);
+            self.discarded.extend(it.early);
+        }
+    }
+}

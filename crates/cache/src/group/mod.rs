@@ -1,0 +1,474 @@
+//! Where a host's trainers meet. The group orders their calls, and touches no row.
+//!
+//! A step is accepted only when its shards have said that they are ready for one, and is then taken without
+//! further conditions. That one gate keeps the write bound, and makes a call accept all of its rows or none.
+
+mod batches;
+mod fetches;
+mod steps;
+mod tables;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::{Poll, ready};
+
+use embank_planted::planted;
+use embank_rows::{Batch, ShardId};
+use embank_wire::{Cause, Error, History, Lost, Outage, Result, Time};
+
+use self::batches::Batches;
+use self::fetches::Fetches;
+use self::steps::{Handover, Steps};
+use self::tables::Tables;
+use crate::batch::SplitBatch;
+use crate::call::{Call, Gradients, Outcome, PendingCall, Progress};
+use crate::command::{Command, Event, Order, Report, Ticket};
+use crate::config::{Handle, HostConfig, Mode, Rank};
+use crate::stats::Stats;
+
+/// The trainers of one host, and their calls.
+pub struct Group {
+    config: HostConfig,
+    tables: Tables,
+    steps: Steps,
+    batches: Batches,
+    fetches: Fetches,
+    /// For each flush under way, the shards that are not done with it.
+    unfinished: BTreeMap<Ticket, BTreeSet<ShardId>>,
+    out: Orders,
+    has_news: bool,
+}
+
+/// The commands that the driver has yet to take.
+#[derive(Default)]
+struct Orders {
+    commands: Vec<Command>,
+    last_ticket: Ticket,
+}
+
+impl Orders {
+    fn send(&mut self, order: Order) {
+        self.commands.push(Command(Arc::new(order)));
+    }
+
+    fn ticket(&mut self) -> Ticket {
+        self.last_ticket = self.last_ticket.next();
+        self.last_ticket
+    }
+}
+
+impl Group {
+    /// A host that has opened no table yet.
+    pub fn new(config: HostConfig) -> Self {
+        Self {
+            tables: Tables::default(),
+            steps: Steps::new(&config),
+            batches: Batches::new(&config),
+            fetches: Fetches::default(),
+            unfinished: BTreeMap::new(),
+            out: Orders::default(),
+            has_news: false,
+            config,
+        }
+    }
+
+    /// Gets on with a call. If it is still pending, poll it again whenever there is [news](Self::take_news).
+    pub fn poll(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
+        let polled = self.advance(now, pending);
+        if polled.is_ready() {
+            self.end(pending);
+        }
+        polled
+    }
+
+    /// Gives up on a pending call, and says what it was waiting for.
+    pub fn cancel(&mut self, mut pending: PendingCall) -> Outage {
+        let shards: BTreeSet<_> = match &pending.progress {
+            Progress::NotBegun => BTreeSet::new(),
+            Progress::Split(batches) => self.steps.unready_shards(batches).collect(),
+            Progress::Fetching(all) => all.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect(),
+            Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
+        };
+        self.end(&mut pending);
+        Outage {
+            detail: self.steps.describe_wait(pending.rank, &shards),
+            shards: shards.into_iter().collect(),
+        }
+    }
+
+    /// Notes that a trainer has gone for good. What it had handed over is still delivered, and its job ends.
+    pub fn handle_departure(&mut self, now: Time, rank: Rank) {
+        self.steps.depart(rank);
+        self.take_step_if_due(now);
+    }
+
+    /// Takes the cluster's current history, which ends all tables of an older one.
+    pub fn handle_history(&mut self, history: History) {
+        if history > self.tables.history {
+            self.end_history();
+            self.tables.history = history;
+        }
+    }
+
+    /// Takes what a partition has reported.
+    pub fn handle_event(&mut self, now: Time, Event(shard, report): Event) {
+        match report {
+            Report::Ready => self.has_news |= self.steps.handle_ready(shard),
+            Report::Rows { ticket, piece, as_of } => self.has_news |= self.fetches.add(ticket, piece, as_of),
+            Report::Done(ticket) => {
+                let shards = self.unfinished.get_mut(&ticket);
+                self.has_news |= shards.is_some_and(|shards| shards.remove(&shard) && shards.is_empty());
+            }
+            Report::Outdated(table) => self.discard_early_rows(table),
+            Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
+            Report::Lost(table, lost) => {
+                let is_dropped = matches!(*lost.reason, Error::Refused(Cause::TableDropped { .. }));
+                if self.config.mode() != Mode::Solo && !is_dropped {
+                    self.end_job(now, lost.reason.to_string());
+                }
+                self.tables.lose(table, lost);
+                self.has_news = true;
+            }
+            Report::Dropped(table) => self.drop_table(table),
+            Report::BoundsChanged(table, revision) => {
+                self.tables.change_bounds(table, revision);
+                self.discard_early_rows(table);
+                self.has_news = true;
+            }
+            Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
+            Report::HistoryOver(_) => {}
+            Report::Waiting(hosts) => self.steps.handle_waiting(shard, hosts),
+            Report::Broken(why) => self.end_job(now, why),
+        }
+    }
+
+    /// The commands that every partition must now get, all at once.
+    pub fn take_commands(&mut self) -> Vec<Command> {
+        std::mem::take(&mut self.out.commands)
+    }
+
+    /// Whether a pending call may have become ready since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// The losses of all tables that this trainer has not been told of, which it now has.
+    pub fn take_lost(&mut self, rank: Rank) -> Option<Lost> {
+        self.tables.take_lost(rank, &self.tables.handles())
+    }
+
+    /// The counts of one table.
+    pub fn stats(&self, table: Handle) -> Option<&Stats> {
+        self.tables.stats().nth(table.0 as usize)
+    }
+
+    /// The counts of every table that was ever opened.
+    pub fn all_stats(&self) -> impl Iterator<Item = &Stats> {
+        self.tables.stats()
+    }
+
+    /// How many empty steps it takes until every row lease has ended. Only a synchronous job needs any.
+    pub fn steps_to_drain(&self) -> Option<u32> {
+        (self.config.mode() == Mode::Synchronous).then(|| self.tables.longest_lease())
+    }
+
+    fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
+        let PendingCall { rank, call, began, progress } = pending;
+        let rank = *rank;
+        match call {
+            Call::Open { table, history } => {
+                self.handle_history(*history);
+                let (handle, opened) = self.tables.open(table, *history, &self.config)?;
+                opened.into_iter().for_each(|table| self.out.send(Order::Open(table)));
+                self.discard_early_rows(handle);
+                return Poll::Ready(Ok(Outcome::Opened(handle)));
+            }
+            Call::Prefetch { batches, steps_ahead } => self.prefetch(rank, batches, *steps_ahead)?,
+            Call::Lookup(batches) => return self.look_up(now, rank, *began, batches, progress),
+            Call::Read(batches) => return self.read(rank, batches, progress),
+            Call::Step(gradients) => return self.hand_over(now, rank, gradients, progress),
+            Call::Flush(named) => {
+                let tables = named.clone().unwrap_or_else(|| self.tables.handles());
+                tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
+                ready!(
+                    self.await_shards(rank, progress, |ticket| Order::Flush {
+                        ticket,
+                        tables: tables.clone()
+                    })
+                );
+                // Rows that were gathered earlier lack the versions that these pushes have brought.
+                tables.iter().for_each(|&table| self.discard_early_rows(table));
+                named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
+                self.tables.take_lost(rank, &tables).map_or(Ok(()), Err)?;
+            }
+            Call::Evict(tables) => {
+                tables.sort();
+                tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
+                tables.iter().for_each(|&table| self.forget_batches(table));
+                self.out.send(Order::Evict(tables.clone()));
+            }
+            Call::Settle => {
+                ready!(self.await_shards(rank, progress, Order::Settle));
+                self.take_lost(rank).map_or(Ok(()), Err)?;
+            }
+            Call::Abandon { table, successor } => {
+                for handle in self.tables.abandon(*table, *successor) {
+                    self.drop_table(handle);
+                }
+            }
+            Call::Leave => {
+                self.handle_departure(now, rank);
+                let tables = self.tables.handles();
+                ready!(self.await_shards(rank, progress, |ticket| Order::Flush { ticket, tables }));
+                self.take_lost(rank).map_or(Ok(()), Err)?;
+            }
+            Call::Stop(reason) => {
+                self.end_job(now, reason.to_string());
+                ready!(
+                    self.await_shards(rank, progress, |ticket| Order::Stop {
+                        ticket,
+                        reason: reason.clone()
+                    })
+                );
+            }
+        }
+        Poll::Ready(Ok(Outcome::Done))
+    }
+
+    fn prefetch(&mut self, rank: Rank, batches: &[(Handle, Arc<Batch>)], steps_ahead: u32) -> Result<()> {
+        let tables = self.tables.all_for_reading(batches)?;
+        let step = self.steps.current(rank);
+        let announced = tables
+            .iter()
+            .zip(batches)
+            .filter_map(|(table, (_, batch))| self.batches.announce(rank, table, batch, step, steps_ahead));
+        let announced = Vec::from_iter(announced);
+        self.release_batches();
+        if self.config.job.is_none() {
+            self.out.send(Order::Prefetch(announced));
+        }
+        Ok(())
+    }
+
+    fn look_up(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        began: Time,
+        batches: &[(Handle, Arc<Batch>)],
+        progress: &mut Progress,
+    ) -> Poll<Result<Outcome>> {
+        let tables = self.tables.all_for_reading(batches)?;
+        let horizon = self.horizon(began);
+        if let Progress::NotBegun = progress {
+            let is_waiting = self.steps.is_waiting(rank);
+            planted!(Bug::LookupOvertakesStep, let is_waiting = false);
+            if is_waiting {
+                return Poll::Pending;
+            }
+            let step = self.steps.current(rank);
+            let found =
+                tables.iter().zip(batches).map(|(table, it)| self.batches.look_up(rank, table, &it.1, step));
+            let found = Vec::from_iter(found);
+            self.release_batches();
+            let begin = |(batch, early): (Arc<SplitBatch>, Option<Ticket>)| {
+                (early.unwrap_or_else(|| self.fetches.look_up(&batch, horizon, &mut self.out)), batch)
+            };
+            *progress = Progress::Fetching(found.into_iter().map(begin).collect());
+        }
+        let Progress::Fetching(fetches) = progress else { unreachable!("a lookup only fetches") };
+        // Rows that were gathered in advance are judged when they are used.
+        for (ticket, batch) in fetches.iter_mut() {
+            planted!(Bug::ServesEarlyRows, continue);
+            if self.fetches.is_older_than(*ticket, horizon) {
+                self.fetches.cancel(*ticket, &mut self.out);
+                *ticket = self.fetches.look_up(batch, horizon, &mut self.out);
+            }
+        }
+        let rows = ready!(self.fetches.take_all(fetches));
+        batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));
+        Poll::Ready(Ok(Outcome::Rows(rows)))
+    }
+
+    fn read(
+        &mut self,
+        rank: Rank,
+        batches: &[(Handle, Arc<Batch>)],
+        progress: &mut Progress,
+    ) -> Poll<Result<Outcome>> {
+        let tables = self.tables.all_for_reading(batches)?;
+        if let Progress::NotBegun = progress {
+            if self.steps.is_waiting(rank) {
+                return Poll::Pending;
+            }
+            let split =
+                tables.iter().zip(batches).map(|(table, (_, batch))| self.batches.split(table, batch));
+            *progress =
+                Progress::Fetching(split.map(|it| (self.fetches.read(&it, &mut self.out), it)).collect());
+        }
+        let Progress::Fetching(fetches) = progress else { unreachable!("a read only fetches") };
+        self.fetches.take_all(fetches).map(|rows| Ok(Outcome::Rows(rows)))
+    }
+
+    fn hand_over(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        gradients: &mut Vec<Gradients>,
+        progress: &mut Progress,
+    ) -> Poll<Result<Outcome>> {
+        let tables = self.tables.all_for_writing(gradients)?;
+        let concerned = match self.config.job {
+            Some(_) => self.tables.handles(),
+            None => gradients.iter().map(|it| it.table).collect(),
+        };
+        self.tables.take_lost(rank, &concerned).map_or(Ok(()), Err)?;
+        self.steps.check_open()?;
+        if let Progress::NotBegun = progress {
+            let step = self.steps.current(rank);
+            let split =
+                |(table, it): (&Arc<_>, &Gradients)| self.batches.for_gradients(rank, table, &it.batch, step);
+            *progress = Progress::Split(tables.iter().zip(&*gradients).map(split).collect());
+        }
+        let Progress::Split(batches) = progress else { unreachable!("a step only splits") };
+        let is_ready = self.steps.unready_shards(batches).next().is_none();
+        planted!(Bug::JointStepIgnoresBound if !is_ready, self.steps.handle_ready(ShardId(0)));
+        if self.steps.is_waiting(rank) || !is_ready {
+            return Poll::Pending;
+        }
+        self.steps.check_rates(rank, &tables, gradients)?;
+        let parts = tables.into_iter().zip(batches.drain(..)).zip(gradients.drain(..));
+        let parts = parts.map(|((table, batch), it)| Handover { table, batch, values: it.values, lr: it.lr });
+        let parts = Vec::from_iter(parts);
+        parts.iter().for_each(|part| self.tables.count_accepted(part.table.handle, part.batch.rows()));
+        self.steps.hand_over(rank, parts);
+        self.take_step_if_due(now);
+        Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
+    }
+
+    /// Takes the step if every trainer has handed it over, and ends the job if one never will.
+    fn take_step_if_due(&mut self, now: Time) {
+        if self.steps.is_complete() {
+            self.take_step(now);
+        }
+        planted!(Bug::WaitsForDeadTrainer, return);
+        if let Some(why) = self.steps.describe_departure() {
+            self.end_job(now, why);
+        }
+    }
+
+    fn take_step(&mut self, now: Time) {
+        let (number, mut step) = self.steps.take();
+        let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
+        let next = self.batches.finish_step(number, &stepped, &mut step);
+        self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));
+        self.out.send(Order::Step(Arc::new(step)));
+        // The next step's rows are gathered before anyone asks, so that the lookup has only to copy them.
+        if !self.config.cache.max_read_delay.is_zero() {
+            let horizon = self.horizon(now);
+            for (rank, batch) in next.into_iter().filter(|(_, it)| self.tables.for_reading(it.table).is_ok())
+            {
+                self.batches.note_early(rank, &batch, self.fetches.look_up(&batch, horizon, &mut self.out));
+            }
+        }
+        self.has_news = true;
+    }
+
+    /// What was handed over of an incomplete step is delivered all the same.
+    fn end_job(&mut self, now: Time, detail: String) {
+        if let Some(job) = &self.config.job {
+            self.end_job_with(now, Cause::JobEnded { job: job.name.clone(), detail }.into());
+        }
+    }
+
+    fn end_job_with(&mut self, now: Time, reason: Error) {
+        if self.steps.end(reason) {
+            self.out.send(Order::Leave);
+            if self.steps.has_handovers() {
+                self.take_step(now);
+            }
+            self.has_news = true;
+        }
+    }
+
+    fn end_history(&mut self) {
+        let tables = self.tables.end_history();
+        if !tables.is_empty() {
+            self.out.send(Order::EndHistory);
+            if self.config.job.is_some() {
+                self.end_job_with(Time::default(), Error::HistoryChanged);
+            }
+        }
+        tables.into_iter().for_each(|table| self.forget_batches(table));
+    }
+
+    fn drop_table(&mut self, table: Handle) {
+        if self.tables.drop_table(table) {
+            self.out.send(Order::Forget(table));
+            self.forget_batches(table);
+        }
+    }
+
+    fn forget_batches(&mut self, table: Handle) {
+        self.batches.forget(table);
+        self.release_batches();
+        self.has_news = true;
+    }
+
+    fn discard_early_rows(&mut self, table: Handle) {
+        self.batches.discard_early(table);
+        self.release_batches();
+    }
+
+    fn release_batches(&mut self) {
+        self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));
+        let released = self.batches.take_released();
+        if !released.is_empty() {
+            self.out.send(Order::Release(released));
+        }
+    }
+
+    /// Gives every shard an order, once the trainer's last step is taken, and is ready when all have carried it out.
+    fn await_shards(
+        &mut self,
+        rank: Rank,
+        progress: &mut Progress,
+        order: impl FnOnce(Ticket) -> Order,
+    ) -> Poll<()> {
+        if let Progress::Awaiting(ticket) = progress {
+            return if self.unfinished[ticket].is_empty() { Poll::Ready(()) } else { Poll::Pending };
+        } else if !self.steps.is_waiting(rank) {
+            let ticket = self.out.ticket();
+            self.unfinished.insert(ticket, (0..self.config.shards).map(ShardId).collect());
+            self.out.send(order(ticket));
+            *progress = Progress::Awaiting(ticket);
+        }
+        Poll::Pending
+    }
+
+    /// Lets go of all that a call holds.
+    fn end(&mut self, pending: &mut PendingCall) {
+        match std::mem::take(&mut pending.progress) {
+            Progress::NotBegun | Progress::Split(_) => {}
+            Progress::Fetching(fetches) => {
+                for (ticket, batch) in fetches {
+                    self.fetches.cancel(ticket, &mut self.out);
+                    self.batches.end_lookup(pending.rank, &batch);
+                }
+                self.release_batches();
+            }
+            Progress::Awaiting(ticket) => {
+                if self.unfinished.remove(&ticket).is_some_and(|shards| !shards.is_empty()) {
+                    self.out.send(Order::Cancel(ticket));
+                }
+            }
+        }
+    }
+
+    /// The oldest news on which a lookup that began at this time may be served.
+    fn horizon(&self, began: Time) -> Time {
+        let delay = self.config.cache.max_read_delay.as_nanos().try_into().unwrap_or(u64::MAX);
+        planted!(Bug::StaleAfterReadDelay, let delay = u64::MAX);
+        Time(began.0.saturating_sub(delay))
+    }
+}

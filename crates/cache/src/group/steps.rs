@@ -1,0 +1,178 @@
+//! Counting the steps: who has handed the next one over, and whether the shards can take it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+use embank_rows::ShardId;
+use embank_wire::{Error, Result};
+
+use crate::batch::SplitBatch;
+use crate::call::Gradients;
+use crate::command::{JointStep, TableGradients};
+use crate::config::{HostConfig, Rank, Table};
+
+/// A message names this many hosts or trainers at most.
+const MAX_NAMED: usize = 8;
+
+pub(super) struct Steps {
+    /// This host's number, if it is in a job. Then every step is for every shard.
+    host: Option<u32>,
+    /// The number of the step that is being handed over.
+    next: u64,
+    trainers: Vec<Trainer>,
+    /// The shards that have not yet said that they can take another step, with the hosts that they wait for.
+    unready: BTreeMap<ShardId, Vec<u32>>,
+    shards: u32,
+    /// Why the job takes no more steps.
+    ended: Option<Error>,
+}
+
+#[derive(Default)]
+struct Trainer {
+    handed_over: Option<Vec<Handover>>,
+    is_gone: bool,
+}
+
+/// One trainer's accepted gradients for one table.
+pub(super) struct Handover {
+    pub table: Arc<Table>,
+    pub batch: Arc<SplitBatch>,
+    pub values: Vec<f32>,
+    pub lr: f32,
+}
+
+impl Steps {
+    pub fn new(config: &HostConfig) -> Self {
+        Self {
+            host: config.job.as_ref().map(|job| job.host),
+            next: config.first_step(),
+            trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
+            unready: BTreeMap::new(),
+            shards: config.shards,
+            ended: None,
+        }
+    }
+
+    /// The step that a trainer is in: one ahead of the host while it waits for the others.
+    pub fn current(&self, rank: Rank) -> u64 {
+        self.next + u64::from(self.is_waiting(rank))
+    }
+
+    /// Whether a trainer has handed over a step that the host has not taken yet.
+    pub fn is_waiting(&self, rank: Rank) -> bool {
+        self.trainers[rank.0 as usize].handed_over.is_some()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.trainers.iter().all(|it| it.handed_over.is_some())
+    }
+
+    pub fn has_handovers(&self) -> bool {
+        self.trainers.iter().any(|it| it.handed_over.is_some())
+    }
+
+    pub fn check_open(&self) -> Result<()> {
+        self.ended.clone().map_or(Ok(()), Err)
+    }
+
+    /// The shards that keep a step on these batches from being accepted.
+    pub fn unready_shards(&self, batches: &[Arc<SplitBatch>]) -> impl Iterator<Item = ShardId> {
+        let is_needed =
+            |shard| self.host.is_some() || batches.iter().any(|it| !it.positions(shard).is_empty());
+        self.unready.keys().copied().filter(move |&shard| is_needed(shard))
+    }
+
+    /// Returns whether that may let a step through.
+    pub fn handle_ready(&mut self, shard: ShardId) -> bool {
+        self.unready.remove(&shard);
+        self.host.is_none() || self.unready.is_empty()
+    }
+
+    pub fn handle_waiting(&mut self, shard: ShardId, hosts: Vec<u32>) {
+        self.unready.entry(shard).and_modify(|awaited| *awaited = hosts);
+    }
+
+    /// A row takes one optimizer step on the sum of all trainers' gradients, so they must agree on its rate.
+    pub fn check_rates(&self, rank: Rank, tables: &[Arc<Table>], gradients: &[Gradients]) -> Result<()> {
+        let rates =
+            BTreeMap::from_iter(tables.iter().zip(gradients).map(|(table, it)| (table.handle, it.lr)));
+        for (other, trainer) in self.trainers.iter().enumerate() {
+            for Handover { table, lr, .. } in trainer.handed_over.iter().flatten() {
+                if let Some(own) = rates.get(&table.handle).filter(|&own| own != lr) {
+                    return Err(Error::Invalid(format!(
+                        "in step {} trainer {rank} gives table {:?} the learning rate {own}, but trainer {other} of \
+                         the same host gave {lr}: all trainers of a step must use the same rate",
+                        self.next, table.info.name
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn hand_over(&mut self, rank: Rank, parts: Vec<Handover>) {
+        self.trainers[rank.0 as usize].handed_over = Some(parts);
+    }
+
+    /// Joins what has been handed over into one step, and returns it with its number.
+    pub fn take(&mut self) -> (u64, JointStep) {
+        let mut tables = BTreeMap::new();
+        for Handover { table, batch, values, lr } in
+            self.trainers.iter_mut().flat_map(|it| it.handed_over.take()).flatten()
+        {
+            let new = || TableGradients { table, lr, parts: Vec::new(), typical: OnceLock::new() };
+            tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
+        }
+        let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
+        let concerned =
+            (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
+        self.unready.extend(concerned.map(|shard| (shard, Vec::new())));
+        self.next += 1;
+        (self.next - 1, step)
+    }
+
+    pub fn depart(&mut self, rank: Rank) {
+        self.trainers[rank.0 as usize].is_gone = true;
+    }
+
+    /// Names a trainer that has gone without handing the next step over, so that it can never be complete.
+    pub fn describe_departure(&self) -> Option<String> {
+        let rank = self.trainers.iter().position(|it| it.is_gone && it.handed_over.is_none())?;
+        Some(format!("trainer {rank} of host {} left it before step {}", self.host?, self.next))
+    }
+
+    /// Returns whether the job was still open.
+    pub fn end(&mut self, reason: Error) -> bool {
+        let was_open = self.ended.is_none();
+        self.ended.get_or_insert(reason);
+        was_open
+    }
+
+    /// Names the trainers or hosts that a call of this `rank`, which awaits these `shards`, is held up by, if any.
+    pub fn describe_wait(&self, rank: Rank, shards: &BTreeSet<ShardId>) -> String {
+        let Some(host) = self.host else { return String::new() };
+        let (who, step) = if self.is_waiting(rank) {
+            let late = (0..).zip(&self.trainers).filter(|(_, it)| it.handed_over.is_none());
+            (
+                name("trainer", late.map(|it| it.0).collect()).map(|who| format!("{who} of host {host}")),
+                self.next,
+            )
+        } else {
+            let late = shards.iter().filter_map(|shard| self.unready.get(shard)).flatten().copied();
+            (name("host", late.filter(|&other| other != host).collect()), self.next.saturating_sub(1))
+        };
+        let describe =
+            |who| format!("step {step} still waits for {who}. Every trainer must call step() equally often");
+        who.map(describe).unwrap_or_default()
+    }
+}
+
+fn name(kind: &str, numbers: BTreeSet<u32>) -> Option<String> {
+    let named = Vec::from_iter(numbers.iter().take(MAX_NAMED).map(u32::to_string)).join(", ");
+    match numbers.len() {
+        0 => None,
+        1 => Some(format!("{kind} {named}")),
+        ..=MAX_NAMED => Some(format!("{kind}s {named}")),
+        all => Some(format!("{kind}s {named} and {} more", all - MAX_NAMED)),
+    }
+}

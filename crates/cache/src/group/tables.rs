@@ -1,0 +1,198 @@
+//! A host's open tables: whether each can still be used, its counts, and the losses that trainers must be told of.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_rows::{Batch, ShardId, TableId};
+use embank_wire::{Cause, Error, History, Lost, Result, TableInfo};
+
+use crate::call::Gradients;
+use crate::config::{Handle, HostConfig, Rank, Table};
+use crate::stats::{Count, Stats};
+
+#[derive(Default)]
+pub(super) struct Tables {
+    /// By handle. A table that has failed stays, so that its handle keeps saying why.
+    all: Vec<OpenTable>,
+    pub history: History,
+    /// The updates to all tables that are accepted, and have had no outcome yet.
+    pending: u64,
+}
+
+struct OpenTable {
+    table: Arc<Table>,
+    /// Why it can no longer be used at all.
+    failure: Option<Error>,
+    /// It can be written, but not read until it is opened again.
+    are_bounds_changed: bool,
+    /// Its losses are intended.
+    is_abandoned: bool,
+    stats: Stats,
+    /// For each trainer, the losses that it has not been told of. A push does not say whose updates it holds, so
+    /// every trainer is told of all.
+    untold: Vec<Option<Lost>>,
+}
+
+impl Tables {
+    /// Returns the table's handle, and the table itself if the partitions do not know it in this form.
+    pub fn open(
+        &mut self,
+        info: &TableInfo,
+        history: History,
+        config: &HostConfig,
+    ) -> Result<(Handle, Option<Arc<Table>>)> {
+        if history < self.history {
+            return Err(Error::HistoryChanged);
+        }
+        let same = self.all.iter().position(|it| it.table.info.id == info.id && it.table.history == history);
+        let handle = Handle(same.unwrap_or(self.all.len()) as u32);
+        let table = Arc::new(Table::new(handle, info.clone(), history, config));
+        let Some(open) = self.all.get_mut(handle.0 as usize) else {
+            self.all.push(OpenTable {
+                table: table.clone(),
+                failure: None,
+                are_bounds_changed: false,
+                is_abandoned: false,
+                stats: Stats { rows_moved: vec![0; config.shards as usize], ..Stats::default() },
+                untold: vec![None; config.trainers() as usize],
+            });
+            return Ok((handle, Some(table)));
+        };
+        open.failure.clone().map_or(Ok(()), Err)?;
+        if info.revision <= open.table.info.revision {
+            return Ok((handle, None));
+        }
+        (open.table, open.are_bounds_changed) = (table.clone(), false);
+        Ok((handle, Some(table)))
+    }
+
+    pub fn handles(&self) -> Vec<Handle> {
+        (0..self.all.len() as u32).map(Handle).collect()
+    }
+
+    pub fn get(&self, handle: Handle) -> Result<&Arc<Table>> {
+        self.all.get(handle.0 as usize).map(|it| &it.table).ok_or(Error::Closed)
+    }
+
+    pub fn for_writing(&self, handle: Handle) -> Result<&Arc<Table>> {
+        let table = self.get(handle)?;
+        self.all[handle.0 as usize].failure.clone().map_or(Ok(table), Err)
+    }
+
+    pub fn for_reading(&self, handle: Handle) -> Result<&Arc<Table>> {
+        let table = self.for_writing(handle)?;
+        match self.all[handle.0 as usize].are_bounds_changed {
+            true => Err(Cause::StalenessChanged { table: Some(table.info.name.clone()) }.into()),
+            false => Ok(table),
+        }
+    }
+
+    pub fn all_for_reading(&self, batches: &[(Handle, Arc<Batch>)]) -> Result<Vec<Arc<Table>>> {
+        batches.iter().map(|(handle, _)| self.for_reading(*handle).cloned()).collect()
+    }
+
+    /// The tables of one step's gradients, if those fit them.
+    pub fn all_for_writing(&self, gradients: &[Gradients]) -> Result<Vec<Arc<Table>>> {
+        let mut seen = BTreeSet::new();
+        let checked = gradients.iter().map(|Gradients { table, batch, values, .. }| {
+            let table = self.for_writing(*table)?;
+            let (needed, got) = (batch.distinct().len() * table.spec().dim, values.len());
+            if !seen.insert(table.handle) {
+                Err(Error::Invalid("one call updates different tables of one client".into()))
+            } else if got != needed {
+                Err(Error::Invalid(format!("the batch needs {needed} floats of gradients; got {got}")))
+            } else {
+                Ok(table.clone())
+            }
+        });
+        checked.collect()
+    }
+
+    pub fn longest_lease(&self) -> u32 {
+        self.all.iter().map(|it| it.table.longest_lease).max().unwrap_or(0)
+    }
+
+    pub fn change_bounds(&mut self, handle: Handle, old_revision: u64) {
+        let open = &mut self.all[handle.0 as usize];
+        open.are_bounds_changed |= open.table.info.revision == old_revision;
+    }
+
+    /// Returns whether it was still usable.
+    pub fn drop_table(&mut self, handle: Handle) -> bool {
+        let open = &mut self.all[handle.0 as usize];
+        let was_usable = open.failure.is_none();
+        open.failure.get_or_insert(Cause::TableDropped { table: Some(open.table.info.name.clone()) }.into());
+        was_usable
+    }
+
+    /// Returns the tables that were still usable.
+    pub fn end_history(&mut self) -> Vec<Handle> {
+        let usable = self.all.iter_mut().filter(|it| it.failure.is_none());
+        let fail = |it: &mut OpenTable| {
+            it.failure = Some(Error::HistoryChanged);
+            it.table.handle
+        };
+        usable.map(fail).collect()
+    }
+
+    /// Stops reporting a table's losses, and returns its handles.
+    pub fn abandon(&mut self, table: TableId, successor: Option<Handle>) -> Vec<Handle> {
+        let is_meant = |it: &&mut OpenTable| it.table.info.id == table && Some(it.table.handle) != successor;
+        let abandon = |it: &mut OpenTable| {
+            it.is_abandoned = true;
+            it.table.handle
+        };
+        self.all.iter_mut().filter(is_meant).map(abandon).collect()
+    }
+
+    pub fn lose(&mut self, handle: Handle, lost: Lost) {
+        let open = &mut self.all[handle.0 as usize];
+        let lost = Lost { reason: open.failure.clone().map_or(lost.reason, Box::new), ..lost };
+        open.stats.updates_refused += lost.refused;
+        open.stats.updates_unknown += lost.unknown;
+        self.pending -= lost.refused + lost.unknown;
+        open.untold.iter_mut().for_each(|untold| *untold = Some(combine(untold.take(), lost.clone())));
+    }
+
+    pub fn take_lost(&mut self, rank: Rank, tables: &[Handle]) -> Option<Lost> {
+        let untold = tables.iter().filter_map(|handle| {
+            let open = &mut self.all[handle.0 as usize];
+            open.untold[rank.0 as usize].take().filter(|_| !open.is_abandoned)
+        });
+        untold.reduce(|earlier, lost| combine(Some(earlier), lost))
+    }
+
+    pub fn count(&mut self, handle: Handle, shard: ShardId, counts: &Stats) {
+        let stats = &mut self.all[handle.0 as usize].stats;
+        stats.add(counts);
+        stats.rows_moved[shard.0 as usize] += counts.rows_pulled + counts.rows_pushed;
+        self.pending -= counts.updates_acknowledged;
+    }
+
+    pub fn count_lookup(&mut self, handle: Handle, batch: &Batch, wait: Duration) {
+        let stats = &mut self.all[handle.0 as usize].stats;
+        stats.lookups += batch.occurrences();
+        stats.distinct_rows += batch.distinct().len() as u64;
+        stats.lookup_wait_us.record(wait.as_micros() as u64);
+    }
+
+    pub fn count_accepted(&mut self, handle: Handle, updates: usize) {
+        self.all[handle.0 as usize].stats.updates_accepted += updates as u64;
+        self.pending += updates as u64;
+    }
+
+    pub fn pending(&self) -> u64 {
+        self.pending
+    }
+
+    pub fn stats(&self) -> impl Iterator<Item = &Stats> {
+        self.all.iter().map(|it| &it.stats)
+    }
+}
+
+/// Both losses, with the reason for the first.
+fn combine(earlier: Option<Lost>, lost: Lost) -> Lost {
+    let Some(earlier) = earlier else { return lost };
+    Lost { refused: earlier.refused + lost.refused, unknown: earlier.unknown + lost.unknown, ..earlier }
+}

@@ -1,0 +1,318 @@
+//! Reads: asking a shard for the rows that copies lack, and putting its answers in their place.
+//!
+//! A solo host pushes what a row holds before it reads the row, and the read waits for that push. So an answer never
+//! has to be merged with the host's own updates.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embank_planted::planted;
+use embank_rows::{BlockBuilder, Format, RowId, Version};
+use embank_wire::{
+    Found, FoundRows, MAX_ROWS_BYTES, ReadKind, RowLease, Step, WantedRow, WantedRows, WantedRowsBuilder,
+};
+
+use super::copies::AHEAD;
+use super::index::Slot;
+use super::state::State;
+use super::writing::push_held;
+use crate::batch::{Piece, SplitBatch};
+use crate::command::{Report, Ticket};
+use crate::config::{Handle, Mode, Table};
+use crate::stream::{Destination, Question, ReadNumber, Section};
+
+/// The rows that are about to be read for one step. It pins them.
+pub(super) struct Wanted {
+    step: u64,
+    /// Whether the answer must wait for that step, because the current one may still use the copies.
+    is_for_later: bool,
+    tables: BTreeMap<Handle, Vec<Slot>>,
+}
+
+/// Why rows are read, which decides how.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Occasion {
+    Announcement,
+    Peek,
+    /// A lookup has found that it lacks them.
+    Lookup,
+}
+
+/// One table's rows from an answer, decoded but not yet in their entries, which it pins.
+pub(super) struct Arrived {
+    table: Arc<Table>,
+    read: ReadNumber,
+    pub step: u64,
+    was_for_later: bool,
+    clock: u64,
+    pub slots: Vec<Slot>,
+    /// It is empty if the shard no longer answers for the table.
+    rows: Vec<Answer>,
+}
+
+enum Answer {
+    Deferred,
+    Unchanged(RowLease),
+    Row(Version, RowLease, Box<[f32]>),
+}
+
+impl Wanted {
+    /// For a `step` that is the current one or the next. A solo host's copies are good for all steps.
+    pub fn new(step: u64, state: &State) -> Self {
+        let step = if state.mode == Mode::Solo { state.step } else { step.max(state.step) };
+        Self { step, is_for_later: step > state.step, tables: BTreeMap::new() }
+    }
+
+    /// Asks for a table's clock, even if for none of its rows.
+    pub fn add_table(&mut self, table: Handle) {
+        self.tables.entry(table).or_default();
+    }
+
+    /// Adds those of a table's rows whose copies are not good, or were read before the `oldest_clock`.
+    pub fn add_lacking(&mut self, table: Handle, slots: &[Slot], oldest_clock: u64, state: &mut State) {
+        let (was_named, mut is_outdated) = (self.tables.contains_key(&table), false);
+        let listed = self.tables.entry(table).or_default();
+        for (i, &slot) in slots.iter().enumerate() {
+            slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+            let entry = &mut state.copies[slot];
+            let is_listed = if self.is_for_later {
+                listed.get(entry.place as usize) == Some(&slot)
+            } else {
+                entry.is_asked
+            };
+            if !entry.is_good(self.step, oldest_clock) && !is_listed {
+                is_outdated |= entry.expires > self.step;
+                (entry.place, entry.pins) = (listed.len() as u32, entry.pins + 1);
+                entry.is_asked |= !self.is_for_later;
+                listed.push(slot);
+            }
+        }
+        is_outdated.then(|| state.reports.add(Report::Outdated(table)));
+        if listed.is_empty() && !was_named {
+            self.tables.remove(&table);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    /// Sends the reads.
+    pub fn ask(self, occasion: Occasion, state: &mut State) {
+        let (step, slots) = (Step(self.step), || self.tables.values().flatten());
+        let kind = match state.mode {
+            _ if slots().next().is_none() => ReadKind::Plain,
+            Mode::Solo => ReadKind::Plain,
+            Mode::FreeRunning => ReadKind::Free { steps_ahead: self.is_for_later.into() },
+            Mode::Synchronous if self.is_for_later => ReadKind::Ahead { step },
+            Mode::Synchronous if occasion == Occasion::Peek => ReadKind::Peek { step },
+            Mode::Synchronous => ReadKind::Current { step },
+        };
+        if state.mode == Mode::Solo {
+            push_held(&Vec::from_iter(slots().copied()), state);
+        }
+        let needs_pushes = kind != ReadKind::Plain || slots().any(|&slot| state.copies[slot].pushes > 0);
+        // Whichever trainer comes first asks for a row, and a compact row's rounding depends on its neighbours.
+        let must_round_alone =
+            occasion == Occasion::Lookup && state.mode == Mode::Synchronous && state.config.trainers() > 1;
+        let mut questions =
+            Questions::new(kind, self.step, needs_pushes, state.config.cache.max_read_delay.is_zero(), state);
+        for (handle, slots) in &self.tables {
+            let table = state.tables[handle].table.clone();
+            let format =
+                if must_round_alone && table.format == Format::Compact { Format::Int8 } else { table.format };
+            let counts = state.reports.counts(*handle);
+            counts.rows_requested += slots.len() as u64;
+            counts.rows_peeked += if occasion == Occasion::Peek { slots.len() as u64 } else { 0 };
+            let chunks = slots.chunks(WantedRows::max_rows(format, table.spec()));
+            for slots in chunks.chain(slots.is_empty().then_some(&[][..])) {
+                let rows = describe(&table, slots, format, state);
+                let to = if self.is_for_later { Destination::LaterCopies } else { Destination::Copies };
+                questions.add(&table, rows, to(slots.to_vec()));
+            }
+        }
+        questions.send(state);
+    }
+}
+
+/// Asks for a batch's rows exactly as the shard has them, after the host's last round if it has rounds.
+pub(super) fn ask_exactly(ticket: Ticket, batch: &SplitBatch, state: &mut State) {
+    let Some(table) = state.tables.get(&batch.table).map(|known| known.table.clone()) else { return };
+    let mut questions = Questions::new(ReadKind::Plain, state.step, state.mode != Mode::Solo, true, state);
+    let (ids, most) =
+        (Vec::from_iter(batch.ids(state.shard)), WantedRows::max_rows(Format::F32, table.spec()));
+    for (i, ids) in ids.chunks(most).enumerate() {
+        let mut rows = WantedRowsBuilder::new(ids.len());
+        ids.iter().for_each(|&id| rows.add_id(id));
+        questions.add(&table, rows.finish(Format::F32), Destination::Trainer { ticket, offset: i * most });
+    }
+    questions.send(state);
+}
+
+fn describe(table: &Table, slots: &[Slot], format: Format, state: &State) -> WantedRows {
+    let (mut rows, is_solo) = (WantedRowsBuilder::new(slots.len()), state.mode == Mode::Solo);
+    // One float of state lets a solo host step any copy, and tells the compact format how a row's gradients usually are.
+    let is_state_cheap = table.spec().state_floats() == 1 && (is_solo || table.format == Format::Compact);
+    for entry in slots.iter().map(|&slot| &state.copies[slot]) {
+        // A solo host's expired copy may lack an update of its own that its version counts.
+        let is_reusable = if is_solo { entry.expires == u64::MAX } else { !entry.copy.is_empty() };
+        let (held, is_kept) = (is_reusable.then_some(entry.version), entry.is_kept());
+        rows.add(WantedRow { id: entry.id, held, with_state: is_state_cheap || is_kept, is_kept });
+    }
+    rows.finish(format)
+}
+
+/// Reads that are alike, each as large as its answer may be.
+struct Questions(Vec<Question>);
+
+impl Questions {
+    fn new(kind: ReadKind, step: u64, needs_pushes: bool, confirm: bool, state: &State) -> Self {
+        let (number, after) = (
+            ReadNumber::default(),
+            if needs_pushes { state.stream.pushes.count() } else { state.left_after },
+        );
+        Self(vec![Question { number, kind, after, confirm, step, sections: Vec::new(), answer_bytes: 0 }])
+    }
+
+    fn add(&mut self, table: &Arc<Table>, rows: WantedRows, destination: Destination) {
+        let row_bytes = WantedRows::max_row_bytes(rows.format(), table.spec());
+        let bytes = rows.ids().len() * row_bytes + BlockBuilder::MAX_HEADER_BYTES;
+        let mut last = self.0.last_mut().expect("there is always one");
+        if last.answer_bytes + bytes > MAX_ROWS_BYTES {
+            let next = Question { sections: Vec::new(), answer_bytes: 0, ..*last };
+            last = self.0.push_mut(next);
+        }
+        last.answer_bytes += bytes;
+        last.sections.push(Section { table: table.clone(), rows, destination });
+    }
+
+    fn send(self, state: &mut State) {
+        self.0.into_iter().filter(|it| !it.sections.is_empty()).for_each(|it| state.stream.reads.add(it));
+    }
+}
+
+impl Arrived {
+    /// Decodes what was `found` for one section of a `question`, with the table's clock. With nothing found, it
+    /// only lets go of the entries.
+    pub fn new(
+        question: &Question,
+        section: Section,
+        found: Option<(u64, &FoundRows)>,
+        state: &mut State,
+    ) -> Self {
+        let Section { table, rows: wanted, destination } = section;
+        let (was_for_later, slots) = match destination {
+            Destination::Copies(slots) => (false, slots),
+            Destination::LaterCopies(slots) => (true, slots),
+            Destination::Trainer { .. } => (false, Vec::new()),
+        };
+        let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
+        let decode = |(row, found): (WantedRow, Found<'_>)| {
+            let mut floats = || {
+                counts.rows_pulled += 1;
+                Box::from(vec![0.0; if row.with_state { spec.row_floats() } else { spec.dim }])
+            };
+            match found {
+                Found::Deferred => Answer::Deferred,
+                Found::Unchanged { lease } => {
+                    counts.rows_checked += 1;
+                    Answer::Unchanged(lease)
+                }
+                Found::Unwritten { lease } => {
+                    let mut floats: Box<[f32]> = floats();
+                    spec.create(row.id, &mut floats);
+                    counts.rows_unwritten += 1;
+                    Answer::Row(Version(0), lease, floats)
+                }
+                Found::Row { version, lease, values, state } => {
+                    let mut floats: Box<[f32]> = floats();
+                    values.decode(&spec.init, row.id, &mut floats[..spec.dim]);
+                    format.decode_state(state, &mut floats[spec.dim..]);
+                    Answer::Row(version, lease, floats)
+                }
+            }
+        };
+        let mut rows = Vec::with_capacity(slots.len());
+        rows.extend(
+            wanted.iter().zip(found.into_iter().flat_map(|(_, rows)| rows.iter(format, spec))).map(decode),
+        );
+        let clock = found.map_or(0, |(clock, _)| clock);
+        Self { table, read: question.number, step: question.step, was_for_later, clock, slots, rows }
+    }
+
+    /// Puts the rows in their entries, and adds to `deferred` those that must be peeked at.
+    pub fn install(self, deferred: Option<&mut Wanted>, state: &mut State) {
+        let known = state.tables.get(&self.table.handle);
+        let mut rows = self.rows.into_iter().take(if known.is_some_and(|it| it.void_reads < self.read) {
+            usize::MAX
+        } else {
+            0
+        });
+        let mut to_peek = Vec::new();
+        for (i, &slot) in self.slots.iter().enumerate() {
+            self.slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+            let entry = &mut state.copies[slot];
+            let is_late = !self.was_for_later && std::mem::take(&mut entry.is_answer_late);
+            entry.is_asked &= self.was_for_later;
+            let lease = match rows.next() {
+                Some(Answer::Unchanged(lease)) if !entry.copy.is_empty() => lease,
+                // An answer that has waited for its step may have been overtaken.
+                Some(Answer::Row(version, lease, floats))
+                    if version >= entry.version || !self.was_for_later =>
+                {
+                    (entry.version, entry.copy) = (version, floats);
+                    planted!(Bug::VersionFalls if version.0 % 8 == 7, entry.version.0 /= 2);
+                    lease
+                }
+                Some(Answer::Deferred) => {
+                    to_peek.push(slot);
+                    continue;
+                }
+                _ => continue,
+            };
+            let due_in = u64::from(lease.due_in).min(self.table.longest_lease.saturating_sub(1).into());
+            (entry.clock, entry.due) = (self.clock, self.step + due_in);
+            (entry.max_occurrences, entry.is_urgent) = (lease.max_occurrences, lease.is_urgent);
+            entry.expires = match state.mode {
+                Mode::Solo if !is_late => u64::MAX,
+                Mode::Synchronous | Mode::FreeRunning if lease.is_lasting => entry.due + 1,
+                _ => self.step + 1,
+            };
+        }
+        if let Some(deferred) = deferred.filter(|_| !to_peek.is_empty()) {
+            deferred.add_lacking(self.table.handle, &to_peek, 0, state);
+        }
+        state.copies.unpin_all(&self.slots);
+    }
+}
+
+/// Decodes the answer to an exact read. A solo host's copies that it shows to be older are not served again.
+pub(super) fn decode_exact(section: &Section, offset: usize, found: &FoundRows, state: &mut State) -> Piece {
+    let (spec, table) = (section.table.spec(), section.table.handle);
+    let (mut values, mut versions) = (vec![0.0; section.rows.ids().len() * spec.dim], Vec::new());
+    for ((id, found), row) in
+        section.rows.ids().zip(found.iter(Format::F32, spec)).zip(values.chunks_exact_mut(spec.dim))
+    {
+        let version = match found {
+            Found::Row { version, values, .. } => {
+                values.decode(&spec.init, id, row);
+                version
+            }
+            _ => {
+                spec.init.fill(id, row);
+                Version(0)
+            }
+        };
+        versions.push(version);
+        (state.mode == Mode::Solo).then(|| expire_if_older(table, id, version, state));
+    }
+    assert_eq!(versions.len() * spec.dim, values.len(), "a shard answers for every row");
+    (state.mode == Mode::Solo).then(|| state.reports.add(Report::Outdated(table)));
+    Piece { shard: state.shard, offset, values, versions }
+}
+
+fn expire_if_older(table: Handle, id: RowId, version: Version, state: &mut State) {
+    if let Some(slot) = state.copies.find(table, id).filter(|&slot| state.copies[slot].version < version) {
+        state.copies[slot].expires = 0;
+    }
+}

@@ -1,0 +1,186 @@
+//! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
+
+use embank_planted::planted;
+use embank_rows::{
+    BlockBuilder, Format, HeldSteps, Precision, RowUpdate, TypicalGradient, accumulate, mix, prefetch,
+};
+use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
+
+use super::copies::{AHEAD, Held};
+use super::index::Slot;
+use super::plan::{Plan, Row};
+use super::state::State;
+use crate::batch::Piece;
+use crate::command::TableGradients;
+use crate::config::{Handle, Mode};
+use crate::stream::{Block, Outgoing};
+
+/// One table's gradients in a step, if it has any.
+struct Summands<'a> {
+    plan: &'a Plan,
+    gradients: Option<&'a TableGradients>,
+    sum: Vec<f32>,
+}
+
+impl<'a> Summands<'a> {
+    fn new(plan: &'a Plan, table: Handle, dim: usize) -> Self {
+        let found = plan.step.tables.binary_search_by_key(&table, |it| it.table.handle);
+        Self { plan, gradients: found.ok().map(|i| &plan.step.tables[i]), sum: vec![0.0; dim] }
+    }
+
+    #[inline]
+    fn terms(&self, row: &Row) -> impl Iterator<Item = &'a [f32]> + use<'a> {
+        let (parts, dim) = (self.gradients.map_or(&[][..], |it| &it.parts), self.sum.len());
+        self.plan
+            .sources_of(row)
+            .map(move |it| &parts[it.part as usize].1[it.position as usize * dim..][..dim])
+    }
+
+    /// The sum of the gradients of the row at `i`, in order of rank, after what it had `earlier`.
+    #[inline]
+    fn sum<'b>(&'b mut self, rows: &[Row], i: usize, earlier: Option<&'b [f32]>) -> &'b [f32] {
+        rows.get(i + AHEAD).into_iter().flat_map(|row| self.terms(row)).take(2).for_each(prefetch);
+        let mut terms = self.terms(&rows[i]).peekable();
+        let first = earlier.or_else(|| terms.next()).expect("a listed row has a gradient");
+        if terms.peek().is_none() {
+            return first;
+        }
+        self.sum.copy_from_slice(first);
+        terms.for_each(|term| accumulate(&mut self.sum, term, 1.0));
+        &self.sum
+    }
+}
+
+/// Adds this step's gradients to what these `rows` hold. A solo host also takes the optimizer's step on their copies.
+pub(super) fn hold(plan: &Plan, rows: &[Row], state: &mut State) {
+    for rows in rows.chunk_by(|a, b| a.table == b.table) {
+        let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts the step that has it");
+        let (spec, is_solo) = (known.table.spec(), state.mode == Mode::Solo);
+        let (mut summands, mut newly_dirty) = (Summands::new(plan, rows[0].table, spec.dim), 0);
+        for (i, row) in rows.iter().enumerate() {
+            state.copies.prefetch_ahead(rows, i, |row| row.slot);
+            let (entry, gradient) = (&mut state.copies[row.slot], summands.sum(rows, i, None));
+            let held = entry.held.get_or_insert_with(|| {
+                newly_dirty += 1;
+                let floats = vec![0.0; if is_solo { spec.row_floats() } else { spec.dim }].into();
+                Box::new(Held { floats, steps: HeldSteps::default(), updates: 0, occurrences: 0, due: 0 })
+            });
+            (held.updates, held.due) = (held.updates + row.updates, row.due);
+            held.occurrences = held.occurrences.saturating_add(row.occurrences);
+            if is_solo {
+                planted!(Bug::OwnGradientTwice if entry.pushes > 0, spec.optimizer.step(&mut entry.copy, gradient, known.lr));
+                held.steps.step(&spec.optimizer, &mut entry.copy, &mut held.floats, gradient, known.lr);
+            } else {
+                held.steps.add_gradient(&mut held.floats, gradient, 1.0);
+            }
+        }
+        known.dirty_rows += newly_dirty;
+        let counts = state.reports.counts(rows[0].table);
+        counts.dirty_rows = counts.dirty_rows.wrapping_add(newly_dirty as u64);
+    }
+}
+
+/// Takes from the front of `rows` as many as fit in one push of `limit` bytes, with all that they hold.
+pub(super) fn encode(plan: &Plan, rows: &mut &[Row], limit: usize, state: &mut State) -> Outgoing {
+    let mut push = Outgoing { last_step: u64::MAX, ..Outgoing::default() };
+    let mut room = limit;
+    while let Some(of_one_table) = rows.chunk_by(|a, b| a.table == b.table).next() {
+        let block = encode_block(plan, of_one_table, room, &mut push, state);
+        let (count, bytes) = (block.push.rows.ids().len(), block.push.rows.bytes());
+        (*rows, room) = (&rows[count..], room.saturating_sub(bytes));
+        push.blocks.extend((count > 0).then_some(block));
+        if count < of_one_table.len() {
+            break;
+        }
+    }
+    push
+}
+
+fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, state: &mut State) -> Block {
+    let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts what it holds");
+    let (table, is_solo) = (&*known.table, state.mode == Mode::Solo);
+    let (spec, format, dim) = (table.spec(), table.format, table.spec().dim);
+    let mut summands = Summands::new(plan, table.handle, dim);
+    let unknown = TypicalGradient::default();
+    let typical =
+        summands.gradients.filter(|_| format == Format::Compact).map_or(&unknown, |it| it.typical());
+    let mut builder = PushedRowsBuilder::with_basis(format, dim, known.lr, rows.len(), &typical.basis);
+    let most_for_a_row = PushedRowsBuilder::max_row_bytes(format, spec) + BlockBuilder::MAX_HEADER_BYTES;
+    let (noise, mut rounded) = (mix(table.noise ^ mix(state.step)), vec![0.0; dim]);
+    let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
+
+    for (i, row) in rows.iter().enumerate() {
+        if builder.bytes() + most_for_a_row > room {
+            break;
+        }
+        state.copies.prefetch_ahead(rows, i, |row| row.slot);
+        let entry = &mut state.copies[row.slot];
+        let held = entry.held.take();
+        let update = match &held {
+            Some(held) if is_solo => held.steps.update(&held.floats, dim),
+            held => RowUpdate::plain(summands.sum(rows, i, held.as_ref().map(|it| &it.floats[..])), known.lr),
+        };
+        let (steps, updates, occurrences) =
+            held.as_ref().map_or((0, 0, 0), |it| (it.steps.steps(), it.updates, it.occurrences));
+        let (updates, occurrences) = (updates + row.updates, occurrences.saturating_add(row.occurrences));
+        let precision = match format {
+            Format::Compact => typical.push_precision(
+                spec,
+                update.steps,
+                entry.version,
+                entry.copy.get(dim..).unwrap_or_default(),
+            ),
+            Format::F32 | Format::Int8 => Precision::FINEST,
+        };
+        let at = builder.add_update(
+            PushedRow { id: entry.id, updates, occurrences },
+            update,
+            precision,
+            mix(noise ^ entry.id.0),
+        );
+        if is_solo {
+            if held.is_none() && entry.pins == 1 {
+                entry.drop_copy();
+            } else if held.is_some() && format != Format::F32 {
+                builder.decode_gradient(at, &mut rounded);
+                spec.optimizer.amend(&mut entry.copy, update, &rounded);
+            }
+            (entry.pins, entry.pushes) = (entry.pins + 1, entry.pushes + 1);
+            entries.push((row.slot, update.steps));
+        }
+        all_updates += u64::from(updates);
+        most_steps = most_steps.max(u64::from(steps) + u64::from(row.updates > 0));
+        cleaned += usize::from(held.is_some());
+    }
+
+    known.dirty_rows -= cleaned;
+    let counts = state.reports.counts(table.handle);
+    counts.rows_pushed += builder.rows() as u64;
+    counts.dirty_rows = counts.dirty_rows.wrapping_sub(cleaned as u64);
+    // A row in this push has `most_steps` updates pending, and gets one more in each step from `state.step` on.
+    planted!(Bug::InFlightUncounted, let most_steps = 0);
+    push.last_step = push
+        .last_step
+        .min((state.step + u64::from(table.info.staleness.write_bound)).saturating_sub(most_steps + 1));
+    push.bytes += builder.bytes() + entries.len() * table.row_bytes as usize;
+    let push = TablePush { table: table.info.id, rows: builder.finish() };
+    Block { handle: table.handle, push, updates: all_updates, entries }
+}
+
+/// Copies the rows in these `slots` out, if each is good for `step` and was read at the `oldest_clock` or later.
+pub(super) fn gather(
+    slots: &[Slot],
+    dim: usize,
+    step: u64,
+    oldest_clock: u64,
+    state: &State,
+) -> Option<Piece> {
+    let (mut values, mut versions) = (Vec::with_capacity(slots.len() * dim), Vec::with_capacity(slots.len()));
+    for (i, &slot) in slots.iter().enumerate() {
+        state.copies.prefetch_ahead(slots, i, |&slot| slot);
+        let entry = Some(&state.copies[slot]).filter(|entry| entry.is_good(step, oldest_clock))?;
+        values.extend_from_slice(&entry.copy[..dim]);
+        versions.push(entry.version);
+    }
+    Some(Piece { shard: state.shard, offset: 0, values, versions })
+}

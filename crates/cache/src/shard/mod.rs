@@ -1,0 +1,383 @@
+//! A host's cache of one shard. It carries out the group's orders one after another, and what it then does follows
+//! from those and from the shard's answers alone.
+//!
+//! [`ShardCache::begin_step`] and [`ShardCache::finish_step`] show a step from top to bottom. The first half is what
+//! trainers wait for. The second is done while they compute.
+
+mod asking;
+mod copies;
+mod execute;
+mod flush_timer;
+mod index;
+mod plan;
+mod planted_bugs;
+mod reading;
+mod reports;
+mod state;
+mod writing;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use embank_planted::planted;
+use embank_rows::ShardId;
+use embank_wire::{Cause, Error, History, ReadKind, ReplyBody, RequestBody, Time};
+
+use self::flush_timer::FlushTimer;
+use self::plan::{Calendar, Plan};
+use self::reading::Reader;
+use self::state::{State, TableState};
+use crate::command::{Event, JointStep, Order, Report, Ticket};
+use crate::config::{Handle, HostConfig, Mode};
+use crate::stream::{Destination, News};
+
+pub(crate) struct ShardCache {
+    state: State,
+    reader: Reader,
+    calendar: Calendar,
+    flush_timer: FlushTimer,
+    /// The orders that wait for the step under way to be finished.
+    orders: VecDeque<Arc<Order>>,
+    /// The step that is begun and not finished.
+    plan: Option<Plan>,
+    /// Whether the group waits to hear that it may give another step.
+    owes_ready: bool,
+    /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
+    flushes: Vec<(Ticket, Option<u64>)>,
+    /// When the host leaves its job, even if its round is still open.
+    leaves_at: Option<Time>,
+    /// The tables whose copies may hold updates that were lost.
+    spoiled: Vec<Handle>,
+    history: History,
+    requests: Vec<(RequestBody, bool)>,
+    /// When there is next something to do.
+    wakes_at: Option<Time>,
+}
+
+impl ShardCache {
+    pub fn new(shard: ShardId, config: Arc<HostConfig>) -> Self {
+        Self {
+            flush_timer: FlushTimer::new(config.cache.flush_interval),
+            state: State::new(shard, config),
+            reader: Reader::default(),
+            calendar: Calendar::new(),
+            orders: VecDeque::new(),
+            plan: None,
+            owes_ready: false,
+            flushes: Vec::new(),
+            leaves_at: None,
+            spoiled: Vec::new(),
+            history: History::default(),
+            requests: Vec::new(),
+            wakes_at: None,
+        }
+    }
+
+    pub fn handle_order(&mut self, now: Time, order: &Arc<Order>) {
+        // These must not queue behind a round that may never close.
+        match **order {
+            Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
+            Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
+            _ => {}
+        }
+        self.orders.push_back(order.clone());
+        self.wake();
+    }
+
+    pub fn handle_reply(&mut self, now: Time, reply: ReplyBody) {
+        let state = &mut self.state;
+        state.now = now;
+        let host = state.config.job.as_ref().map_or(0, |job| job.host);
+        let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
+        self.spoiled.extend(writing::settle(state));
+        match news {
+            None => {}
+            Some(News::Answer(question, answer, as_of)) => {
+                self.reader.handle_answer(question, &answer, as_of, state)
+            }
+            Some(News::Waiting(hosts)) => state.reports.add(Report::Waiting(hosts)),
+            Some(News::Dropped(id)) => {
+                let dropped = state.tables.values().find(|known| known.table.info.id == id);
+                dropped.inspect(|known| state.reports.add(Report::Dropped(known.table.handle)));
+            }
+            Some(News::HistoryOver) => state.reports.add(Report::HistoryOver(self.history)),
+            Some(News::Invalid(why)) => state.reports.add(Report::Broken(why)),
+        }
+        self.wake();
+    }
+
+    pub fn handle_link(&mut self, is_connected: bool) {
+        planted!(Bug::FailoverForgetsCopies, self.spoiled.extend(self.state.tables.keys()));
+        self.state.stream.handle_link(is_connected);
+        self.wake();
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.wakes_at.is_some_and(|at| at <= now)
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.wakes_at
+    }
+
+    /// Does all that can be done, except for the second half of a step.
+    pub fn advance(&mut self, now: Time) {
+        self.state.now = now;
+        self.leave_if_due();
+        self.drop_spoiled_copies();
+        let may_overtake =
+            |order: &Order| matches!(order, Order::Lookup { .. } | Order::Cancel(_) | Order::Leave);
+        while let Some(order) = self.orders.pop_front_if(|order| self.plan.is_none() || may_overtake(order)) {
+            self.carry_out(&order);
+        }
+        self.reader.serve(self.plan.is_none(), &mut self.state);
+        if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
+            self.push_old_gradients();
+        }
+        self.report_progress();
+        self.requests.extend(std::iter::from_fn(|| self.state.stream.poll(now)));
+        let stream =
+            Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
+        self.wakes_at = stream.into_iter().chain(self.flush_deadline()).chain(self.leaves_at).min();
+    }
+
+    /// Does the second half of a step, unless there is none or its peek is unanswered. Returns whether it did.
+    pub fn finish_step_if_due(&mut self, now: Time) -> bool {
+        let is_due = self.plan.is_some() && !self.reader.is_peeking(&self.state);
+        if is_due {
+            self.state.now = now;
+            self.finish_step();
+            self.advance(now);
+        }
+        is_due
+    }
+
+    pub fn take_requests(&mut self, send: &mut impl FnMut(ShardId, History, RequestBody, bool)) {
+        self.requests
+            .drain(..)
+            .for_each(|(body, is_retry)| send(self.state.shard, self.history, body, is_retry));
+    }
+
+    pub fn take_events(&mut self) -> impl Iterator<Item = Event> + use<> {
+        let shard = self.state.shard;
+        self.state.reports.take().map(move |report| Event(shard, report))
+    }
+
+    pub fn check_invariants(&self) {
+        let stream = &self.state.stream;
+        let asked = stream.reads.pending().flat_map(|it| &it.sections).flat_map(|it| match &it.destination {
+            Destination::Copies(slots) | Destination::LaterCopies(slots) => &slots[..],
+            Destination::Trainer { .. } => &[],
+        });
+        let pushed =
+            stream.pushes.pending().flat_map(|it| &it.blocks).flat_map(|it| &it.entries).map(|it| &it.0);
+        let planned = self.plan.iter().flat_map(|plan| &plan.pinned).chain(self.calendar.values().flatten());
+        self.state
+            .copies
+            .check_invariants(asked.chain(pushed).chain(planned).copied().chain(self.reader.pinned()));
+        for (&table, known) in &self.state.tables {
+            let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.is_some());
+            assert_eq!(dirty.len(), known.dirty_rows, "a table's dirty rows are counted");
+        }
+    }
+
+    /// The first half of a step: all that the next step's lookups need, and nothing else.
+    fn begin_step(&mut self, step: Arc<JointStep>) {
+        let state = &mut self.state;
+        if state.tables.values().all(|known| known.dirty_rows == 0) {
+            self.flush_timer.skip_to(state.now);
+        }
+        let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
+        state.step += 1;
+        match state.mode {
+            Mode::Solo => execute::hold(&plan, &plan.hot, state),
+            Mode::Synchronous => writing::push_first_part(&mut plan, state),
+            Mode::FreeRunning => {}
+        }
+        self.reader.begin_step(state);
+        (self.plan, self.owes_ready) = (Some(plan), true);
+    }
+
+    /// The second half: the other rows' gradients, and the reads for later steps.
+    fn finish_step(&mut self) {
+        let (Some(plan), state) = (self.plan.take(), &mut self.state) else { return };
+        execute::hold(&plan, &plan.held, state);
+        writing::push_rest(&plan, state);
+        self.reader.prefetch(&plan.step.announced, state);
+        self.reader.release(&plan.step.finished, state);
+        state.copies.unpin_all(&plan.pinned);
+        if self.flush_deadline().is_some() {
+            self.push_old_gradients();
+        }
+    }
+
+    fn carry_out(&mut self, order: &Order) {
+        let state = &mut self.state;
+        match order {
+            Order::Open(table) => {
+                self.history = table.history;
+                if state.tables.contains_key(&table.handle) {
+                    writing::drop_copies(&[table.handle], state);
+                }
+                let known =
+                    state.tables.entry(table.handle).or_insert_with(|| TableState::new(table.clone()));
+                (known.table, known.is_unreadable) = (table.clone(), false);
+            }
+            Order::Forget(table) => {
+                writing::forget(*table, &Cause::TableDropped { table: None }.into(), state)
+            }
+            Order::EndHistory => {
+                self.give_up(&Error::HistoryChanged);
+                self.state.stream.pushes.end_history();
+                self.state.stream.reads.end_history();
+            }
+            Order::Prefetch(batches) => {
+                self.reader
+                    .prefetch(&Vec::from_iter(batches.iter().map(|it| (state.step, it.clone()))), state);
+            }
+            Order::Release(batches) => self.reader.release(batches, state),
+            Order::Lookup { ticket, batch, horizon } => {
+                self.reader.begin_lookup(*ticket, batch, *horizon, state)
+            }
+            Order::Read { ticket, batch } => asking::ask_exactly(*ticket, batch, state),
+            Order::Cancel(ticket) => {
+                self.reader.cancel(*ticket, state);
+                self.flushes.retain(|flush| flush.0 != *ticket);
+            }
+            Order::Step(step) if state.config.job.is_some() || step.touches(state.shard) => {
+                self.begin_step(step.clone())
+            }
+            Order::Step(step) => self.reader.release(&step.finished, state),
+            Order::Flush { ticket, tables } => self.flush(*ticket, tables),
+            Order::Evict(tables) => {
+                writing::drop_copies(tables, state);
+                tables.iter().for_each(|&table| {
+                    drop(state.tables.entry(table).and_modify(|known| known.heard = None))
+                });
+            }
+            Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
+            Order::Leave => {}
+            Order::Stop { ticket, reason } => {
+                self.give_up(reason);
+                self.flushes.push((*ticket, None));
+            }
+        }
+        writing::settle(&mut self.state);
+    }
+
+    fn flush(&mut self, ticket: Ticket, tables: &[Handle]) {
+        let state = &mut self.state;
+        let mut tables = Vec::from_iter(tables.iter().copied().filter(|it| state.tables.contains_key(it)));
+        tables.sort();
+        let is_meant = |table: &Handle| tables.binary_search(table).is_ok();
+        let dirty = Vec::from_iter(tables.iter().copied().filter(|table| state.tables[table].dirty_rows > 0));
+        if state.mode == Mode::Solo {
+            if !dirty.is_empty() {
+                writing::push_held(
+                    &state.copies.select(|entry| entry.held.is_some() && is_meant(&entry.table)),
+                    state,
+                );
+            }
+        } else {
+            // A host that leaves takes no step in which dropping its copies could matter.
+            let changed = if self.leaves_at.is_some() { &dirty } else { &tables };
+            changed.iter().for_each(|&table| state.count_unrepeatable(table));
+            writing::drop_copies(&tables, state);
+        }
+        let pushes = &state.stream.pushes;
+        let is_awaited = |push: &crate::stream::Outgoing| {
+            push.tag.is_some() || push.blocks.iter().any(|it| is_meant(&it.handle))
+        };
+        let awaited = pushes.pending().rposition(is_awaited).map_or(0, |last| last as u64 + 1);
+        self.flushes.push((ticket, Some(pushes.settled() + awaited)));
+    }
+
+    fn give_up(&mut self, reason: &Error) {
+        let state = &mut self.state;
+        Vec::from_iter(state.tables.keys().copied())
+            .into_iter()
+            .for_each(|it| writing::forget(it, reason, state));
+        state.stream.pushes.give_up(reason);
+        for question in state.stream.reads.cancel(|_| true) {
+            self.reader.handle_answer(question, &[], state.now, state);
+        }
+    }
+
+    /// Turns the host solo once its last round has closed, or has had its time. All that it holds goes as plain pushes.
+    fn leave_if_due(&mut self) {
+        let is_in_round =
+            self.plan.is_some() || self.state.stream.pushes.pending().any(|push| push.tag.is_some());
+        // A step that is still queued was complete before the job ended, and belongs in a round.
+        let mut before_leaving = self.orders.iter().take_while(|order| !matches!(***order, Order::Leave));
+        let is_in_round = is_in_round || before_leaving.any(|order| matches!(**order, Order::Step(_)));
+        if self.leaves_at.take_if(|at| !is_in_round || *at <= self.state.now).is_none()
+            || self.state.mode == Mode::Solo
+        {
+            return;
+        }
+        self.finish_step();
+        let state = &mut self.state;
+        let tables = Vec::from_iter(state.tables.keys().copied());
+        let is_abrupt = |table: &Handle| is_in_round || state.tables[table].dirty_rows > 0;
+        Vec::from_iter(tables.iter().copied().filter(is_abrupt))
+            .into_iter()
+            .for_each(|it| state.count_unrepeatable(it));
+        writing::drop_copies(&tables, state);
+        for slot in std::mem::take(&mut self.calendar).into_values().flatten() {
+            state.copies.count_as_kept(slot, false, &mut state.reports);
+            state.copies.unpin(slot);
+        }
+        state.stream.pushes.leave_rounds();
+        state.mode = Mode::Solo;
+        self.reader.begin_step(state);
+        for question in state.stream.reads.cancel(|question| question.kind != ReadKind::Plain) {
+            self.reader.handle_answer(question, &[], state.now, state);
+        }
+        state.left_after = state.stream.pushes.count();
+    }
+
+    fn drop_spoiled_copies(&mut self) {
+        if self.plan.is_none() && !self.spoiled.is_empty() {
+            self.spoiled.sort();
+            writing::drop_copies(&std::mem::take(&mut self.spoiled), &mut self.state);
+        }
+    }
+
+    /// When the timer that keeps `flush_interval` must next run, if there is anything for it to do.
+    fn flush_deadline(&self) -> Option<Time> {
+        let State { mode, tables, .. } = &self.state;
+        let is_needed = *mode != Mode::Synchronous && self.plan.is_none();
+        (is_needed && tables.values().any(|known| known.dirty_rows > 0)).then(|| self.flush_timer.deadline())
+    }
+
+    fn push_old_gradients(&mut self) {
+        let slots = Vec::from_iter(self.flush_timer.advance(self.state.now, self.state.copies.slots()));
+        writing::push_held(&slots, &mut self.state);
+    }
+
+    fn report_progress(&mut self) {
+        let state = &mut self.state;
+        let (pushes, reads) = (&state.stream.pushes, &state.stream.reads);
+        let is_ready = || match state.mode {
+            // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows.
+            Mode::Synchronous => {
+                pushes.pending().len() == 0 && reads.pending().all(|it| it.kind == ReadKind::Plain)
+            }
+            Mode::Solo | Mode::FreeRunning => writing::has_room(state),
+        };
+        let is_ready = self.owes_ready && self.plan.is_none() && is_ready();
+        let is_done =
+            |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
+        for (ticket, _) in self.flushes.extract_if(.., |flush| is_done(flush.1)) {
+            state.reports.add(Report::Done(ticket));
+        }
+        if is_ready {
+            self.owes_ready = false;
+            state.reports.add(Report::Ready);
+        }
+    }
+
+    fn wake(&mut self) {
+        self.wakes_at = Some(Time::default());
+    }
+}

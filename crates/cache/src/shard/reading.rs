@@ -1,0 +1,224 @@
+//! Serving lookups: the batches whose rows one shard's cache holds on to, and the lookups that wait for them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embank_planted::planted;
+use embank_wire::{TableRows, Time};
+
+use super::asking::{Arrived, Occasion, Wanted, decode_exact};
+use super::execute::gather;
+use super::index::Slot;
+use super::state::State;
+use super::writing::push_held;
+use crate::batch::{BatchId, SplitBatch};
+use crate::command::{Report, Ticket};
+use crate::config::Mode;
+use crate::stream::{Destination, Question, ReadNumber};
+
+#[derive(Default)]
+pub(super) struct Reader {
+    batches: BTreeMap<BatchId, Joined>,
+    lookups: Vec<Lookup>,
+    /// Answers for the next step. Copies change only between steps, so that no lookup depends on when one came.
+    parked: Vec<Arrived>,
+    /// The latest peek.
+    peek: ReadNumber,
+}
+
+/// A batch's entries, which it pins.
+struct Joined {
+    slots: Vec<Slot>,
+    /// The last read that was made for it.
+    awaits: ReadNumber,
+}
+
+struct Lookup {
+    ticket: Ticket,
+    batch: Arc<SplitBatch>,
+    step: u64,
+    horizon: Time,
+    /// The first clock that was heard since the horizon, and when. Later ones would be a moving target.
+    bound: Option<(u64, Time)>,
+    awaits: ReadNumber,
+}
+
+impl Reader {
+    /// Reads what these batches will lack in the steps that use them. They are in order of step.
+    pub fn prefetch(&mut self, announced: &[(u64, Arc<SplitBatch>)], state: &mut State) {
+        // News that will be too old by the time of the lookup is renewed now.
+        let half_delay = state.config.cache.max_read_delay / 2;
+        for of_one_step in announced.chunk_by(|a, b| a.0 == b.0) {
+            let mut wanted = Wanted::new(of_one_step[0].0, state);
+            let batches = || of_one_step.iter().map(|(_, batch)| batch);
+            for batch in batches() {
+                let Some(joined) = self.join(batch, state) else { continue };
+                let known = &state.tables[&batch.table];
+                let is_news_old = known.heard.is_none_or(|(as_of, _)| as_of + half_delay < state.now);
+                wanted.add_lacking(batch.table, &joined.slots, known.oldest_good_clock(known.clock), state);
+                (is_news_old && !half_delay.is_zero()).then(|| wanted.add_table(batch.table));
+            }
+            wanted.ask(Occasion::Announcement, state);
+            let awaits = state.stream.reads.last_number();
+            batches()
+                .for_each(|batch| drop(self.batches.entry(batch.id).and_modify(|it| it.awaits = awaits)));
+        }
+    }
+
+    pub fn begin_lookup(&mut self, ticket: Ticket, batch: &Arc<SplitBatch>, horizon: Time, state: &State) {
+        if !batch.positions(state.shard).is_empty() {
+            let (batch, step) = (batch.clone(), state.step);
+            self.lookups.push(Lookup { ticket, batch, step, horizon, bound: None, awaits: self.peek });
+        }
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket, state: &mut State) {
+        self.lookups.retain(|lookup| lookup.ticket != ticket);
+        let is_its =
+            |to: &Destination| matches!(to, Destination::Trainer { ticket: own, .. } if *own == ticket);
+        state.stream.reads.cancel(|question| question.sections.iter().any(|it| is_its(&it.destination)));
+    }
+
+    pub fn release(&mut self, batches: &[BatchId], state: &mut State) {
+        batches
+            .iter()
+            .filter_map(|id| self.batches.remove(id))
+            .for_each(|it| state.copies.unpin_all(&it.slots));
+    }
+
+    /// The entries of a batch, with a pin on each: its own, if it is among the `finished`.
+    pub fn take_pins(&mut self, batch: &SplitBatch, finished: &[BatchId], state: &mut State) -> Vec<Slot> {
+        match finished.binary_search(&batch.id).ok().and_then(|_| self.batches.remove(&batch.id)) {
+            Some(joined) => joined.slots,
+            None => state.copies.pin_all(&state.tables[&batch.table].table, batch.ids(state.shard)),
+        }
+    }
+
+    /// Puts the answers that were read for the new step in their entries, and peeks at the rows that they left out.
+    pub fn begin_step(&mut self, state: &mut State) {
+        let mut deferred = Wanted::new(state.step, state);
+        self.parked.drain(..).for_each(|arrived| arrived.install(Some(&mut deferred), state));
+        if !deferred.is_empty() {
+            deferred.ask(Occasion::Peek, state);
+            self.peek = state.stream.reads.last_number();
+        }
+    }
+
+    pub fn is_peeking(&self, state: &State) -> bool {
+        !state.stream.reads.are_done_through(self.peek)
+    }
+
+    /// Serves every lookup that can be. The others ask for what they lack, if they `may_ask`.
+    pub fn serve(&mut self, may_ask: bool, state: &mut State) {
+        let mut wanted = may_ask.then(|| Wanted::new(state.step, state));
+        let mut lookups = std::mem::take(&mut self.lookups);
+        lookups.retain_mut(|lookup| !self.try_to_serve(lookup, wanted.as_mut(), state));
+        wanted.into_iter().for_each(|wanted| wanted.ask(Occasion::Lookup, state));
+        let last = state.stream.reads.last_number();
+        lookups.iter_mut().for_each(|lookup| lookup.awaits = lookup.awaits.min(last));
+        self.lookups = lookups;
+        if may_ask && state.mode == Mode::Solo {
+            let evicted = state.copies.evict(&mut state.reports);
+            push_held(&evicted, state);
+            state.copies.unpin_all(&evicted);
+        }
+    }
+
+    /// Takes the answer to a read, which holds `as_of` some time. With no answer, it lets go of what the read pinned.
+    pub fn handle_answer(
+        &mut self,
+        mut question: Question,
+        answer: &[TableRows],
+        as_of: Time,
+        state: &mut State,
+    ) {
+        for (i, section) in std::mem::take(&mut question.sections).into_iter().enumerate() {
+            let (handle, revision) = (section.table.handle, section.table.info.revision);
+            let found = match answer.get(i) {
+                Some(TableRows::Found { clock, rows }) => {
+                    state.hear_clock(handle, *clock, as_of).map(|it| (it, rows))
+                }
+                Some(refusal) => {
+                    let is_dropped = *refusal == TableRows::Dropped;
+                    let known = state
+                        .tables
+                        .get_mut(&handle)
+                        .filter(|it| is_dropped || it.table.info.revision == revision);
+                    known.into_iter().for_each(|known| known.is_unreadable = true);
+                    state.reports.add(if is_dropped {
+                        Report::Dropped(handle)
+                    } else {
+                        Report::BoundsChanged(handle, revision)
+                    });
+                    None
+                }
+                None => None,
+            };
+            if let (&Destination::Trainer { ticket, offset }, Some((_, rows))) = (&section.destination, found)
+            {
+                let piece = decode_exact(&section, offset, rows, state);
+                state.reports.add(Report::Rows { ticket, piece, as_of });
+                continue;
+            }
+            let arrived = Arrived::new(&question, section, found, state);
+            if arrived.step > state.step && state.mode != Mode::Solo {
+                self.parked.push(arrived);
+            } else {
+                // A row that was deferred to a step that has begun already is read by the lookup that lacks it.
+                arrived.install(None, state);
+            }
+        }
+    }
+
+    /// Every slot that it pins, once for each pin.
+    pub fn pinned(&self) -> impl Iterator<Item = Slot> {
+        let parked = self.parked.iter().flat_map(|arrived| &arrived.slots);
+        self.batches.values().flat_map(|joined| &joined.slots).chain(parked).copied()
+    }
+
+    /// Finds or makes the entries of a batch, unless it has no rows here or its table cannot be read.
+    fn join(&mut self, batch: &SplitBatch, state: &mut State) -> Option<&Joined> {
+        let known = state.tables.get(&batch.table).filter(|it| !it.is_unreadable)?;
+        (!batch.positions(state.shard).is_empty()).then_some(())?;
+        Some(self.batches.entry(batch.id).or_insert_with(|| {
+            let slots = state.copies.pin_all(&known.table, batch.ids(state.shard));
+            if state.mode == Mode::Solo && state.step >= known.shared_until {
+                state.copies.record_uses(&slots, &mut state.reports);
+            }
+            Joined { slots, awaits: ReadNumber::default() }
+        }))
+    }
+
+    /// Returns whether the lookup is over. It may add to `wanted` only if that is given.
+    fn try_to_serve(&mut self, lookup: &mut Lookup, wanted: Option<&mut Wanted>, state: &mut State) -> bool {
+        let table = lookup.batch.table;
+        let joined = if wanted.is_some() {
+            self.join(&lookup.batch, state)
+        } else {
+            self.batches.get(&lookup.batch.id)
+        };
+        // If the table has failed, the group ends the lookup.
+        let (Some(joined), Some(known)) = (joined, state.tables.get(&table)) else { return false };
+        let is_waiting = !state.stream.reads.are_done_through(lookup.awaits.max(joined.awaits));
+        planted!(Bug::DefaultRowOnTimeout if is_waiting, return super::planted_bugs::serve_zeroes(lookup.ticket, &lookup.batch, lookup.horizon, state));
+        if is_waiting {
+            return false;
+        }
+        lookup.bound = lookup.bound.or(known.heard_since(lookup.horizon).map(|as_of| (known.clock, as_of)));
+        let oldest_clock = known.oldest_good_clock(lookup.bound.map_or(known.clock, |(clock, _)| clock));
+        planted!(Bug::IgnoresClock, let oldest_clock = 0);
+        if let Some((_, as_of)) = lookup.bound
+            && let Some(piece) =
+                gather(&joined.slots, known.table.spec().dim, lookup.step, oldest_clock, state)
+        {
+            state.reports.add(Report::Rows { ticket: lookup.ticket, piece, as_of });
+            return true;
+        }
+        if let Some(wanted) = wanted {
+            wanted.add_lacking(table, &joined.slots, oldest_clock, state);
+            lookup.bound.is_none().then(|| wanted.add_table(table));
+            lookup.awaits = ReadNumber(u64::MAX);
+        }
+        false
+    }
+}

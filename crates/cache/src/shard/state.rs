@@ -1,0 +1,122 @@
+//! What all stages of one shard's step work on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embank_rows::ShardId;
+use embank_wire::Time;
+
+use super::copies::Copies;
+use super::reports::Reports;
+use crate::config::{Handle, HostConfig, Mode, Table};
+use crate::stream::{ReadNumber, Stream};
+
+pub(super) struct State {
+    pub shard: ShardId,
+    pub config: Arc<HostConfig>,
+    /// It turns solo when the host leaves its job.
+    pub mode: Mode,
+    /// The step that lookups are now for: one more than the last that was taken.
+    pub step: u64,
+    /// The pushes that a host made before it left its job, of which no entry knows.
+    pub left_after: u64,
+    pub now: Time,
+    pub tables: BTreeMap<Handle, TableState>,
+    pub copies: Copies,
+    pub stream: Stream,
+    pub reports: Reports,
+}
+
+/// What the host knows of one table on this shard.
+pub(super) struct TableState {
+    pub table: Arc<Table>,
+    /// The table's clock, less what a solo host's own pushes have added to it. A copy lacks at most as many steps of
+    /// others as this has risen since it was read.
+    pub clock: u64,
+    pub own_clock: u64,
+    /// The time as of which the clock is known, and the host's step when it was told.
+    pub heard: Option<(Time, u64)>,
+    /// Answers to reads up to this one are for copies that have since been dropped.
+    pub void_reads: ReadNumber,
+    /// Whether the shard has stopped answering for it, because it was dropped or its bounds were changed.
+    pub is_unreadable: bool,
+    /// A solo host that has seen someone else's writes holds nothing back before this step.
+    pub shared_until: u64,
+    /// The latest learning rate.
+    pub lr: f32,
+    /// How many rows hold gradients.
+    pub dirty_rows: usize,
+}
+
+impl State {
+    pub fn new(shard: ShardId, config: Arc<HostConfig>) -> Self {
+        Self {
+            shard,
+            mode: config.mode(),
+            step: config.first_step(),
+            left_after: 0,
+            now: Time::default(),
+            tables: BTreeMap::new(),
+            copies: Copies::new(config.cache.row_budget() / u64::from(config.shards), config.seed),
+            stream: Stream::default(),
+            reports: Reports::default(),
+            config,
+        }
+    }
+
+    /// Notes, if it is one, that a synchronous job will not give the bits of another run.
+    pub fn count_unrepeatable(&mut self, table: Handle) {
+        if self.mode == Mode::Synchronous {
+            self.reports.counts(table).unrepeatable_events += 1;
+        }
+    }
+
+    /// Takes a table's `clock` from an answer that holds `as_of` some time, and returns it without the host's own share.
+    pub fn hear_clock(&mut self, table: Handle, clock: u64, as_of: Time) -> Option<u64> {
+        let known = self.tables.get_mut(&table)?;
+        let clock = clock.saturating_sub(known.own_clock).max(known.clock);
+        let rise = clock - std::mem::replace(&mut known.clock, clock);
+        let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
+            Mode::Solo => rise > 0,
+            // One round may have been open when the clock was last heard.
+            Mode::Synchronous => rise > self.step - then + 1,
+            Mode::FreeRunning => false,
+        });
+        // The other hosts of a job that this one has left are no strangers.
+        if is_foreign && self.mode == self.config.mode() {
+            let staleness = known.table.info.staleness;
+            if staleness.adaptive {
+                known.shared_until = self.step + u64::from(staleness.write_bound);
+            }
+            self.reports.counts(table).foreign_writes += 1;
+            self.count_unrepeatable(table);
+        }
+        Some(clock)
+    }
+}
+
+impl TableState {
+    pub fn new(table: Arc<Table>) -> Self {
+        Self {
+            clock: 0,
+            own_clock: 0,
+            heard: None,
+            void_reads: ReadNumber::default(),
+            is_unreadable: false,
+            shared_until: 0,
+            lr: table.spec().optimizer.lr(),
+            dirty_rows: 0,
+            table,
+        }
+    }
+
+    /// The oldest clock at which a copy may have been read, once the shard's is known to be at `clock`.
+    pub fn oldest_good_clock(&self, clock: u64) -> u64 {
+        clock.saturating_sub(self.table.info.staleness.read_bound.into())
+    }
+
+    /// The time as of which the clock is known, if that is no earlier than `horizon`.
+    pub fn heard_since(&self, horizon: Time) -> Option<Time> {
+        self.heard.map(|(as_of, _)| as_of).filter(|&as_of| as_of >= horizon)
+    }
+}

@@ -1,0 +1,161 @@
+//! Pushes: sending a plan's rows or whatever else is held, and taking in what became of them.
+
+use embank_wire::{Lost, MAX_ROUND_BYTES, MAX_ROWS_BYTES, Part, RoundTag, Step};
+
+use super::execute::encode;
+use super::index::Slot;
+use super::plan::{Plan, Row};
+use super::state::State;
+use crate::command::Report;
+use crate::config::{Handle, Mode};
+use crate::stream::{Block, Fate};
+
+/// A host takes no further step while its unacknowledged pushes hold on to more than this, for all shards together.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
+
+/// Sends the first part of a round. Urgent rows that do not fit go with the last.
+pub(super) fn push_first_part(plan: &mut Plan, state: &mut State) {
+    let mut rows = &plan.first[..];
+    push_part(plan, &mut rows, Part::First, share_of_round(state) / 2, state);
+    if !rows.is_empty() {
+        plan.last = [rows, &plan.last].concat();
+        plan.last.sort_by_key(|row| row.table);
+    }
+}
+
+/// Sends all else that a step pushes.
+pub(super) fn push_rest(plan: &Plan, state: &mut State) {
+    let mut rows = &plan.last[..];
+    match state.mode {
+        Mode::Solo => {}
+        Mode::FreeRunning => push_part(plan, &mut rows, Part::Free, share_of_round(state), state),
+        Mode::Synchronous => {
+            let first_bytes = state.stream.pushes.pending().last().map_or(0, |first| first.bytes);
+            push_part(plan, &mut rows, Part::Last, share_of_round(state) - first_bytes, state);
+            rows.first().inspect(|row| report_excess(row.table, state));
+        }
+    }
+    push_plainly(plan, rows, state);
+}
+
+/// Sends what these rows hold, outside any round.
+pub(super) fn push_held(slots: &[Slot], state: &mut State) {
+    let dirty = slots.iter().filter(|&&slot| state.copies[slot].held.is_some());
+    let mut rows = Vec::from_iter(dirty.map(|&slot| Row::without_gradients(slot, &state.copies[slot])));
+    rows.sort_by_key(|row| row.table);
+    push_plainly(&Plan::default(), &rows, state);
+}
+
+/// Sends what these tables hold, and drops their copies and the answers that are on their way.
+pub(super) fn drop_copies(tables: &[Handle], state: &mut State) {
+    let slots = state.copies.select(|entry| tables.binary_search(&entry.table).is_ok());
+    push_held(&slots, state);
+    let_go_of(&slots, state);
+    for &table in tables {
+        state.tables.entry(table).and_modify(|it| it.void_reads = state.stream.reads.last_number());
+        state.reports.add(Report::Outdated(table));
+    }
+}
+
+/// Forgets a table, and gives up on all of its updates.
+pub(super) fn forget(table: Handle, reason: &embank_wire::Error, state: &mut State) {
+    let Some(known) = state.tables.remove(&table) else { return };
+    state.stream.pushes.remove_table(known.table.info.id, reason);
+    let slots = state.copies.select(|entry| entry.table == table);
+    let held = slots.iter().filter_map(|&slot| state.copies[slot].held.take());
+    let refused = held.map(|held| u64::from(held.updates)).sum();
+    let_go_of(&slots, state);
+    let counts = state.reports.counts(table);
+    counts.dirty_rows = counts.dirty_rows.wrapping_sub(known.dirty_rows as u64);
+    (refused > 0).then(|| {
+        state.reports.add(Report::Lost(table, Lost { refused, unknown: 0, reason: reason.clone().into() }))
+    });
+}
+
+/// Takes in the fates of pushes. Returns the tables whose copies may hold updates that were lost.
+pub(super) fn settle(state: &mut State) -> Vec<Handle> {
+    let mut spoiled = Vec::new();
+    for (Block { handle, updates, entries, .. }, fate) in state.stream.pushes.take_fates() {
+        let is_applied = matches!(fate, Fate::Acknowledged);
+        for (i, &(slot, steps)) in entries.iter().enumerate() {
+            entries.get(i + super::copies::AHEAD).inspect(|it| state.copies.prefetch_entry(it.0));
+            let entry = &mut state.copies[slot];
+            entry.version.0 += u64::from(steps) * u64::from(is_applied);
+            entry.pushes -= 1;
+            state.copies.unpin(slot);
+        }
+        let lost = match fate {
+            Fate::Acknowledged => {
+                let rise = entries.iter().map(|&(_, steps)| u64::from(steps)).max().unwrap_or(0);
+                state.tables.entry(handle).and_modify(|known| known.own_clock += rise);
+                state.reports.counts(handle).updates_acknowledged += updates;
+                continue;
+            }
+            Fate::Refused(reason) => Lost { refused: updates, unknown: 0, reason: reason.into() },
+            Fate::Unknown(reason) => Lost { refused: 0, unknown: updates, reason: reason.into() },
+        };
+        state.reports.add(Report::Lost(handle, lost));
+        spoiled.push(handle);
+    }
+    spoiled
+}
+
+/// Whether the shard could take another step within the write bound.
+pub(super) fn has_room(state: &State) -> bool {
+    let pending = || state.stream.pushes.pending();
+    let most_bytes = MAX_UNACKNOWLEDGED_BYTES / state.config.shards as usize;
+    let is_backlog_small =
+        pending().len() <= 1 || pending().map(|push| push.bytes).sum::<usize>() <= most_bytes;
+    is_backlog_small && pending().all(|push| state.step <= push.last_step)
+}
+
+fn let_go_of(slots: &[Slot], state: &mut State) {
+    for &slot in slots {
+        state.copies.pin_and_let_go(slot, &mut state.reports);
+        state.copies[slot].drop_copy();
+        state.copies.unpin(slot);
+    }
+}
+
+fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, limit: usize, state: &mut State) {
+    let mut push = encode(plan, rows, limit, state);
+    let job = state.config.job.as_ref().expect("only a job has rounds");
+    let known = plan.step.tables.iter().filter(|it| state.tables.contains_key(&it.table.handle));
+    let rates = known.map(|it| (it.table.info.id, it.lr)).collect();
+    push.tag = Some(RoundTag {
+        job: job.id(),
+        step: Step(state.step - 1),
+        host: job.host,
+        hosts: job.hosts,
+        part,
+        rates,
+    });
+    state.stream.pushes.add(state.now, push);
+}
+
+fn push_plainly(plan: &Plan, mut rows: &[Row], state: &mut State) {
+    while !rows.is_empty() {
+        let push = encode(plan, &mut rows, MAX_ROWS_BYTES, state);
+        state.stream.pushes.add(state.now, push);
+    }
+}
+
+/// The bytes that this host may put in one round.
+fn share_of_round(state: &State) -> usize {
+    let hosts = state.config.job.as_ref().map_or(1, |job| job.hosts);
+    (MAX_ROUND_BYTES / hosts as usize).min(MAX_ROWS_BYTES)
+}
+
+/// Rows that do not fit in their round take a step of their own, which an exact job cannot allow.
+fn report_excess(table: Handle, state: &mut State) {
+    state.count_unrepeatable(table);
+    if state.tables.values().any(|known| known.table.longest_lease == 0) {
+        state.reports.add(Report::Broken(format!(
+            "in step {} a host had over {} bytes of gradients for shard {}, which is its share of a round, so that \
+             step was not exact. Use more shards, smaller batches or a smaller wire format",
+            state.step - 1,
+            share_of_round(state),
+            state.shard
+        )));
+    }
+}

@@ -1,0 +1,78 @@
+//! When to send again what a shard has refused or not answered.
+
+use std::time::Duration;
+
+use embank_wire::Time;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(64);
+/// A broken connection is reported, so this only covers a request that a live server dropped. It
+/// doubles each time, or a slow link would be flooded with copies of what it is still carrying.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout is longer by the time that the unanswered bytes take at this speed, so repeating them can never
+/// use more of a link than this. The speed is low because one link carries the streams of many workers and shards.
+const SLOWEST_BYTES_PER_SECOND: f64 = 25_000.0;
+const MAX_TIME_FOR_BYTES: Duration = Duration::from_secs(30);
+
+/// The retry timers of one stream of requests.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    paused_until: Option<Time>,
+    /// Since when answers have been awaited and none has come.
+    silent_since: Option<Time>,
+    /// The size of the requests that await answers, or of those answers.
+    awaited_bytes: usize,
+    pauses: u32,
+    silences: u32,
+}
+
+impl Backoff {
+    pub fn may_send(&mut self, now: Time) -> bool {
+        self.paused_until.take_if(|until| *until <= now);
+        self.paused_until.is_none()
+    }
+
+    pub fn sent(&mut self, now: Time, bytes: usize) {
+        self.awaited_bytes += bytes;
+        self.silent_since.get_or_insert(now);
+    }
+
+    /// A request succeeded. Others, of so many bytes, may still be `awaited`.
+    pub fn answered(&mut self, now: Time, awaited: Option<usize>) {
+        *self = Self {
+            silent_since: awaited.map(|_| now),
+            awaited_bytes: awaited.unwrap_or(0),
+            ..Self::default()
+        };
+    }
+
+    /// A request was refused for the moment. The refusals of those sent with it share its pause.
+    pub fn refused(&mut self, now: Time) {
+        if self.may_send(now) {
+            self.paused_until = Some(now + LONGEST_PAUSE.min(FIRST_PAUSE * (1 << self.pauses.min(16))));
+            self.pauses = self.pauses.saturating_add(1);
+        }
+        (self.silent_since, self.awaited_bytes) = (Some(now), 0);
+    }
+
+    /// Whether to take all unanswered requests for lost.
+    pub fn gives_up(&mut self, now: Time) -> bool {
+        let overdue = self.overdue_at().is_some_and(|at| at <= now);
+        if overdue {
+            (self.silent_since, self.awaited_bytes) = (None, 0);
+            self.silences += 1;
+        }
+        overdue
+    }
+
+    /// When one of the answers above next changes.
+    pub fn deadline(&self) -> Option<Time> {
+        self.paused_until.into_iter().chain(self.overdue_at()).min()
+    }
+
+    fn overdue_at(&self) -> Option<Time> {
+        let for_bytes = Duration::from_secs_f64(self.awaited_bytes as f64 / SLOWEST_BYTES_PER_SECOND);
+        let timeout = FIRST_TIMEOUT * (1 << self.silences.min(8)) + for_bytes.min(MAX_TIME_FOR_BYTES);
+        self.silent_since.map(|since| since + timeout)
+    }
+}

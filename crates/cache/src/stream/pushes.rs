@@ -1,0 +1,370 @@
+//! The pushes that one shard has yet to acknowledge, and the writer that they are sent under.
+//!
+//! A push keeps its writer and sequence number through every retry, so the shard applies it once.
+//! It takes new ones only when the shard has said for good that the old ones will never be applied.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embank_rows::TableId;
+use embank_wire::{
+    Error, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush, Time, WriterId,
+};
+
+use super::backoff::Backoff;
+use crate::config::Handle;
+
+/// A writer idle for this long may have been forgotten, which would leave the outcome of its next
+/// push in doubt. A new one costs a round trip.
+const LONGEST_IDLE: Duration = Duration::from_secs(20);
+
+/// A push before it has a writer and a sequence number.
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    pub tag: Option<RoundTag>,
+    pub blocks: Vec<Block>,
+    /// The write bound allows no step after this one while the push is unacknowledged.
+    pub last_step: u64,
+    /// The memory that it holds on to.
+    pub bytes: usize,
+}
+
+/// One table's rows in a push, and what the cache has to know once their fate is.
+pub(crate) struct Block {
+    pub handle: Handle,
+    pub push: TablePush,
+    pub updates: u64,
+    /// The entries that wait for the acknowledgement, each with the steps by which its row's version then rises.
+    pub entries: Vec<(u32, u16)>,
+}
+
+/// What became of a block.
+#[derive(Clone)]
+pub(crate) enum Fate {
+    Acknowledged,
+    Refused(Error),
+    Unknown(Error),
+}
+
+/// Which writer a read was made under, if any.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Incarnation {
+    ended: u64,
+    pub writer: Option<WriterId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pushes {
+    state: WriterState,
+    /// How many writers came before this one.
+    ended: u64,
+    acknowledged: Sequence,
+    /// In order of sequence, from the one after `acknowledged`.
+    queue: VecDeque<Outgoing>,
+    /// How many of `queue` are on their way now, and how many ever were under this writer.
+    sent: usize,
+    ever_sent: usize,
+    /// How many pushes have met their fate.
+    settled: u64,
+    fates: Vec<(Block, Fate)>,
+    /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
+    retired: Option<(WriterId, bool)>,
+    backoff: Backoff,
+    /// A refused push takes all those behind it along. If they were all sent again at once, an overloaded shard would
+    /// spend its time refusing them. So after a loss only this many go, and one more for each acknowledgement.
+    window: Option<usize>,
+    full_since: Option<Time>,
+    last_answer: Time,
+}
+
+#[derive(Default)]
+enum WriterState {
+    #[default]
+    Absent,
+    Opening,
+    Open(WriterId),
+    /// The pushes that the shard turns out not to have will be reported as refused.
+    Closing {
+        id: WriterId,
+        reason: Error,
+        is_sent: bool,
+    },
+}
+
+impl Pushes {
+    pub fn add(&mut self, now: Time, push: Outgoing) {
+        if now - self.last_answer > LONGEST_IDLE {
+            self.retire();
+        }
+        self.queue.push_back(push);
+    }
+
+    /// The pushes that have not met their fate, oldest first.
+    pub fn pending(&self) -> impl DoubleEndedIterator<Item = &Outgoing> + ExactSizeIterator {
+        self.queue.iter()
+    }
+
+    /// How many pushes have met their fate.
+    pub fn settled(&self) -> u64 {
+        self.settled
+    }
+
+    /// How many pushes were ever added.
+    pub fn count(&self) -> u64 {
+        self.settled + self.queue.len() as u64
+    }
+
+    /// The blocks whose fate has become known since this was last asked.
+    pub fn take_fates(&mut self) -> Vec<(Block, Fate)> {
+        std::mem::take(&mut self.fates)
+    }
+
+    /// Sends the parts of rounds again as plain pushes, under the same sequence numbers.
+    pub fn leave_rounds(&mut self) {
+        if self.queue.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
+            self.handle_reset();
+        }
+    }
+
+    /// Takes a table's rows out of all pushes.
+    pub fn remove_table(&mut self, table: TableId, reason: &Error) {
+        for (i, push) in self.queue.iter_mut().enumerate() {
+            let fate = if i < self.ever_sent {
+                Fate::Unknown(reason.clone())
+            } else {
+                Fate::Refused(reason.clone())
+            };
+            self.fates
+                .extend(push.blocks.extract_if(.., |it| it.push.table == table).map(|it| (it, fate.clone())));
+            push.tag.iter_mut().for_each(|tag| tag.rates.retain(|rate| rate.0 != table));
+        }
+    }
+
+    /// Stops trying, and settles every push as far as can be known without the shard.
+    pub fn give_up(&mut self, reason: &Error) {
+        self.settle(self.ever_sent, &Fate::Unknown(reason.clone()));
+        self.settle(self.queue.len(), &Fate::Refused(reason.clone()));
+        self.retire();
+        self.end();
+    }
+
+    /// Gives up on a shard that has forgotten all writers.
+    pub fn end_history(&mut self) {
+        self.give_up(&Error::HistoryChanged);
+        self.retired = None;
+    }
+
+    /// Whether the shard may still take a writer of this host's for open.
+    pub fn has_writer(&self) -> bool {
+        self.id().is_some() || self.retired.is_some()
+    }
+
+    pub(super) fn incarnation(&self) -> Incarnation {
+        Incarnation { ended: self.ended, writer: self.id() }
+    }
+
+    /// The sequence number that a read names to be answered after the first `count` pushes, once those are sent.
+    pub(super) fn sequence_of(&self, count: u64) -> Option<Sequence> {
+        match count.saturating_sub(self.settled) {
+            0 => Some(Sequence(0)),
+            pending => (self.sent as u64 >= pending).then_some(Sequence(self.acknowledged.0 + pending)),
+        }
+    }
+
+    /// Whether rows that were read under `then`, and hold the pushes up to `applied`, hold just those that are settled.
+    pub(super) fn are_settled_in(&self, then: Incarnation, applied: Sequence) -> bool {
+        let knows_what_it_holds = then.writer.is_some() || self.ever_sent == 0;
+        then.ended == self.ended && knows_what_it_holds && applied == self.acknowledged
+    }
+
+    pub(super) fn poll(&mut self, now: Time) -> Option<(RequestBody, bool)> {
+        if self.backoff.gives_up(now) {
+            self.rewind();
+            self.window = Some(1);
+        }
+        if !self.backoff.may_send(now) {
+            return None;
+        } else if let Some((id, is_sent @ false)) = &mut self.retired {
+            *is_sent = true;
+            return Some((RequestBody::Close(*id), false));
+        }
+        let (may_push, is_retry) = (self.may_push(), self.sent < self.ever_sent);
+        let request = match &mut self.state {
+            WriterState::Absent if !self.queue.is_empty() => {
+                self.state = WriterState::Opening;
+                RequestBody::Open(RequestId(self.ended))
+            }
+            WriterState::Open(id) if may_push => {
+                let Outgoing { tag, blocks, .. } = &self.queue[self.sent];
+                self.sent += 1;
+                self.ever_sent = self.ever_sent.max(self.sent);
+                let sequence = Sequence(self.acknowledged.0 + self.sent as u64);
+                let tables = blocks.iter().map(|block| block.push.clone()).collect();
+                RequestBody::Push(Push { writer: *id, sequence, tag: tag.clone(), tables })
+            }
+            WriterState::Closing { id, is_sent: is_sent @ false, .. } => {
+                *is_sent = true;
+                RequestBody::Close(*id)
+            }
+            _ => return None,
+        };
+        self.backoff.sent(now, request.row_bytes());
+        Some((request, is_retry))
+    }
+
+    pub(super) fn handle_opened(&mut self, now: Time, request: RequestId, id: WriterId) {
+        // A late answer to an earlier request may name a writer that has been used already.
+        if self.id().is_none() && request == RequestId(self.ended) {
+            self.state = WriterState::Open(id);
+            self.made_progress(now);
+        }
+    }
+
+    pub(super) fn handle_applied(&mut self, now: Time, id: WriterId, applied: Sequence) {
+        if self.id() != Some(id) || applied <= self.acknowledged {
+            return;
+        }
+        let count = self.ever_sent.min((applied.0 - self.acknowledged.0) as usize);
+        self.acknowledged.0 += count as u64;
+        self.settle(count, &Fate::Acknowledged);
+        (self.window, self.full_since) = (self.window.map(|window| window + count), None);
+        self.made_progress(now);
+    }
+
+    /// Waiting for other hosts is no reason to send anything again. Returns whether the news is about this writer.
+    pub(super) fn handle_staged(&mut self, now: Time, id: WriterId, staged: Sequence) -> bool {
+        let is_current = self.id() == Some(id) && staged > self.acknowledged;
+        if is_current && staged.0 >= self.acknowledged.0 + self.sent as u64 && self.backoff.may_send(now) {
+            self.made_progress(now);
+        }
+        is_current
+    }
+
+    pub(super) fn handle_closed(&mut self, now: Time, id: WriterId, applied: Sequence) {
+        self.retired.take_if(|retired| retired.0 == id);
+        if self.id() != Some(id) {
+            return;
+        }
+        self.handle_applied(now, id, applied);
+        // A writer that merely expired loses nothing: its pushes go again under the next.
+        if let WriterState::Closing { reason, .. } = std::mem::take(&mut self.state) {
+            self.settle(self.queue.len(), &Fate::Refused(reason));
+        }
+        self.end();
+    }
+
+    /// Returns `None` if the refusal is out of date.
+    pub(super) fn handle_refusal(
+        &mut self,
+        now: Time,
+        subject: Subject,
+        refusal: &Refusal,
+        full_timeout: Duration,
+    ) -> Option<()> {
+        let is_current = match subject {
+            Subject::Open(request) => self.id().is_none() && request == RequestId(self.ended),
+            Subject::Push(id, sequence) => self.id() == Some(id) && sequence > self.acknowledged,
+            Subject::Close(id) => self.retired.take_if(|it| it.0 == id).is_none() && self.id() == Some(id),
+            Subject::Read(_) => false,
+        };
+        is_current.then_some(())?;
+        let reason = refusal.clone().into_error(None);
+        let is_final = match refusal {
+            Refusal::UnknownWriter => {
+                self.handle_forgotten(refusal);
+                return Some(());
+            }
+            Refusal::Dropped(table) => {
+                self.remove_table(*table, &reason);
+                false
+            }
+            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= full_timeout,
+            Refusal::Invalid(_) => true,
+            _ => false,
+        };
+        self.rewind();
+        self.window = Some(1);
+        self.backoff.refused(now);
+        match self.state {
+            // An earlier copy of the push may yet be applied. Only closing the writer rules that out.
+            WriterState::Open(id) if is_final => {
+                self.state = WriterState::Closing { id, reason, is_sent: false }
+            }
+            WriterState::Absent if is_final => self.give_up(&reason),
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// The shard no longer knows the writer. The pushes that were never sent can go under the next.
+    pub(super) fn handle_forgotten(&mut self, refusal: &Refusal) {
+        self.settle(self.ever_sent, &Fate::Unknown(refusal.clone().into_error(None)));
+        self.end();
+    }
+
+    pub(super) fn handle_reset(&mut self) {
+        self.rewind();
+        (self.backoff, self.window) = Default::default();
+    }
+
+    pub(super) fn deadline(&self) -> Option<Time> {
+        self.backoff.deadline()
+    }
+
+    fn id(&self) -> Option<WriterId> {
+        match self.state {
+            WriterState::Open(id) | WriterState::Closing { id, .. } => Some(id),
+            WriterState::Absent | WriterState::Opening => None,
+        }
+    }
+
+    /// A shard stages the parts of a round and queues plain pushes, so one kind waits until the other is acknowledged.
+    /// No window applies to parts, whose round would never close without all of them.
+    fn may_push(&self) -> bool {
+        self.queue.get(self.sent).is_some_and(|next| {
+            let is_like_the_first = next.tag.is_some() == self.queue[0].tag.is_some();
+            is_like_the_first && (next.tag.is_some() || self.window.is_none_or(|window| self.sent < window))
+        })
+    }
+
+    /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.
+    fn retire(&mut self) {
+        if let Some(id) = self.id().filter(|_| self.queue.is_empty()) {
+            self.retired = Some((id, false));
+            self.end();
+        }
+    }
+
+    fn made_progress(&mut self, now: Time) {
+        self.last_answer = now;
+        let is_awaiting = self.sent > 0 || matches!(self.state, WriterState::Closing { .. });
+        let sent = self.queue.iter().take(self.sent).flat_map(|push| &push.blocks);
+        self.backoff.answered(now, is_awaiting.then(|| sent.map(|block| block.push.rows.bytes()).sum()));
+    }
+
+    /// Takes everything unanswered for lost.
+    fn rewind(&mut self) {
+        self.sent = 0;
+        self.retired.iter_mut().for_each(|(_, is_sent)| *is_sent = false);
+        match &mut self.state {
+            WriterState::Opening => self.state = WriterState::Absent,
+            WriterState::Closing { is_sent, .. } => *is_sent = false,
+            WriterState::Absent | WriterState::Open(_) => {}
+        }
+    }
+
+    fn settle(&mut self, count: usize, fate: &Fate) {
+        self.fates
+            .extend(self.queue.drain(..count).flat_map(|push| push.blocks).map(|it| (it, fate.clone())));
+        self.settled += count as u64;
+        self.sent = self.sent.saturating_sub(count);
+        self.ever_sent = self.ever_sent.saturating_sub(count);
+    }
+
+    fn end(&mut self) {
+        self.state = WriterState::Absent;
+        self.ended += 1;
+        (self.acknowledged, self.sent, self.ever_sent) = (Sequence(0), 0, 0);
+        (self.backoff, self.full_since) = Default::default();
+    }
+}
