@@ -90,8 +90,44 @@ docs: setup ## Write docs/api.md from the docstrings, and the stub of Python's c
 	$(PY) scripts/write-counters-stub > python/embank/_counters.pyi
 	$(PY) scripts/write-api-reference > docs/api.md
 
-wheel: .venv/setup.installed ## Build the wheel into dist/
-	$(PY) -m maturin build --release --out dist
+.PHONY: site test-wheel publish image deny lint-workflows hooks
+site: .venv/site.installed ## Build the documents as a searchable site, in target/site
+	$(PY) -m mkdocs build --quiet --strict
+	@echo "To read it, run: $(PYTHON) -m http.server --bind 127.0.0.1 --directory target/site"
+
+# PyTorch's wheels ask for the same glibc. auditwheel writes nothing if the wheel needs a later one.
+MANYLINUX := manylinux_2_28
+wheel: .venv/wheel.installed ## Build into dist/ a wheel for any Linux with glibc 2.28 or later
+	rm -rf target/unaudited-wheel dist/embank-*.whl
+	$(PY) -m maturin build --release --locked --zig --compatibility $(MANYLINUX) --out target/unaudited-wheel
+	$(PY) -m auditwheel repair --plat $(MANYLINUX)_$$(uname -m) --only-plat --wheel-dir dist target/unaudited-wheel/*.whl
+
+test-wheel: wheel .venv/test.installed ## Install that wheel where there is no Rust, and train with it
+	TEST_WHEEL=$$(echo $(CURDIR)/dist/embank-*.whl) $(PY) -m pytest tests/test_wheel.py
+
+# If the tag is not the version in Cargo.toml, no file matches and nothing is uploaded.
+publish: .venv/wheel.installed ## Upload the wheel in dist/ to PyPI, given its tag, such as TAG=v0.2.0
+	$(PY) -m twine upload --non-interactive dist/embank-$(TAG:v%=%)-*.whl
+
+DOCKER ?= docker
+IMAGE ?= embank
+image: ## Build the image of servers and coordinators, named IMAGE
+	$(DOCKER) build --file deploy/Dockerfile --tag $(IMAGE) .
+
+# The check of advisories fetches RustSec's database. Without a network: make deny DENY="bans licenses sources"
+deny: .tools/bin/cargo-deny ## Check the Rust dependencies' advisories, licences and sources
+	.tools/bin/cargo-deny --locked check $(DENY)
+
+.tools/bin/cargo-deny:
+	cargo install --quiet --locked --root .tools --version '^0.22' cargo-deny
+
+lint-workflows: .venv/hooks.installed ## Check GitHub's workflows against their schema, and for unsafe patterns
+	$(PY) -m check_jsonschema --builtin-schema github-workflows .github/workflows/*.yml
+	$(PY) -m check_jsonschema --builtin-schema github-actions .github/actions/*/action.yml
+	$(VIRTUAL_ENV)/bin/zizmor --quiet --offline .github
+
+hooks: .venv/test.installed .venv/hooks.installed ## Have git run the quick checks before each commit
+	$(PY) -m pre_commit install
 
 .PHONY: torch-quality torch-step test-cuda
 torch-quality: setup ## Compare the example on 8 workers with plain PyTorch in one process

@@ -1,5 +1,10 @@
-"""The wheel installs into a clean environment, where the documents' code runs as written."""
+"""The wheel installs into a clean environment with no Rust, trains there, and runs the documents' code.
 
+`make test-wheel` names the manylinux wheel in TEST_WHEEL. That wheel takes a whole build of its own, so
+`make test` instead packs what `make setup` has already compiled.
+"""
+
+import os
 import re
 import subprocess
 import sys
@@ -9,9 +14,23 @@ from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
 
+TRAIN = """
+import numpy as np
+import embank
 
-def run(*command: object, cwd: Path) -> str:
-    done = subprocess.run(list(map(str, command)), cwd=cwd, capture_output=True, text=True)
+ids = np.arange(1000, dtype=np.uint64)
+targets = np.random.default_rng(0).normal(size=(1000, 8)).astype(np.float32)
+with embank.local() as client:
+    table = client.table("fitted", dim=8, optimizer=embank.Sgd(lr=0.5), init=embank.Zeros())
+    for _ in range(20):
+        table.update(ids, table.lookup(ids) - targets)
+    table.flush()
+    np.testing.assert_allclose(table.read(ids)[0], targets, atol=1e-4)
+"""
+
+
+def run(*command: object, cwd: Path, env: dict[str, str] | None = None) -> str:
+    done = subprocess.run(list(map(str, command)), cwd=cwd, env=env, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout
 
@@ -20,6 +39,15 @@ def python_blocks(document: str) -> list[str]:
     blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / document).read_text(), re.DOTALL | re.MULTILINE)
     assert blocks
     return blocks
+
+
+def wheel_to_test(folder: Path) -> Path:
+    if "TEST_WHEEL" in os.environ:
+        return Path(os.environ["TEST_WHEEL"])
+    build = ["build", "--release", "--compatibility", "linux", "--out", folder]
+    run(sys.executable, "-m", "maturin", *build, cwd=ROOT)
+    [wheel] = folder.glob("*.whl")
+    return wheel
 
 
 def assert_holds_no_benchmark(wheel: Path) -> None:
@@ -38,20 +66,20 @@ def test_nothing_that_is_shipped_depends_on_the_benchmark_or_the_simulator() -> 
 
 
 def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
-    build = ["build", "--release", "--compatibility", "linux", "--out", tmp_path]
-    run(sys.executable, "-m", "maturin", *build, cwd=ROOT)
-    [wheel] = tmp_path.glob("*.whl")
+    wheel = wheel_to_test(tmp_path)
     assert_holds_no_benchmark(wheel)
     run(sys.executable, "-m", "venv", "clean", cwd=tmp_path)
     python = tmp_path / "clean/bin/python"
-    run(python, "-I", "-m", "pip", "install", wheel, cwd=tmp_path)
+    no_rust = os.environ | {"PATH": str(python.parent)}
+    run(python, "-I", "-m", "pip", "install", "--only-binary", ":all:", wheel, cwd=tmp_path, env=no_rust)
 
     def run_code(*blocks: str) -> str:
         (tmp_path / "script.py").write_text("\n".join(blocks))
-        return run(python, "-I", "script.py", cwd=tmp_path)
+        return run(python, "-I", "script.py", cwd=tmp_path, env=no_rust)
 
-    assert "coordinator" in run(python.with_name("embank"), "--help", cwd=tmp_path)
+    assert "coordinator" in run(python.with_name("embank"), "--help", cwd=tmp_path, env=no_rust)
     run_code("import importlib.util", "assert importlib.util.find_spec('torch') is None")
+    run_code(TRAIN)
     run_code(python_blocks("README.md")[-1])
     for command in [python.with_name("embank"), "bench"], [python, "-I", "-c", "import embank.workloads"]:
         absent = subprocess.run(command, env={"PATH": str(python.parent)}, capture_output=True, text=True)
