@@ -92,7 +92,7 @@ docs: setup ## Write docs/api.md from the docstrings, and the stub of Python's c
 
 .PHONY: site test-wheel publish image deny lint-workflows hooks
 site: .venv/site.installed ## Build the documents as a searchable site, in target/site
-	$(PY) -m mkdocs build --quiet --strict
+	$(PY) scripts/build-site
 	@echo "To read it, run: $(PYTHON) -m http.server --bind 127.0.0.1 --directory target/site"
 
 # PyTorch's wheels ask for the same glibc. auditwheel writes nothing if the wheel needs a later one.

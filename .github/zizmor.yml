@@ -4,3 +4,6 @@ rules:
     config:
       policies:
         actions/*: ref-pin
+  # Every job checks out this repository first, so `./` names the same commit that `$/` would.
+  self-repository:
+    disable: true

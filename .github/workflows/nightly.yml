@@ -34,7 +34,7 @@ jobs:
       - run: make "$TARGET_TO_MAKE"
       - name: Keep what is needed to repeat a failure
         if: failure()
-        uses: actions/upload-artifact@v4
+        uses: actions/upload-artifact@v6
         with:
           name: ${{ matrix.target }}
           path: |

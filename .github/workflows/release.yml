@@ -29,7 +29,7 @@ jobs:
       - uses: ./.github/actions/prepare
       - run: make "$TARGET_TO_MAKE"
       - if: matrix.target == 'test-wheel'
-        uses: actions/upload-artifact@v4
+        uses: actions/upload-artifact@v6
         with:
           name: wheel
           path: dist/*.whl
@@ -48,7 +48,7 @@ jobs:
       - uses: actions/checkout@v5
         with:
           persist-credentials: false
-      - uses: actions/download-artifact@v5
+      - uses: actions/download-artifact@v7
         with:
           name: wheel
           path: dist
