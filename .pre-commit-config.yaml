@@ -12,12 +12,14 @@ repos:
         name: ruff check
         entry: .venv/bin/python -m ruff check --force-exclude --fix
         language: system
-        types_or: [python, pyi]
+        files: \.pyi?$
+        require_serial: true
       - id: ruff-format
         name: ruff format
         entry: .venv/bin/python -m ruff format --force-exclude
         language: system
-        types_or: [python, pyi, markdown]
+        files: \.(pyi?|md)$
+        require_serial: true
       - id: workflows
         name: make lint-workflows
         entry: make lint-workflows

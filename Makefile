@@ -97,6 +97,8 @@ site: .venv/site.installed ## Build the documents as a searchable site, in targe
 
 # PyTorch's wheels ask for the same glibc. auditwheel writes nothing if the wheel needs a later one.
 MANYLINUX := manylinux_2_28
+# Asked to strip debug information, Zig strips the functions' names too, which a backtrace needs.
+wheel: export CARGO_PROFILE_RELEASE_STRIP := none
 wheel: .venv/wheel.installed ## Build into dist/ a wheel for any Linux with glibc 2.28 or later
 	rm -rf target/unaudited-wheel dist/embank-*.whl
 	$(PY) -m maturin build --release --locked --zig --compatibility $(MANYLINUX) --out target/unaudited-wheel
