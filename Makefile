@@ -11,6 +11,12 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
 PY := $(VIRTUAL_ENV)/bin/python
 
+# rustup would download the pinned compiler even where it is already installed under the name `stable`.
+RUST := $(shell sed -n 's/^channel = "\(.*\)"/\1/p' rust-toolchain.toml)
+ifeq ($(RUST),$(word 2,$(shell rustup run $(RUST) true 2>/dev/null || rustup run stable rustc --version 2>/dev/null)))
+export RUSTUP_TOOLCHAIN ?= stable
+endif
+
 .PHONY: sim twin model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
 
 help:

@@ -49,6 +49,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [security](security.md): TLS, tokens and strangers.
 - [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
 - [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.
+- [release](release.md): a wheel for old Linuxes, a site with no second list of pages, and the first run of the image and the unit.
 
 **The evidence**
 
