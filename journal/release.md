@@ -15,7 +15,7 @@ We feared that Zig would link its own `memcpy` and `memset` in place of glibc's 
 compared the two builds' speed. What we had not expected is that Zig, asked to strip debug information, strips every symbol, so a server's
 backtrace would have named no function. The wheel is now not stripped, and takes 10.6 MB instead of 8.6.
 
-Zig's build shares nothing with `make setup`'s, and costs about 13 minutes of CPU. So `make test` goes on packing the code that it has already
+Zig's build shares nothing with `make setup`'s, and costs about 14 minutes of CPU. So `make test` goes on packing the code that it has already
 compiled, and `make test-wheel` runs the same test on the real wheel.
 
 ## The compiler
