@@ -93,21 +93,7 @@ docs: setup ## Write docs/api.md from the docstrings, and the stub of Python's c
 wheel: .venv/setup.installed ## Build the wheel into dist/
 	$(PY) -m maturin build --release --out dist
 
-.PHONY: torch-quality torch-step test-cuda
-torch-quality: setup ## Compare the example on 8 workers with plain PyTorch in one process
-	$(PY) examples/compare.py $(ARGS)
-
-torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="--model dlrm --dim 64"
-	$(PY) examples/step_time.py $(ARGS)
-
-.PHONY: bench-pytorch
-bench-pytorch: setup ## Time the example under DDP on capped links, against free rows (24 cores)
-	$(PY) benchmarks/pytorch_job.py $(ARGS)
-
-.PHONY: torch-convert
-torch-convert: setup ## Time a converted DLRM of 26 tables against the original, such as with ARGS="--batch 128"
-	$(PY) benchmarks/converted_step.py $(ARGS)
-
+.PHONY: test-cuda
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
 	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer))
 
@@ -123,43 +109,6 @@ test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real R
 	$(PY) -m pip install --quiet --upgrade --target .tools/ray ray
 	PYTHONPATH=$(CURDIR)/.tools/ray $(PY) -m pytest tests/shared_cache/with_ray.py
 
-.PHONY: bench-failover bench-restart bench-storage bench-checkpoint
-bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log
-	cargo bench -p embank-store --bench index
-	cargo bench -p embank-shard --bench hot_path
-	cargo bench -p embank-shard --bench extents
-	cargo bench -p embank-store --bench log
-
-bench-restart: setup ## Measure peak disk, disk writes and a restart (16 cores, 16 GB, 25 GB of disk)
-	$(PY) benchmarks/storage.py $(ARGS)
-
-.PHONY: bench-rebuild
-bench-rebuild: setup .tools/bin/etcd .tools/bin/nft ## Measure a rebuild, and what it costs training (8 cores, 10 GB, 15 GB of disk)
-	$(PY) benchmarks/rebuild.py $(ARGS)
-
-.PHONY: bench-late-reads
-bench-late-reads: setup ## Measure how long a late read takes on idle, busy and full links
-	$(PY) benchmarks/late_reads.py $(ARGS)
-
-.PHONY: bench-wire
-bench-wire: setup ## Compare the compact wire with int8: bytes, loss, speed with no cap, and disk writes
-	cargo bench -p embank-rows
-	$(PY) benchmarks/wire.py $(ARGS)
-
-.PHONY: bench-tls
-bench-tls: setup ## Measure what TLS costs
-	$(PY) benchmarks/tls.py $(ARGS)
-
-.PHONY: bench-failure-detection
-bench-failure-detection: setup .tools/bin/etcd .tools/bin/nft ## Measure the stall from each kind of failure, and false alarms on bad links
-	$(PY) benchmarks/failure_detection.py $(ARGS)
-
-bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primary is killed, paused or restarted
-	$(PY) benchmarks/failover.py $(ARGS)
-
-bench-checkpoint: setup ## Measure checkpoints of 20 million rows, idle and under load (needs 20 GB of memory, 60 of disk)
-	cargo bench -p embank-bench --bench checkpoint -- $(ARGS)
-
 # No sanitizer, since no decoder has unsafe code; so a stable compiler will do. libFuzzer needs a C++ one.
 .PHONY: fuzz
 FUZZ_SECONDS ?= 60
@@ -174,28 +123,21 @@ fuzz-%: .tools/bin/cargo-fuzz
 .tools/bin/cargo-fuzz:
 	cargo install --quiet --locked --root .tools cargo-fuzz
 
-.PHONY: bench bench-labels bench-uncapped bench-scale
-bench: setup ## Measure, print and draw the scoreboard: speed beside loss (32 cores, 80 GB, an hour)
-	$(PY) benchmarks/scoreboard.py run $(ARGS)
-
-bench-labels: setup ## See that each workload's loss exposes an unbounded cache and dropped updates
-	$(PY) benchmarks/labels.py $(ARGS)
-
-bench-uncapped: setup ## Compare speed with PyTorch RPC and with no cache, where the network is no limit
-	$(PY) benchmarks/uncapped.py $(ARGS)
+# For example: make bench, make bench CASE=quality ARGS="shop --seeds 12", or make bench CASE=help.
+.PHONY: bench
+CASE ?= scoreboard
+NEEDS_failover := .tools/bin/etcd
+NEEDS_detection := .tools/bin/etcd .tools/bin/nft
+NEEDS_rebuild := $(NEEDS_detection)
+NEEDS_scale := planted-bench
+bench: setup $(NEEDS_$(CASE)) ## Measure the scoreboard (32 cores), or another CASE; CASE=help lists them
+	$(PY) benchmarks $(CASE) $(ARGS)
 
 # The benchmark's workers need the deliberate bugs too.
 .PHONY: planted-bench
 planted-bench: planted
 	cd benchmarks/python && $(PY) -m maturin build --quiet --profile dev --features planted --compatibility linux --out $(CURDIR)/target/planted-wheel
 	$(PY) -m zipfile -e target/planted-wheel/embank_bench-*.whl target/planted
-
-bench-scale: setup planted-bench ## Provoke hot-row storms, waves of flushes and dead workers at 500 workers
-	$(PY) benchmarks/scale_failures.py
-
-.PHONY: quality
-quality: setup .venv/test.installed ## Hold model quality against synchronous training; DATA=DIR adds real data
-	$(PY) benchmarks/quality.py run $(if $(DATA),--data $(DATA)) $(ARGS)
 
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so benchmarks/python/embank_bench/_native*.so

@@ -1,15 +1,15 @@
 """Trains DeepFM in PyTorch on a trace, under DDP through real servers or in one process with no embank.
 
 It takes the flags of `embank bench` that matter for model quality, and prints the same figures as JSON.
+Each rank has a cache of its own, and so counts as a host.
 """
 
 import argparse
-import dataclasses
 import json
 import tempfile
-from collections import Counter
 from pathlib import Path
 
+import compat
 import numpy as np
 import torch
 import torch.distributed as dist
@@ -84,12 +84,7 @@ def batches(options, rank):
 
 
 def open_table(client, options):
-    staleness = embank.Staleness(
-        max_cost=options.max_cost,
-        warmup_rounds=options.warmup_rounds,
-        staleness_scale=options.staleness_scale,
-        tuning={name: float(value) for name, value in (it.split("=") for it in options.tune)},
-    )
+    staleness = compat.staleness(options.slack)
     optimizer, init = OPTIMIZERS[options.optimizer](lr=options.lr), embank.Normal(0, 0.01, options.seed)
     return client.table("rows", dim=options.dim, optimizer=optimizer, init=init, staleness=staleness)
 
@@ -98,6 +93,11 @@ def new_model(embedding, options):
     torch.manual_seed(options.seed)
     model = DeepFM(embedding, load(options, "heldout")[0].shape[1], options.dim)
     return model, torch.optim.Adam(model.tower.parameters(), lr=1e-3, fused=True)
+
+
+def schedule(options, step, steps):
+    """What the rows' rate is multiplied by in this step, counted from 0."""
+    return min(1, (step + 1) / max(options.lr_warmup, 1)) * (1 - step / steps * options.lr_decay)
 
 
 def train_synchronously(options):
@@ -110,18 +110,17 @@ def train_synchronously(options):
         table = open_table(client, options)
         rows = PlainTable(torch.from_numpy(table.read(vocabulary.numpy())[0]), table.optimizer)
     model, dense = new_model(rows, options)
-    for step, batch in enumerate(steps, start=1):
+    for step, batch in enumerate(steps):
         dense.zero_grad()
         model(*batch).backward()
         dense.step()
-        rows.step(options.lr * min(1, step / max(options.warmup_rounds, 1)))
+        rows.step(options.lr * schedule(options, step, len(steps)))
     return {"heldout_log_loss": model(*heldout).item()}
 
 
 def train_rank(options, rank, meeting_place, report):
     dist.init_process_group("gloo", f"file://{meeting_place}", rank=rank, world_size=options.workers)
-    cache_bytes = 0 if options.no_cache else embank.CacheConfig.bytes
-    cache = embank.CacheConfig(cache_bytes, options.wire, shared=options.share_cache and "deepfm")
+    cache = embank.CacheConfig(shared=False, **({"wire": options.wire} if options.wire else {}))
     cluster = embank.local(cache=cache) if rank == 0 else None
     address = [cluster and cluster.address]
     dist.broadcast_object_list(address)
@@ -129,29 +128,30 @@ def train_rank(options, rank, meeting_place, report):
         table = open_table(client, options)
         model, dense = new_model(embank.torch.Embedding(table), options)
         parallel, sparse = nn.parallel.DistributedDataParallel(model), embank.torch.Optimizer(model)
-        inputs = {model.embedding: lambda batch: batch[0]}
-        for batch in embank.torch.prefetch(batches(options, rank), inputs, depth=options.prefetch):
+        own, inputs = batches(options, rank), {model.embedding: lambda batch: batch[0]}
+        scheduler = torch.optim.lr_scheduler.LambdaLR(sparse, lambda step: schedule(options, step, len(own)))
+        for batch in embank.torch.prefetch(own, inputs):
             loss = parallel(*batch)
             dense.zero_grad()
             loss.backward()
             dense.step()
-            sparse.step(loss=loss.item())
-        sparse.flush()
-        ranks = [None] * options.workers
-        dist.all_gather_object(ranks, dataclasses.asdict(table.stats()))
+            compat.step(sparse, loss)
+            scheduler.step()
+        compat.drain(sparse)
+        stats, distinct = table.stats(), sum(len(ids.unique()) for ids, _ in own)
+        dist.all_reduce(counts := torch.tensor([distinct, stats.rows_pulled, stats.rows_pushed]))
         if rank == 0:
-            counters = Counter()
-            for stats in ranks:
-                counters.update({name: count for name, count in stats.items() if isinstance(count, int)})
-            gauges = {name: ranks[0][name] for name in ("staleness_cost", "staleness_scale")}
-            with torch.no_grad():
-                loss = model.eval()(*load(options, "heldout")).item()
-            report.put({"heldout_log_loss": loss, "counters": counters, **gauges})
+            figures = dict(zip(["distinct_rows", "rows_pulled", "rows_pushed"], counts.tolist(), strict=True))
+            assert compat.updates_applied(client, table) == figures["distinct_rows"], "not exactly once"
+            ids, labels = load(options, "heldout")
+            model.embedding = nn.Identity()
+            loss = model(torch.from_numpy(table.read(ids)[0]), labels).item()
+            report.put({"heldout_log_loss": loss, **figures})
+        dist.barrier()  # Rank 0's cluster must outlive the others' calls.
     dist.destroy_process_group()
 
 
 def train_under_ddp(options):
-
     report = torch.multiprocessing.get_context("fork").SimpleQueue()
     with tempfile.TemporaryDirectory() as folder:
         torch.multiprocessing.start_processes(
@@ -173,14 +173,10 @@ def main():
     add("--optimizer", choices=OPTIMIZERS, default="rowwise-adagrad")
     add("--lr", type=float, default=0.05, help="on a loss that is the mean over all workers' samples")
     add("--peer", choices=["synchronous"])
-    add("--no-cache", action="store_true")
-    add("--share-cache", action="store_true", help="one cache for all ranks, in place of one each")
-    add("--wire", choices=["f32", "int8", "compact"], default="f32")
-    add("--prefetch", type=int, default=1)
-    add("--max-cost", type=float, default=embank.Staleness.max_cost)
-    add("--warmup-rounds", type=int, default=embank.Staleness.warmup_rounds)
-    add("--staleness-scale", type=float)
-    add("--tune", action="append", default=[], metavar="NAME=VALUE")
+    add("--wire", choices=["f32", "int8", "compact"])
+    add("--slack", type=float)
+    add("--lr-warmup", type=int, default=0, help="steps over which the rows' rate rises evenly")
+    add("--lr-decay", action="store_true", help="let the rows' rate fall evenly to zero")
     options = parser.parse_args()
     torch.set_num_threads(1)
     print(json.dumps(train_synchronously(options) if options.peer else train_under_ddp(options)))

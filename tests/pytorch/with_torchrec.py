@@ -5,6 +5,7 @@ import copy
 import pytest
 import torch
 import torchrec
+from ddp_job import Contender
 from torchrec.datasets.utils import Batch
 from torchrec.models.dlrm import DLRM, DLRMTrain
 from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
@@ -12,6 +13,7 @@ from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids
 import embank
 import embank.torch
 from embank.torch import Optimizer, convert, prefetch
+from harness.scoreboard import logits_of, small_job
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -91,3 +93,11 @@ def test_embanks_own_collection_takes_a_real_jagged_tensor(client):
     ours = embank.torch.EmbeddingBagCollection(dict.fromkeys(["item", "seen"], client.table("products")))
     for features in prefetch([random_features() for _ in range(4)], ours):
         assert_close(ours(features).values(), plain(features).values())
+
+
+def test_the_scoreboards_all_to_all_trains_as_sharded_torchrec_does(tmp_path):
+    job = small_job(tmp_path, "clicks", hosts=2, ranks=2)
+    real, *ours = logits_of(
+        job, [Contender("torchrec"), *(Contender("all-to-all", hops=it) for it in (1, 2))]
+    )
+    assert all((logits - real).norm() < 1e-4 * real.norm() for logits in ours)

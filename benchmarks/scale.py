@@ -1,16 +1,9 @@
-"""Three failures that only show at scale, each with a control in which it does show.
+"""Three failures that only show at scale, each with a control in which it does show."""
 
-    python benchmarks/scale_failures.py [storm] [flushes] [stragglers]
-
-Each runs 500 worker processes with narrow rows, and needs `make planted`, 32 cores and 60 GB. The exit status
-is 1 if a mark is missed or a control fails to fail.
-"""
-
-import argparse
 import sys
 
 import numpy as np
-from runner import bench, save
+from runner import Options, bench, save
 
 SERVERS = 8
 CLUSTER = f"--servers {SERVERS} --shards {SERVERS} --data /dev/shm"
@@ -115,11 +108,15 @@ def stragglers(workers):
     ]
 
 
-if __name__ == "__main__":
+def scale():
+    """Provokes hot-row storms, waves of flushes and dead workers.
+
+    Each runs 500 worker processes with narrow rows, and needs `make planted-bench`, 32 cores and 60 GB. The
+    exit status is 1 if a mark is missed or a control fails to fail.
+    """
     benchmarks = {benchmark.__name__: benchmark for benchmark in (storm, flushes, stragglers)}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("names", nargs="*", default=list(benchmarks))
-    parser.add_argument("--workers", type=int, default=500)
-    arguments = parser.parse_args()
-    held = [held for name in arguments.names for held in benchmarks[name](arguments.workers)]
-    sys.exit(not all(held))
+    parser = Options(scale)
+    parser.add("--workers", 500)
+    options = parser.parse(benchmarks)
+    held = [held for name in options.names for held in benchmarks[name](options.workers)]
+    return not all(held)

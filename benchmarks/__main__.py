@@ -1,0 +1,44 @@
+"""Runs one benchmark: `make bench CASE=name ARGS=...`, or `python benchmarks name ...`.
+
+Each has a `--help`. It measures the embank of the Python that runs it, so another checkout's
+`.venv/bin/python` measures that checkout. Figures are added to benchmarks/results, or to $BENCH_RESULTS.
+"""
+
+import importlib
+import sys
+
+# Each case is the function of its name in one of these modules.
+CASES = {
+    "pytorch": {
+        "scoreboard": "The example's job under DDP on capped links, against free rows and all-to-all",
+        "step": "Where one worker's step spends its time",
+        "convert": "A converted DLRM of 26 tables against the original",
+    },
+    "speed": {
+        "native": "64 native workers on capped links, against PyTorch RPC and with each part turned off",
+        "uncapped": "The data path alone, where the network is no limit",
+        "wire": "What `compact` saves and costs against `int8`",
+        "tls": "What TLS costs",
+        "storage": "A row's memory, the index, a shard's hot path, the log and the codecs",
+        "checkpoint": "Checkpoints of 20 million rows, idle and under load",
+    },
+    "quality": {
+        "quality": "The gate: held-out loss over synchronous training's, and the rows saved",
+        "labels": "Whether each workload's loss exposes a system that cheats",
+    },
+    "recovery": {
+        "failover": "The longest stall when a primary is killed, paused or stopped under full load",
+        "detection": "The stall from each kind of failure, and false alarms on bad links",
+        "rebuild": "How long a rebuild takes, and what it costs training",
+        "restart": "Peak disk, disk writes, and a restart of all servers",
+    },
+    "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
+}
+
+if __name__ == "__main__":
+    name = sys.argv[1] if sys.argv[1:] else "help"
+    for module, cases in CASES.items():
+        if name in cases:
+            sys.exit(getattr(importlib.import_module(module), name)())
+    print(__doc__, *(f"{it:12}{text}" for cases in CASES.values() for it, text in cases.items()), sep="\n")
+    sys.exit(name not in ("help", "--help"))

@@ -1,0 +1,452 @@
+"""Benchmarks of PyTorch jobs: the scoreboard, one worker's step, and a converted model."""
+
+import copy
+import ctypes
+import functools
+import multiprocessing
+import multiprocessing.connection
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+import compat
+import ddp_job
+import numpy as np
+import torch
+import torch.distributed as dist
+from ddp_job import Contender, FreeRows, Job
+from runner import EMBANK, ROOT, Options, median, print_table, save, spread
+from torch import Tensor, nn
+
+import embank
+import embank.torch
+
+sys.path += [str(ROOT), str(ROOT / "examples")]
+from clicks import FIELDS, NUMBERS
+from models import MODELS, mlp
+
+from testing.audit.hosts import PATH, Host, Network, sandboxed
+
+FREE = Contender("free")
+EMBANK_DEFAULTS = Contender("embank", "compact")
+# It equals plain PyTorch on the joint batch, which tests/test_benchmarks.py checks.
+SYNCHRONOUS = Contender("all-to-all", "f32", hops=2)
+
+
+class Line(NamedTuple):
+    """A line of the scoreboard. Links are in Mbit/s, and 0 is no cap."""
+
+    host_mbit: int
+    server_mbit: int | None  # With None there are no more machines, and each host also runs a server.
+    ranks: int = 4  # On each host.
+    ours: Contender = EMBANK_DEFAULTS
+    rival_wire: str = "int8"
+
+
+LINES = {
+    "slow-servers": Line(1000, 250),
+    "250": Line(250, 250),
+    "1000": Line(1000, 1000),
+    "uncapped": Line(0, 0),
+    "equal-250": Line(250, None, ranks=2),
+    "equal-1000": Line(1000, None, ranks=2),
+    "exact": Line(1000, 1000, ours=Contender("embank", "f32", slack=0), rival_wire="f32"),
+}
+# Steps, and held-out samples. A sample of 200 ids has many new rows, so fewer of them fit in memory.
+LENGTHS = {"clicks": (400, 1 << 18), "longtail": (32, 1 << 14)}
+
+
+def scoreboard():
+    """The example's job under DDP, with embank, with rows that cost nothing, and with all-to-all.
+
+    Each machine is a network namespace, with cores of its own and one link that is capped in both directions.
+    The hosts get three quarters of the cores, and the servers the rest. It wants 32 idle cores and 64 GB.
+
+    slow-servers         Hosts' links of 1 Gbit/s, and servers' links of 250 Mbit/s
+    250, 1000, uncapped  All links of so many Mbit/s
+    equal-250, -1000     Equal hardware: the servers run on the hosts, which have two ranks each
+    exact                slack=0 against all-to-all, both with 32-bit rows, at 1 Gbit/s
+
+    All-to-all runs in one hop and in two, and the quicker is shown. Speeds are of the second half of the
+    steps. A loss is held out, comes from the same run, and is given over that of synchronous training. Bytes
+    are those on all links, for the whole run and its drain. A run fails unless each update was applied once.
+    """
+    parser = Options(scoreboard)
+    parser.add("--seeds", [0], "one run of each contender for each")
+    parser.add("--model", "deepfm", choices=MODELS)
+    parser.add("--workload", "clicks", "26 ids, or 200 in bags", choices=LENGTHS)
+    parser.add("--rivals", ["free", "all-to-all"], choices=["free", "all-to-all", "torchrec", "none"])
+    parser.add("--all-reduce", "direct", "of the dense gradients, in 16 bits", choices=["direct", "ring"])
+    parser.add("--lr", 0.02, "of the rows; the default is the best for synchronous DeepFM")
+    for name, default in {"--hosts": 4, "--servers": 4, "--batch": 512, "--dim": 64}.items():
+        parser.add(name, default)
+    for name in "--ranks", "--steps", "--heldout", "--shards":
+        parser.add(name, None, "in place of the default", type=int)
+    parser.add("--data", None, "where the servers keep their files (default: $TMPDIR)")
+    options = parser.parse(LINES)
+    if os.getpid() != 1:
+        # A process that is the first of its namespace cannot remove its files when it is killed.
+        with tempfile.TemporaryDirectory(prefix="embank-", dir=options.data) as data:
+            return subprocess.call(sandboxed([sys.executable, *sys.argv, "--data", data], tools=["ip"]))
+
+    os.environ |= {"PATH": PATH, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "eth0"}
+    multiprocessing.set_forkserver_preload(["torch", "torch._dynamo"])
+    lines = {name: LINES[name]._replace(ranks=options.ranks or LINES[name].ranks) for name in options.names}
+    testbed, results = Testbed(options), defaultdict(list)
+    for seed in options.seeds:
+        for ranks in sorted({line.ranks for line in lines.values()}):
+            with tempfile.TemporaryDirectory(dir="/run") as folder:  # The sandbox's /run is in memory.
+                ddp_job.prepare(job := make_job(options, Path(folder), ranks, seed))
+                for name, line in lines.items():
+                    if line.ranks == ranks and (compat.HAS_SLACK or line.ours.slack is None):
+                        results[name].append(measure_line(testbed, job, line, options.rivals))
+    print(f"\n{job.model} on {job.workload}, {job.hosts} hosts, {job.steps} steps, seeds {options.seeds}.")
+    print_table([describe_line(name, results[name]) for name in lines])
+
+
+def make_job(options, folder, ranks, seed):
+    steps, heldout = LENGTHS[options.workload]
+    heldout_steps = max(1, (options.heldout or heldout) // (options.hosts * ranks * options.batch))
+    same = {
+        it: vars(options)[it] for it in ("workload", "model", "hosts", "batch", "dim", "lr", "all_reduce")
+    }
+    return Job(
+        folder, ranks=ranks, steps=options.steps or steps, heldout_steps=heldout_steps, seed=seed, **same
+    )
+
+
+def measure_line(testbed, job, line, rivals):
+    """The run of each contender, by name. A rival that has several forms is shown in its quickest."""
+    forms = {
+        "free": [FREE],
+        "all-to-all": [Contender("all-to-all", line.rival_wire, hops) for hops in (1, 2)],
+        "torchrec": [Contender("torchrec", "f32" if line.rival_wire == "f32" else "f16")],
+    }
+    if not line.host_mbit:  # Where bytes are free, rounding them may not pay.
+        forms["all-to-all"].append(SYNCHRONOUS)
+    runs = {"synchronous": testbed.run(job, SYNCHRONOUS, 0)}
+    for name in filter(forms.get, rivals):
+        runs[name] = min((testbed.run(job, it, line.host_mbit) for it in forms[name]), key=lambda it: it.ms)
+    return runs | {"embank": testbed.run(job, line.ours, line.host_mbit, line.server_mbit)}
+
+
+def describe_line(name, seeds):
+    """A row of the table, from each seed's runs."""
+
+    def cell(contender, figure, style, summary=median):
+        return summary([figure(runs[contender], runs) for runs in seeds if contender in runs], style)
+
+    def lead(run, runs):
+        return run.ms / runs["embank"].ms
+
+    def rise(run, runs):
+        return run.log_loss / runs["synchronous"].log_loss - 1
+
+    forms = [runs["all-to-all"].contender for runs in seeds if "all-to-all" in runs]
+    return {
+        "Line": name if seeds else f"{name}: this build has no `slack`",
+        "k samples/s": cell("embank", lambda run, _: run.k_samples_per_s, "{:.0f}"),
+        "Step, ms": cell("embank", lambda run, _: run.ms, "{:.1f}"),
+        "Over free": cell("free", lead, "{:.2f}", spread),
+        "Over all-to-all": cell("all-to-all", lead, "{:.2f}", spread),
+        "Over TorchRec": cell("torchrec", lead, "{:.2f}", spread),
+        "Loss": cell("embank", rise, "{:+.3%}", spread),
+        "Bytes a sample": cell("embank", lambda run, _: run.bytes_per_sample, "{:.0f}"),
+        "All-to-all's wire/hops": " ".join(sorted({f"{it.wire}/{it.hops}" for it in forms})),
+        "Its loss": cell("all-to-all", rise, "{:+.3%}"),
+        "Its bytes": cell("all-to-all", lambda run, _: run.bytes_per_sample, "{:.0f}"),
+    }
+
+
+class Run(NamedTuple):
+    contender: Contender
+    ms: float  # For each step.
+    k_samples_per_s: float
+    log_loss: float | None
+    bytes_per_sample: int
+    busy_cores: float  # Of the whole machine.
+
+
+class Machine(NamedTuple):
+    host: Host
+    cores: list[int]
+
+
+class Testbed:
+    """Runs jobs on machines that share one switch. It is built inside a sandbox."""
+
+    def __init__(self, options):
+        self.options, self.network = options, Network()
+        cores = sorted(os.sched_getaffinity(0))
+        split = len(cores) * 3 // 4
+        self.cores = {"host": cores[:split] or cores, "server": cores[split:]}
+        # Lines that differ only in their servers share their rivals' runs.
+        self.machines, self.run = functools.cache(self.machines), functools.cache(self.run)
+
+    def machines(self, role, count, mbit):
+        cores, machines = self.cores[role], []
+        for number in range(count):
+            host = self.network.add_host(f"{role}-{mbit}-{number}")
+            if mbit:
+                host.cap(mbit)
+            machines.append(Machine(host, cores[number * len(cores) // count :][: len(cores) // count or 1]))
+        return machines
+
+    def run(self, job, contender, host_mbit, server_mbit=None):
+        hosts, address = self.machines("host", job.hosts, host_mbit), None
+        with tempfile.TemporaryDirectory(dir=self.options.data) as data, ExitStack() as stack:
+            if contender.kind == "embank":
+                is_apart = server_mbit is not None
+                servers = self.machines("server", self.options.servers, server_mbit) if is_apart else hosts
+                address = self.start_cluster(servers, data, stack)
+            log_loss, readings = run_ranks(job, contender, address, hosts)
+
+        def rise(counter, first, last):
+            return readings[last][counter] - readings[first][counter]
+
+        samples, seconds = job.batch * job.all_ranks, rise("seconds", "halfway", "end")
+        ms = 1e3 * seconds / (job.steps - job.steps // 2)
+        run = Run(
+            contender,
+            ms=round(ms, 2),
+            k_samples_per_s=round(samples / ms, 1),
+            log_loss=None if contender == FREE else log_loss,
+            bytes_per_sample=round(rise("bytes", "start", "drained") / samples / job.steps),
+            busy_cores=round(rise("busy_seconds", "halfway", "end") / seconds, 1),
+        )
+        setting = {it: vars(job)[it] for it in ("model", "workload", "hosts", "ranks", "steps", "seed")}
+        save("scoreboard", setting | {"host_mbit": host_mbit, "server_mbit": server_mbit} | run._asdict())
+        return run
+
+    def start_cluster(self, machines, data, stack):
+        """Starts a new cluster with default settings, and returns its address."""
+        address = f"{machines[0].host.address}:7400"
+
+        def start(machine, role, *flags):
+            flags = [*flags, f"--data={data}/{role}-{machine.host.name}", "--insecure", "--log-level=error"]
+            pinned = ["taskset", "--cpu-list", ",".join(map(str, machine.cores)), *EMBANK, role, *flags]
+            node = stack.enter_context(subprocess.Popen(machine.host.command(pinned), stdout=subprocess.PIPE))
+            stack.callback(node.kill)
+            if not node.stdout.readline():
+                sys.exit(f"the {role} on {machine.host.name} did not start")
+
+        shards = [f"--shards={self.options.shards}"] if self.options.shards else []
+        start(machines[0], "coordinator", f"--listen={address}", f"--servers={len(machines)}", *shards)
+        for it in machines:
+            place = f"--listen={it.host.address}:7401", f"--machine={it.host.name}"
+            start(it, "server", *place, f"--coordinator={address}", "--threads=2")
+        return address
+
+
+def run_ranks(job, contender, address, hosts):
+    """Returns the held-out log loss, and rank 0's readings."""
+    context = multiprocessing.get_context("forkserver")
+    results = context.SimpleQueue()
+    with tempfile.TemporaryDirectory(dir=job.folder) as meeting_place:
+        running = {}
+        for rank in range(job.all_ranks):
+            arguments = job, contender, address, hosts[rank // job.ranks], rank, meeting_place, results
+            (process := context.Process(target=run_rank, args=arguments, daemon=True)).start()
+            running[process.sentinel] = process
+        while running:
+            process = running.pop(multiprocessing.connection.wait(running)[0])
+            process.join()
+            if process.exitcode:
+                sys.exit(f"a rank failed: {contender}")
+    return results.get()
+
+
+def run_rank(job, contender, address, machine, rank, meeting_place, results):
+    assert ctypes.CDLL(None).setns(os.open(f"/run/netns/{machine.host.name}", os.O_RDONLY), 0) == 0
+    os.sched_setaffinity(0, machine.cores)
+    dist.init_process_group("gloo", f"file://{meeting_place}/ranks", rank=rank, world_size=job.all_ranks)
+    logits, labels, readings = ddp_job.train(job, contender, address, read_counters)
+    loss = nn.functional.binary_cross_entropy_with_logits(logits.double(), labels.double())
+    dist.all_reduce(loss)
+    if rank == 0:
+        results.put((loss.item() / job.all_ranks, readings))
+    dist.barrier()
+
+
+def read_counters():
+    """The bytes that the switch has delivered, and the time for which the machine's cores have been busy."""
+    # The switch is in the network namespace of the sandbox's first process.
+    interfaces = (line.replace(":", " ").split() for line in Path("/proc/1/net/dev").read_text().splitlines())
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return {
+        "bytes": sum(int(it[9]) for it in interfaces if it[0].startswith("port")),
+        "busy_seconds": (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"),
+    }
+
+
+def step():
+    """Where does a training step's time go? One worker on a replicated cluster of its own.
+
+    It takes the options of examples/train.py. As a floor it also times the same model with its rows already
+    on the device and their gradient thrown away, which no embedding layer can beat.
+    """
+    import launch
+    import train
+
+    with (
+        launch.cluster(servers=2, shards=4) as address,
+        train.connect(options := train.parse([address, *sys.argv[2:]])) as client,
+    ):
+        if train.has_bags(options):
+            sys.exit("this times one id in each field; the scoreboard takes bags")
+        torch.set_float32_matmul_precision("high")
+        batches = list(train.training_data(options, 0, 1))
+        warm_up, timed = batches[: len(batches) // 2], batches[len(batches) // 2 :]
+
+        free = FreeRows(*timed[0].ids.shape, options.dim, device=options.device)
+        floor = np.mean(time_steps(options, free, timed).steps[len(timed) // 4 :])
+
+        table = train.open_table(client, options)
+        embedding = embank.torch.Embedding(table)
+        for part in warm_up, timed:
+            before = table.stats()
+            loader = embank.torch.prefetch(part, {embedding: lambda it: it.ids}, depth=options.prefetch)
+            watch = time_steps(options, embedding, loader)
+        waited = table.stats().wait_seconds - before.wait_seconds
+
+    mean = np.mean(watch.steps)
+    lines = {phase: nanoseconds / 1e9 / len(timed) for phase, nanoseconds in watch.phases.items()}
+    lines |= {"waiting for shards": waited / len(timed), "floor": floor, "over the floor": mean - floor}
+    print(f"{options.model} on {options.device}, batch {options.batch}, {options.dim} floats a row")
+    print(f"{'step':20}{mean * 1e3:7.2f} ms   (p99 {np.quantile(watch.steps, 0.99) * 1e3:.2f} ms)")
+    for name, seconds in lines.items():
+        print(f"  {name:18}{seconds * 1e3:7.2f} ms {seconds / mean:5.0%}")
+
+
+def time_steps(options, embedding, batches):
+    import train
+
+    device = torch.device(options.device)
+    model = train.make_model(options, embedding).to(device)
+    dense = torch.optim.Adam(model.parameters(), lr=options.dense_lr, fused=True)
+    sparse = embank.torch.Optimizer(model) if isinstance(embedding, embank.torch.Embedding) else None
+    watch = Stopwatch()
+    with (
+        embedding.register_forward_pre_hook(lambda *_: watch.lap("model")),
+        embedding.register_forward_hook(lambda *_: watch.lap("lookup")),
+    ):
+        for batch in batches:
+            watch.lap("prefetch")
+            loss = train.loss_of(model, batch, device)
+            dense.zero_grad()
+            loss.backward()
+            dense.step()
+            if sparse:
+                if device.type == "cuda":
+                    torch.cuda.synchronize()  # step() is about to, and this time is the model's.
+                watch.lap("model")
+                compat.step(sparse, loss)
+            watch.lap("push")
+            watch.end_step()
+    return watch
+
+
+class Stopwatch:
+    """Charges the time since the last lap to a phase. It sees the host, and never waits for a GPU."""
+
+    def __init__(self) -> None:
+        self.phases: Counter[str] = Counter()
+        self.steps: list[float] = []
+        self.last = self.step_began = time.perf_counter()
+
+    def lap(self, phase: str) -> None:
+        now = time.perf_counter()
+        self.phases[phase] += round((now - self.last) * 1e9)
+        self.last = now
+
+    def end_step(self) -> None:
+        self.steps.append(self.last - self.step_began)
+        self.step_began = self.last
+
+
+def convert():
+    """How much longer is a converted model's step than the original's? It is DLRM, with a bag a field.
+
+    The original keeps its tables in the memory of `--device`. Both train on the same batches under SGD, in
+    alternating rounds, and both losses are printed, since a time means nothing without them.
+    """
+    parser = Options(convert)
+    parser.add("--tables", FIELDS, f"at least {FIELDS}")
+    parser.add("--steps", 30, "in each round")
+    parser.add("--device", "cuda" if torch.cuda.is_available() else "cpu")
+    for name, default in {"--batch": 2048, "--dim": 16, "--threads": 4, "--prefetch": 0}.items():
+        parser.add(name, default)
+    options, rounds, lr = parser.parse(), 7, 0.1
+    torch.set_num_threads(options.threads)
+    torch.manual_seed(0)
+    device, random = torch.device(options.device), np.random.default_rng(0)
+    rows = np.geomspace(4, 500_000 * FIELDS // options.tables, options.tables).astype(int).tolist()
+    plain = Dlrm(rows, options.dim).to(device)
+    with embank.local() as client:
+        model = embank.torch.convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(lr))
+        theirs = torch.optim.SGD(plain.parameters(), lr)
+        ours = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.parameters(), lr))
+        batches, results = [], []
+        loader = embank.torch.prefetch(batches, model, depth=options.prefetch)
+        for _ in range(1 + rounds):
+            batches[:] = [draw(rows, options.batch, random) for _ in range(options.steps)]
+            results.append(
+                (timed(plain, theirs, batches, device, True), timed(model, ours, loader, device, False))
+            )
+    for name, runs in zip(("original", "converted"), zip(*results[1:], strict=True), strict=True):
+        times = [1e3 * seconds for seconds, _ in runs]
+        span = f"{min(times):.2f} to {max(times):.2f}"
+        print(f"{name:10} {statistics.median(times):7.2f} ms ({span}), loss {runs[-1][1]:.6f}")
+    print(f"ratio      {statistics.median(b[0] / a[0] for a, b in results[1:]):7.2f}")
+
+
+class Dlrm(nn.Module):
+    """At 16 floats it has the towers of Meta's Kaggle run, and otherwise MLPerf's."""
+
+    def __init__(self, rows: list[int], dim: int) -> None:
+        super().__init__()
+        self.bags = nn.ModuleList(nn.EmbeddingBag(count, dim, mode="sum", sparse=True) for count in rows)
+        for bag in self.bags:
+            nn.init.normal_(bag.weight, std=0.05)
+        first, second = torch.triu_indices(FIELDS + 1, FIELDS + 1, offset=1)
+        self.register_buffer("pairs", first * (FIELDS + 1) + second)
+        bottom, top = ((512, 256, 64), (512, 256)) if dim == 16 else ((512, 256), (1024, 1024, 512, 256))
+        self.bottom, self.top = mlp(NUMBERS, *bottom, dim), mlp(dim + len(first), *top, 1)
+
+    def forward(self, numbers: Tensor, ids: Tensor) -> Tensor:
+        bottom = self.bottom(numbers)
+        pooled = [bag(its) for bag, its in zip(self.bags, ids, strict=True)]
+        # Further tables are added into the same fields, so that the dense part stays as it is.
+        vectors = torch.stack(
+            [bottom, *(functools.reduce(torch.add, pooled[i::FIELDS]) for i in range(FIELDS))], dim=1
+        )
+        dots = torch.bmm(vectors, vectors.transpose(1, 2)).flatten(1).index_select(1, self.pairs)
+        return self.top(torch.cat([bottom, dots], dim=1)).squeeze(1)
+
+
+def draw(rows: list[int], batch: int, random: np.random.Generator) -> tuple[Tensor, Tensor, Tensor]:
+    ids = torch.from_numpy(np.stack([(random.zipf(1.1, batch) - 1) % count for count in rows]))
+    numbers = torch.from_numpy(random.random((batch, NUMBERS), np.float32))
+    return numbers, ids.unsqueeze(2), (numbers[:, 0] + (ids[0] % 2) > 1.2).float()
+
+
+def timed(model: nn.Module, optimizer, batches, device: torch.device, move_ids: bool) -> tuple[float, float]:
+    """Returns the seconds for each step, and the last loss."""
+    began = time.perf_counter()
+    for numbers, ids, labels in batches:
+        logits = model(
+            numbers.to(device, non_blocking=True), ids.to(device, non_blocking=True) if move_ids else ids
+        )
+        loss = nn.functional.binary_cross_entropy_with_logits(logits, labels.to(device, non_blocking=True))
+        optimizer.zero_grad()
+        loss.backward()
+        optimizer.step()
+    last = loss.item()
+    return (time.perf_counter() - began) / len(batches), last
