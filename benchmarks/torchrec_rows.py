@@ -58,7 +58,7 @@ class TorchRecRows(nn.Module):
 
 
 def shard(job, wire, sizes):
-    """Tables of these sizes, dealt to the hosts in turn."""
+    """Tables of these sizes, in runs for each rank. TorchRec returns fields in the order of their owners."""
     tables = [
         torchrec.EmbeddingBagConfig(rows, job.dim, it, feature_names=[it]) for it, rows in sizes.items()
     ]
@@ -66,7 +66,7 @@ def shard(job, wire, sizes):
     formats = codecs.QCommsConfig(WIRES[wire], WIRES[wire], backward_loss_scale=job.batch * job.all_ranks)
     optimizer = {"optimizer": EmbOptimType.EXACT_ROWWISE_ADAGRAD, "learning_rate": job.lr, "eps": EPS}
     sharder = EmbeddingBagCollectionSharder(optimizer, codecs.get_qcomm_codecs_registry(formats, device=CPU))
-    owners = (at % job.hosts * job.ranks + at // job.hosts % job.ranks for at in range(len(sizes)))
+    owners = (at * job.all_ranks // len(sizes) for at in range(len(sizes)))
     places = {name: sharding_plan.table_wise(next(owners), compute_kernel="fused") for name in sizes}
     plan = sharding_plan.construct_module_sharding_plan(
         whole, places, sharder, job.ranks, job.all_ranks, "cpu"

@@ -55,20 +55,13 @@ def test_all_to_all_trains_as_plain_pytorch_does(tmp_path, workload, hosts, rank
 def test_the_scoreboard_prints_a_line_for_each_layout(tmp_path):
     command = [sys.executable, ROOT / "benchmarks", "scoreboard", "slow-servers", "equal-1000"]
     command += [
-        "--hosts",
-        "2",
-        "--ranks",
-        "2",
-        "--servers",
-        "2",
-        "--steps",
-        "6",
-        "--batch",
-        "64",
-        "--dim",
-        "8",
-        "--heldout",
-        "1024",
+        "--hosts=2",
+        "--ranks=2",
+        "--servers=2",
+        "--steps=6",
+        "--batch=64",
+        "--dim=8",
+        "--heldout=1024",
     ]
     output = subprocess.check_output(command, text=True, env=os.environ | {"BENCH_RESULTS": str(tmp_path)})
     header, _, *rows = (line.strip("| ").split(" | ") for line in output.splitlines()[-4:])
