@@ -4,12 +4,16 @@ That commit has no declared jobs and no `slack`. It steers staleness by the loss
 by counting collective operations. Delete this file once nobody compares with it.
 """
 
+import inspect
+
 import torch
 import torch.distributed as dist
 
 import embank
+import embank.torch
 
 HAS_SLACK = hasattr(embank.Staleness, "slack")
+_STEERS_BY_LOSS = "loss" in inspect.signature(embank.torch.Optimizer.step).parameters
 
 
 def staleness(slack):
@@ -18,7 +22,7 @@ def staleness(slack):
 
 
 def step(sparse, loss):
-    if HAS_SLACK:
+    if not _STEERS_BY_LOSS:
         return sparse.step()
     # A step counts only if it has a collective of all ranks, which the direct all-reduce lacks.
     if dist.is_initialized():

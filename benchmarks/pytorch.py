@@ -92,7 +92,7 @@ def scoreboard():
     parser.add("--data", None, "where the servers keep their files (default: $TMPDIR)")
     options = parser.parse(LINES)
     if os.getpid() != 1:
-        # A process that is the first of its namespace cannot remove its files when it is killed.
+        # The folder is made out here, so that it is removed however the sandbox ends.
         with tempfile.TemporaryDirectory(prefix="embank-", dir=options.data) as data:
             return subprocess.call(sandboxed([sys.executable, *sys.argv, "--data", data], tools=["ip"]))
 

@@ -1,7 +1,7 @@
 # The journal
 
 Why things are as they are. Each entry has a problem, the options tried with their figures, and what went wrong.
-Figures are of the commits that they name; today's are in [performance](../docs/performance.md) and
+Figures and commands are of the commits that they name; today's are in [performance](../docs/performance.md) and
 [tuning](../docs/tuning.md). Read [the architecture](../docs/architecture.md) first.
 
 **The idea: a cache on every worker**
@@ -54,6 +54,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 
 - [benchmark](benchmark.md): how to count, and what fooled us.
 - [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
+- [all-to-all](all-to-all.md): the rival that users would really pick, and what became of each old benchmark command.
 - [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [baseline](baseline.md): the first whole run, which later speed is held against.
 - [scale](scale.md): a thousand processes, and why frames bind rather than rows.

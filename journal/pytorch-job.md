@@ -1,5 +1,7 @@
 # The real job: PyTorch under DDP, on capped links
 
+*[The scoreboard against all-to-all](all-to-all.md) has replaced this measurement.*
+
 **The problem.** The number that matters is a PyTorch job's speed on a limited network, and we had measured it once, on 8 ranks, with no loss beside it.
 `make bench-pytorch` now runs `examples/train.py` under `torchrun`, with a network namespace and a capped link for each host and each server. The aim is 0.85 of the
 speed of the same DDP job with rows that cost nothing, on links so slow that the uncached `int8` job gets under 0.4. **We miss it, at 0.64 to 0.76.**

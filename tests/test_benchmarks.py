@@ -16,6 +16,7 @@ from models import MODELS, Bags
 from torch import nn
 
 import embank
+from harness import Cluster
 from harness.scoreboard import logits_of, small_job
 
 ROOT = Path(__file__).parents[1]
@@ -50,6 +51,15 @@ def test_all_to_all_trains_as_plain_pytorch_does(tmp_path, workload, hosts, rank
     errors = [(it - expected).norm() / expected.norm() for it in logits_of(job, contenders)]
     assert max(errors[:2]) < 1e-4, errors
     assert min(errors[2:]) > 1e-4 and max(errors[2:]) < 0.02, errors
+
+
+@pytest.mark.parametrize("workload", ["clicks", "longtail"])
+def test_embank_runs_the_same_job_as_its_rivals(tmp_path, workload):
+    job = small_job(tmp_path, workload, hosts=1, ranks=3)  # One host is exact.
+    expected = plain_pytorch(job)
+    with Cluster(tmp_path / "cluster", servers=2, shards=2) as cluster:
+        [logits] = logits_of(job, [Contender("embank")], cluster.address)
+    assert (logits - expected).norm() < 1e-4 * expected.norm()
 
 
 def test_the_scoreboard_prints_a_line_for_each_layout(tmp_path):

@@ -14,15 +14,15 @@ def small_job(folder, workload, hosts, ranks):
     return job
 
 
-def logits_of(job, contenders):
+def logits_of(job, contenders, address=None):
     """Trains with each contender, and returns its held-out logits by step, with all ranks' side by side."""
-    torch.multiprocessing.start_processes(_run, (job, contenders), job.all_ranks)
+    torch.multiprocessing.start_processes(_run, (job, contenders, address), job.all_ranks)
     by_rank = [torch.load(job.folder / f"logits-{rank}.pt") for rank in range(job.all_ranks)]
     return [torch.cat(parts, dim=1) for parts in zip(*by_rank, strict=True)]
 
 
-def _run(rank, job, contenders):
+def _run(rank, job, contenders, address):
     torch.set_num_threads(1)
     dist.init_process_group("gloo", f"file://{job.folder}/ranks", rank=rank, world_size=job.all_ranks)
-    torch.save([ddp_job.train(job, it)[0] for it in contenders], job.folder / f"logits-{rank}.pt")
+    torch.save([ddp_job.train(job, it, address)[0] for it in contenders], job.folder / f"logits-{rank}.pt")
     dist.barrier()
