@@ -17,7 +17,7 @@ pub(super) const WRAPPING_BYTES: usize = MAGIC.len() + FORMAT.len() + size_of::<
 const MAGIC: &[u8; 6] = b"embank";
 const FORMAT: [u8; 2] = 2u16.to_le_bytes();
 
-/// The error for bytes that are not what was written, as opposed to a disk that cannot be reached.
+/// The error for bytes that are unreadable or not what was written, as opposed to a disk that cannot be reached.
 pub(super) fn damage(what: impl Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what.to_string())
 }

@@ -24,6 +24,9 @@ pub trait Fs {
     fn size(&mut self, name: &str) -> io::Result<u64>;
 
     /// Reads up to `length` bytes; fewer only where the file ends.
+    ///
+    /// Bytes that the disk cannot give back, as from a bad sector, are [`io::ErrorKind::InvalidData`]. They are
+    /// as lost as those that fail a checksum, and are repaired in the same way.
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     /// Writes `parts` one after the other, starting at `offset`.

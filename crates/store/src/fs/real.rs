@@ -85,7 +85,11 @@ impl Fs for RealFs {
         let mut file = self.file(name)?;
         file.seek(SeekFrom::Start(offset))?;
         let mut bytes = Vec::with_capacity(length as usize);
-        file.take(length).read_to_end(&mut bytes)?;
+        // The file has opened, so what fails now is not a lack of permission or of handles, but its sectors.
+        file.take(length).read_to_end(&mut bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::OutOfMemory => error,
+            _ => io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be read: {error}")),
+        })?;
         Ok(bytes)
     }
 
