@@ -1,6 +1,7 @@
 //! One connection to one server, from dialling to its first failure. The router then makes another.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use embank_link::{Error, Receiver, Security, Sender};
 use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,7 +19,8 @@ use crate::event::{ConnectionId, Event};
 /// A server that owes an answer and sends nothing for this long is dialled again. After a partition
 /// TCP would recover too, but only when its retransmission timer, by then very long, next fires.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
-/// The silence allowed is longer by the time that what was sent would take at this speed.
+/// The silence allowed is longer by the time that what was sent would take at this speed, as long as the
+/// server can be reached.
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// More than a request takes without its rows.
 const REQUEST_BYTES: usize = 128;
@@ -122,7 +125,7 @@ impl Task {
         tokio::select! {
             biased;
             failed = self.write(link.sender, requests) => failed,
-            failed = self.read(link.receiver) => failed,
+            failed = self.read(link.receiver, link.peer) => failed,
         }
     }
 
@@ -150,24 +153,36 @@ impl Task {
         Err(Error::Closed)
     }
 
-    async fn read(&self, mut receiver: Receiver) -> Result<Infallible, Error> {
+    async fn read(&self, mut receiver: Receiver, peer: SocketAddr) -> Result<Infallible, Error> {
+        // Whether the silence is excused only by the size of what was sent. A slow link and a cut one then look alike.
+        let mut is_in_doubt = false;
         loop {
             let before = receiver.bytes_received();
-            let received = timeout(SILENCE_TIMEOUT / 2, receiver.receive()).await;
+            let patience = async {
+                let probe = async { !is_in_doubt || can_reach(peer).await };
+                tokio::join!(probe, sleep(SILENCE_TIMEOUT / 2)).0
+            };
+            let received = tokio::select! {
+                biased;
+                replies = receiver.receive() => Ok(replies),
+                is_reachable = patience => Err(is_reachable),
+            };
             let bytes = receiver.bytes_received() - before;
             self.connector.traffic.lock().bytes_received += bytes;
+            is_in_doubt = false;
             match received {
                 Ok(replies) => {
                     *self.reply_due.lock() = None;
                     self.connector.traffic.lock().frames_received += 1;
                     self.report(Event::Replies(self.id, self.take_own(replies?))).await;
                 }
-                Err(silence)
-                    if bytes == 0 && self.reply_due.lock().is_some_and(|due| due < Instant::now()) =>
-                {
-                    return Err(Error::Io(silence.into()));
+                Err(is_reachable) => {
+                    let Some(due) = self.reply_due.lock().filter(|_| bytes == 0) else { continue };
+                    if due < Instant::now() || !is_reachable {
+                        return Err(Error::Io(std::io::ErrorKind::TimedOut.into()));
+                    }
+                    is_in_doubt = due > Instant::now() + SILENCE_TIMEOUT;
                 }
-                Err(_) => {}
             }
         }
     }
@@ -196,6 +211,11 @@ impl Task {
         // The router is gone only when the runtime is about to go too.
         let _ = self.connector.events.send(event).await;
     }
+}
+
+/// Whether a new connection gets through. The server's kernel accepts one however busy its process is.
+async fn can_reach(server: SocketAddr) -> bool {
+    matches!(timeout(SILENCE_TIMEOUT, TcpStream::connect(server)).await, Ok(Ok(_)))
 }
 
 /// Takes from the front as many requests as surely fit in `frame_bytes`, and at least one.

@@ -1,0 +1,65 @@
+"""A large push may rightly go unanswered for long. That must not hide that the network has been cut."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+# By its size alone, this push of 26 MB may go unanswered for over 100 s.
+SILENCE = """
+import fcntl, socket, struct, subprocess, sys, time
+from pathlib import Path
+import numpy as np
+import embank
+from harness import NO_CACHE, Cluster
+
+SIOCSIFFLAGS, IFF_UP, ESTABLISHED = 0x8914, 1, "01"
+fcntl.ioctl(socket.socket(), SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+ids, ones = np.arange(100_000), np.ones((100_000, 64), np.float32)
+
+def connections_to(port):
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return {row[1] for row in rows if row[2].endswith(f":{port:04X}") and row[3] == ESTABLISHED}
+
+def nft(rules):
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+# The coordinator is patient, so that the worker has only the silence to go by.
+cluster = Cluster(Path(sys.argv[1]), servers=1, shards=1, coordinator_flags=["--failure-timeout", 30])
+with cluster, embank.connect(cluster.address, timeout=120, cache=NO_CACHE) as client:
+    server, port = cluster.servers[0], int(cluster.servers[0].address.rpartition(":")[2])
+    table = client.table("t", dim=64, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+    table.update(ids, -ones)
+    table.flush()
+    [connection] = connections_to(port)
+    if sys.argv[2] == "cut":
+        nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp dport {port} drop; }}; }}")
+    else:
+        server.pause()
+    table.update(ids, -ones)
+    deadline = time.monotonic() + 15
+    while connection in connections_to(port) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    print("kept" if connection in connections_to(port) else "given up")
+    nft("flush ruleset")
+    server.resume()
+    table.flush()
+    assert (table.read(ids)[0] == 2).all()
+"""
+
+
+def fate_of_connection(folder, fault):
+    command = ["unshare", "--map-root-user", "--net", sys.executable, "-c", SILENCE, folder, fault]
+    path = os.pathsep.join([str(Path(__file__).parents[1]), *sys.path])
+    environment = os.environ | {"PYTHONPATH": path}
+    return subprocess.check_output(command, env=environment, text=True).strip()
+
+
+def test_a_connection_that_is_cut_under_a_large_push_is_given_up_so_that_no_backed_off_timer_decides(
+    tmp_path,
+):
+    assert fate_of_connection(tmp_path, "cut") == "given up"
+
+
+def test_a_server_that_can_be_reached_is_given_time_to_take_a_large_push(tmp_path):
+    assert fate_of_connection(tmp_path, "busy") == "kept"
