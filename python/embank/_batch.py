@@ -11,6 +11,8 @@ from embank import _native
 Values = NDArray[np.float32]
 Versions = NDArray[np.uint64]
 
+_native.start_numpy()
+
 
 class Batch:
     """Ids with their duplicates removed once, for use in `prefetch`, `lookup` and `update`.

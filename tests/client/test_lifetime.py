@@ -109,6 +109,34 @@ def test_a_forked_child_that_exits_leaves_a_local_clusters_files_alone():
     """)
 
 
+def test_a_signal_during_the_first_call_with_an_array_raises_what_its_handler_does():
+    run_python("""
+        import numpy, signal
+
+        def raise_own_error(*_):
+            raise ZeroDivisionError
+
+        def signal_at_the_first_chance(frame, event, _):
+            # That is when native code first runs Python's, or else when the call returns.
+            caller = frame if event == "return" else frame.f_back
+            if caller and caller.f_code is call.__code__:
+                signal.raise_signal(signal.SIGUSR1)
+
+        def call(ids):
+            embank._native.Batch(ids)
+
+        ids = numpy.arange(3, dtype="uint64")
+        signal.signal(signal.SIGUSR1, raise_own_error)
+        try:
+            sys.setprofile(signal_at_the_first_chance)
+            call(ids)
+        except ZeroDivisionError:
+            pass
+        else:
+            sys.exit("no signal came")
+    """)
+
+
 def test_a_pickle_holds_an_address_and_no_token(client, new_table):
     with embank.connect(client.address, token="hunter2") as worker:
         pickled = pickle.dumps((new_table(worker), embank.Batch([[1, 1]])))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use embank_client::Error;
 use embank_rows::RowId;
-use numpy::{PyArray1, PyReadonlyArray1};
+use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
 
 use crate::errors::detached;
@@ -36,6 +36,16 @@ impl Batch {
     fn __len__(&self) -> usize {
         self.0.distinct().len()
     }
+}
+
+/// The `numpy` crate runs Python code when it first meets an array, and panics if that raises, as any code may under
+/// a signal handler. So the package calls this as it is imported, where an exception can be passed on. The `embank`
+/// command does not, since it starts without NumPy.
+#[pyfunction]
+pub(crate) fn start_numpy(py: Python<'_>) -> PyResult<()> {
+    numpy::get_array_module(py)?;
+    PyArray1::<u64>::zeros(py, 0, false).try_readonly()?;
+    Ok(())
 }
 
 /// Makes a batch of each list of ids, and returns it with its inverse.
