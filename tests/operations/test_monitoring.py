@@ -11,7 +11,7 @@ import pytest
 import yaml
 
 import embank
-from harness import Cluster, Load, free_port, wait_until
+from harness import Cluster, Load, embank_command, free_port, wait_until
 from harness.cluster import http_get
 
 ROOT = Path(__file__).parents[2]
@@ -91,6 +91,16 @@ def test_top_shows_the_workers_and_every_shard(tmp_path):
         screen = wait_until(busy_screen, "top shows every worker, and traffic on every shard")
     assert "3 of 3 servers up" in screen
     assert len(re.findall(r"^\d +\w+ +[\d.]+ ?k?/s", screen, re.MULTILINE)) == 6
+
+
+def test_top_writes_plain_screens_one_after_another_to_a_pipe(tmp_path):
+    with Cluster(tmp_path, servers=1, shards=1) as cluster:
+        command, text = [*embank_command(), "top", cluster.address, "--interval", "0.1"], ""
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as top:
+            while text.count("servers up") < 2 and (line := top.stdout.readline()):
+                text += line
+            top.kill()
+    assert text.count("servers up") == 2 and "\x1b" not in text
 
 
 @pytest.mark.parametrize("rule", RULES, ids=lambda rule: rule["alert"])

@@ -55,7 +55,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         trend.drain(..trend.len().saturating_sub(TREND_LENGTH));
 
         let (height, width) = terminal.size();
-        let text = match operator.status() {
+        let mut text = match operator.status() {
             Ok(status) => {
                 Screen { status, done, held, seconds, trend: &trend }.draw(height.into(), width.into())
             }
@@ -66,7 +66,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
             print_line(text);
             return Ok(());
         }
-        terminal.clear_screen()?;
+        if terminal.is_term() {
+            terminal.clear_screen()?;
+        } else {
+            text.push('\n');
+        }
         terminal.write_line(&text)?;
     }
 }
