@@ -158,7 +158,7 @@ class Client:
             init = replace(init, seed=getattr(info.init, "seed", None))
         settings = {"dim": dim, "optimizer": optimizer, "init": init, "staleness": staleness}
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
-        opened = self._connect().table(replace(info, **given))
+        opened = self._connect().table(replace(info, **given), set_staleness=staleness is not None)
         table = Table(self, opened.info(), lr)
         table._opened = opened
         return table

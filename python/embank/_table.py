@@ -174,8 +174,8 @@ class Table:
             now = self._client._existing(self.name)
             if now is None:
                 raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)
-            self._info = replace(now, dim=self.dim)
-            self._opened = self._client._connect().table(self._info)
+            self._opened = self._client._connect().table(replace(now, dim=self.dim), set_staleness=False)
+            self._info = self._opened.info()
         return self._opened
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -152,6 +152,36 @@ def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table
     assert (changed.read_bound, changed.write_bound) == (7, 3)
 
 
+@pytest.mark.parametrize("shared", [False, True])
+def test_opening_a_table_does_not_undo_a_change_that_is_made_meanwhile(
+    connect, new_table, name, shared, monkeypatch
+):
+    worker, bounds = connect(shared=shared and name), iter(range(1, 10))
+    table, read_settings = new_table(worker), embank.Client._existing
+
+    def read_settings_just_before_a_change(self, name):
+        info = read_settings(self, name)
+        if self is worker:
+            new_table(staleness=embank.Staleness(read_bound=next(bounds)))
+        return info
+
+    monkeypatch.setattr(embank.Client, "_existing", read_settings_just_before_a_change)
+    assert worker.table(name).info.read_bound == new_table().info.read_bound == 1
+    table.reopen()
+    assert table.info.read_bound == new_table().info.read_bound == 2
+
+
+def test_a_mismatch_names_only_the_settings_that_differ_as_python_writes_them(new_table):
+    new_table()
+    with pytest.raises(embank.TableMismatch) as error:
+        new_table(dim=3, optimizer=embank.Adam(lr=0.5))
+    stored, given = (
+        "dim=2, optimizer=Sgd(lr=1.0)",
+        "dim=3, optimizer=Adam(lr=0.5, betas=(0.9, 0.999), eps=1e-8)",
+    )
+    assert f"was created with {stored} and cannot be opened with {given}:" in str(error.value)
+
+
 def test_a_table_can_be_reopened_with_another_rate(new_table):
     first, second = new_table(), new_table(optimizer=embank.Sgd(lr=0.25))
     second.reopen()

@@ -63,7 +63,7 @@ pub enum Request {
     Open {
         name: String,
         spec: TableSpec,
-        staleness: Box<Staleness>,
+        staleness: Box<Option<Staleness>>,
     },
     Signal(Signal),
     Prefetch(Vec<Part>),

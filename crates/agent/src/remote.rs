@@ -224,7 +224,7 @@ impl Given<'_> {
 }
 
 impl Session for AgentSession {
-    fn open(&self, name: &str, spec: TableSpec, staleness: Staleness) -> Result<(Handle, TableInfo)> {
+    fn open(&self, name: &str, spec: TableSpec, staleness: Option<Staleness>) -> Result<(Handle, TableInfo)> {
         let request = Request::Open { name: name.into(), spec, staleness: staleness.into() };
         TableInfo::check_name(name)?;
         let Outcome::Opened(handle, table) = self.call(request)? else {

@@ -55,8 +55,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
             let TableInfo { spec, staleness, .. } = &table;
             let facts = [
                 ("dim", spec.dim.to_string()),
-                ("optimizer", format!("{:?}", spec.optimizer)),
-                ("init", format!("{:?}", spec.init)),
+                ("optimizer", spec.optimizer.to_string()),
+                ("init", spec.init.to_string()),
                 ("read bound", staleness.read_bound.to_string()),
                 ("write bound", staleness.write_bound.to_string()),
                 ("adaptive", staleness.adaptive.to_string()),
@@ -78,5 +78,5 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 fn row(TableInfo { name, spec, staleness, .. }: &TableInfo) -> [String; 5] {
     let (read, write) = (staleness.read_bound.to_string(), staleness.write_bound.to_string());
-    [name.clone(), spec.dim.to_string(), read, write, format!("{:?}", spec.optimizer)]
+    [name.clone(), spec.dim.to_string(), read, write, spec.optimizer.to_string()]
 }

@@ -40,10 +40,16 @@ impl Client {
     }
 
     /// Opens the table called `name`, creating it if need be, and sets its bounds.
+    /// With no `staleness`, a table keeps the bounds that it has, and a new one gets the defaults.
     ///
     /// Opening a table again with the same settings gives the same cache.
-    pub fn table(&self, name: &str, spec: TableSpec, staleness: Staleness) -> Result<Table> {
-        let (handle, description) = self.session.open(name, spec, staleness)?;
+    pub fn table(
+        &self,
+        name: &str,
+        spec: TableSpec,
+        staleness: impl Into<Option<Staleness>>,
+    ) -> Result<Table> {
+        let (handle, description) = self.session.open(name, spec, staleness.into())?;
         Ok(Table { session: self.session.clone(), handle, description })
     }
 

@@ -86,16 +86,16 @@ impl ControlClient {
         self.retry(None, async || self.try_routes().await)
     }
 
-    /// Creates the table unless it exists with this `spec`, and sets its bounds.
+    /// Creates the table unless it exists with this `spec`, and sets its bounds if any are given.
     pub fn open_table(
         &self,
         name: &str,
         spec: TableSpec,
-        staleness: Staleness,
+        staleness: Option<Staleness>,
     ) -> Result<(TableInfo, Routes)> {
         TableInfo::check_name(name)?;
         spec.check()?;
-        staleness.check()?;
+        staleness.iter().try_for_each(Staleness::check)?;
         match self.call(Call::OpenTable { name: name.into(), spec, staleness })? {
             Answer::Table(table, routes) => Ok((*table, routes)),
             other => Err(unexpected(other)),

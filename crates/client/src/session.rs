@@ -15,7 +15,7 @@ use crate::error::Result;
 /// One trainer's calls on a cache. [`crate::Client`] and [`crate::Table`] say what each of them does.
 #[allow(missing_docs, reason = "they are the methods of `Client` and `Table`")]
 pub trait Session: Send + Sync {
-    fn open(&self, name: &str, spec: TableSpec, staleness: Staleness) -> Result<(Handle, TableInfo)>;
+    fn open(&self, name: &str, spec: TableSpec, staleness: Option<Staleness>) -> Result<(Handle, TableInfo)>;
     /// Returns how many of the steps of the trainer's group have been inexact.
     fn signal(&self, signal: Signal) -> Result<u64>;
     fn prefetch(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<()>;

@@ -96,7 +96,7 @@ impl Trainer {
 }
 
 impl Session for Trainer {
-    fn open(&self, name: &str, spec: TableSpec, staleness: Staleness) -> Result<(Handle, TableInfo)> {
+    fn open(&self, name: &str, spec: TableSpec, staleness: Option<Staleness>) -> Result<(Handle, TableInfo)> {
         spec.check()?;
         self.host.config.check(&spec)?;
         let (table, routes) = self.host.control.open_table(name, spec, staleness)?;

@@ -14,8 +14,8 @@ const MAX_TABLES: usize = 4096;
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Change {
-    /// Creates the table, or checks its spec and sets its bounds.
-    OpenTable { name: String, spec: TableSpec, staleness: Staleness },
+    /// Creates the table, or checks its spec and sets its bounds. With none, it keeps those that it has.
+    OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness> },
     /// Drops the table if it exists.
     DropTable { name: String },
     /// Stores the next revision of the catalog, unless another change came first.
@@ -30,7 +30,7 @@ pub enum Change {
 
 pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Cause> {
     match change {
-        Change::OpenTable { name, spec, staleness } => open_table(&mut map.catalog, name, spec, staleness),
+        Change::OpenTable { name, spec, staleness } => open_table(&mut map.catalog, name, spec, *staleness),
         Change::DropTable { name } => {
             if let Some(id) =
                 map.catalog.tables.iter().find(|table| table.name == *name).map(|table| table.id)
@@ -55,23 +55,22 @@ fn open_table(
     catalog: &mut Catalog,
     name: &str,
     spec: &TableSpec,
-    staleness: &Staleness,
+    staleness: Option<Staleness>,
 ) -> Result<(), Cause> {
     TableInfo::check_name(name)
         .and(spec.check())
-        .and(staleness.check())
+        .and(staleness.iter().try_for_each(Staleness::check))
         .map_err(|invalid| Cause::Other(invalid.0))?;
 
     let revision = catalog.revision + 1;
     if let Some(table) = catalog.tables.iter_mut().find(|table| table.name == name && !table.loading) {
         if table.spec != *spec {
-            let (stored, requested) = (format!("{:?}", table.spec), format!("{spec:?}"));
+            let (stored, requested) =
+                (table.spec.describe_difference(spec), spec.describe_difference(&table.spec));
             return Err(Cause::TableMismatch { table: name.into(), stored, requested });
         }
-        if table.staleness == *staleness {
-            return Ok(());
-        }
-        (table.staleness, table.revision) = (*staleness, revision);
+        let Some(staleness) = staleness.filter(|given| *given != table.staleness) else { return Ok(()) };
+        (table.staleness, table.revision) = (staleness, revision);
     } else {
         if catalog.tables.len() >= MAX_TABLES {
             return Err(Full::Tables.into());
@@ -82,7 +81,7 @@ fn open_table(
             id,
             name,
             spec: *spec,
-            staleness: *staleness,
+            staleness: staleness.unwrap_or_default(),
             revision,
             loading: false,
         });

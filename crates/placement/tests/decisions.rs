@@ -204,7 +204,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
     let open = |dim, write_bound| Change::OpenTable {
         name: "ads".to_owned(),
         spec: TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros },
-        staleness: Staleness { write_bound, ..Staleness::default() },
+        staleness: Some(Staleness { write_bound, ..Staleness::default() }),
     };
     assert_eq!(
         [open(8, 1), open(8, 1), open(8, 2)].map(|change| cluster.change(change)),

@@ -92,8 +92,9 @@ impl Client {
         detached(py, || client.skip_step(step))
     }
 
-    fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>) -> PyResult<Table> {
+    fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>, set_staleness: bool) -> PyResult<Table> {
         let (client, (name, spec, staleness)) = (self.0.get()?, config::table(info)?);
+        let staleness = set_staleness.then_some(staleness);
         Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, staleness))?)))
     }
 

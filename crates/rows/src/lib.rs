@@ -8,6 +8,7 @@
 mod batch;
 mod block;
 mod compact;
+mod describe;
 mod format;
 mod ids;
 mod init;

@@ -21,13 +21,13 @@ pub enum Call {
     /// [`Answer::Alive`] twice a second for as long as this coordinator can read the map.
     /// The caller may then send [`WorkerReport`]s.
     Watch,
-    /// Creates the table unless it exists with this `spec`, and sets its bounds: [`Answer::Table`].
+    /// Creates the table unless it exists with this `spec`, and sets its bounds if any are given: [`Answer::Table`].
     OpenTable {
         name: String,
         #[serde(deserialize_with = "crate::strict")]
         spec: TableSpec,
         #[serde(deserialize_with = "crate::strict")]
-        staleness: Staleness,
+        staleness: Option<Staleness>,
     },
     /// For [`Answer::Status`].
     Status,

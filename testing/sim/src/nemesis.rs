@@ -83,7 +83,11 @@ pub(crate) fn attack_with_removals(world: &mut World) {
     let tables = world.map.catalog.tables.len();
     let TableInfo { spec, staleness, .. } = world.map.catalog.tables[tables - 1];
     for _ in 0..60 {
-        world.inject(Fault::Change(Change::OpenTable { name: removals::TABLE.into(), spec, staleness }));
+        world.inject(Fault::Change(Change::OpenTable {
+            name: removals::TABLE.into(),
+            spec,
+            staleness: Some(staleness),
+        }));
         if world.run_until(Duration::from_secs(1), |world| world.map.catalog.tables.len() > tables) {
             break;
         }
@@ -247,6 +251,6 @@ fn resize(world: &mut World, victim: usize) {
 fn change_tables(world: &mut World, _: usize) {
     let TableInfo { spec, staleness, .. } = world.map.catalog.tables[0];
     let name = "scratch".to_owned();
-    let open = Change::OpenTable { name: name.clone(), spec, staleness };
+    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness) };
     for_a_while(world, Fault::Change(open), Fault::Change(Change::DropTable { name }));
 }

@@ -9,7 +9,7 @@ use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec, Version};
 use embank_wire::control::{Answer, Call};
 use embank_wire::{
     Push, PushedRow, PushedRowsBuilder, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
-    Role, Routes, Sequence, Staleness, TableInfo, Target, WantedRowsBuilder, WriterId,
+    Role, Routes, Sequence, TableInfo, Target, WantedRowsBuilder, WriterId,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -56,7 +56,7 @@ impl Cluster {
         let mut link = connect(&self.address).await;
         let spec = TableSpec { dim, optimizer, init: Init::Zeros };
         loop {
-            let call = Call::OpenTable { name: name.into(), spec, staleness: Staleness::default() };
+            let call = Call::OpenTable { name: name.into(), spec, staleness: None };
             link.sender.send(&call).await.unwrap();
             match link.receiver.receive().await.unwrap() {
                 Answer::Table(info, routes) if routes.address(ShardId(0)).is_some() => {

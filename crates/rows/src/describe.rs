@@ -1,0 +1,52 @@
+//! A table's settings in messages, written as a user would write them in Python.
+
+use std::fmt::{self, Display};
+
+use crate::init::Init;
+use crate::optimizer::Optimizer;
+use crate::table::TableSpec;
+
+impl TableSpec {
+    /// The settings in which this differs from `other`, such as `dim=8, init=Zeros()`.
+    pub fn describe_difference(&self, other: &Self) -> String {
+        let Self { dim, optimizer, init } = *self;
+        let differences = [
+            (dim != other.dim).then(|| format!("dim={dim}")),
+            (optimizer != other.optimizer).then(|| format!("optimizer={optimizer}")),
+            (init != other.init).then(|| format!("init={init}")),
+        ];
+        Vec::from_iter(differences.into_iter().flatten()).join(", ")
+    }
+}
+
+impl Display for Optimizer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Sgd { lr } => write!(f, "Sgd(lr={lr:?})"),
+            Self::Adagrad { lr, eps, initial_accumulator } => {
+                write!(f, "Adagrad(lr={lr:?}, eps={eps:?}, initial_accumulator={initial_accumulator:?})")
+            }
+            Self::RowwiseAdagrad { lr, eps, initial_accumulator } => {
+                write!(
+                    f,
+                    "RowwiseAdagrad(lr={lr:?}, eps={eps:?}, initial_accumulator={initial_accumulator:?})"
+                )
+            }
+            Self::Adam { lr, beta1, beta2, eps } => {
+                write!(f, "Adam(lr={lr:?}, betas=({beta1:?}, {beta2:?}), eps={eps:?})")
+            }
+        }
+    }
+}
+
+impl Display for Init {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Zeros => write!(f, "Zeros()"),
+            Self::Uniform { low, high, seed } => {
+                write!(f, "Uniform(low={low:?}, high={high:?}, seed={seed})")
+            }
+            Self::Normal { mean, std, seed } => write!(f, "Normal(mean={mean:?}, std={std:?}, seed={seed})"),
+        }
+    }
+}
