@@ -1,4 +1,4 @@
-//! What can wait: the first placement, drains, and spreading copies and primaries evenly.
+//! What can wait: the first placement, drains, slow disks, and spreading copies and primaries evenly.
 //!
 //! A copy moves by way of a learner, so a planned move never leaves a shard with fewer than two
 //! whole copies, and stalls it only for the two map changes at its end.
@@ -12,6 +12,7 @@ use crate::free_space::FreeSpace;
 use crate::map::{ClusterMap, Learner, Member, Pair, Placement};
 use crate::monitor::Monitor;
 use crate::report::{FollowerStatus, RowsHeld};
+use crate::slow_disks::SlowDisk;
 
 /// How many copies a server sends or takes at once before planned moves wait.
 const COPIES_AT_ONCE: usize = 2;
@@ -163,14 +164,15 @@ fn recall_retiring_replica(map: &mut ClusterMap, monitor: &Monitor, shard: Shard
     map.shards[shard.0 as usize].learner = retiring.map(|member| Learner { member, replaces: backup.server });
 }
 
-/// The move that helps most: from a backup that has no room for the rows, off a drained server, or from a fuller server to an emptier one.
+/// The move that helps most: from a backup that has no room for the rows, off a drained server, off a slow disk,
+/// or from a fuller server to an emptier one.
 fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> {
     let (load, space) = (Load::of(map), FreeSpace::of(map, monitor));
     let is_free = |member: Member| load.get(member.server).copying < COPIES_AT_ONCE;
     let is_drained = |member: Member| map.servers[&member.server].drained;
     let mut targets: Vec<Member> = monitor.reports().map(|report| report.member).collect();
     targets.retain(|&member| monitor.is_steady(member) && !is_drained(member) && is_free(member));
-    targets.sort_by_key(|member| load.copies(member.server));
+    targets.sort_by_key(|&member| (monitor.is_avoided(member), load.copies(member.server)));
 
     let target_for = |shard, leaves: Member, stays: Member| {
         let fits = |target: &Member| {
@@ -194,11 +196,16 @@ fn next_move(map: &ClusterMap, monitor: &Monitor) -> Option<(ShardId, Learner)> 
         for (leaves, stays) in [(backup, pair.primary), (pair.primary, backup)] {
             let Some(member) = target_for(shard, leaves, stays) else { continue };
             let gain = load.copies(leaves.server).saturating_sub(load.copies(member.server));
-            if is_drained(leaves) || gain >= 2 {
+            let is_slow = monitor.slow_disk(leaves) == Some(SlowDisk::Relieved);
+            if is_drained(leaves) || ((is_slow || gain >= 2) && !monitor.is_avoided(member)) {
                 let learner = Learner { member, replaces: leaves.server };
                 // If its primary has too many, one handover afterwards evens that out as well.
                 let primaries = load.get(pair.primary.server).primaries;
-                moves.push(((is_drained(leaves), gain, leaves == backup, primaries), shard, learner));
+                moves.push((
+                    (is_drained(leaves), is_slow, gain, leaves == backup, primaries),
+                    shard,
+                    learner,
+                ));
             }
         }
     }

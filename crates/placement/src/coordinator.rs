@@ -20,6 +20,7 @@ use crate::lineage::Relation;
 use crate::map::{ClusterMap, CoordinatorId, Member, Placement, ServerState};
 use crate::monitor::Monitor;
 use crate::report::{HeartbeatAck, ReplicaReport, Report};
+use crate::slow_disks::SlowDisk;
 use crate::{balance, repair};
 
 /// How many failure timeouts a standby waits before it takes over on the word of a minority.
@@ -237,6 +238,12 @@ impl Coordinator {
                 && !others.any(|other| space.has_room(map, shard, other))
         };
         map.placements().filter(is_stuck).map(|(shard, _)| (shard, space.size(shard))).collect()
+    }
+
+    /// The running servers whose disks hold up training or lately did, and what is done about each.
+    pub fn slow_disks(&self) -> Vec<(ServerId, SlowDisk)> {
+        let of = |report: &Report| Some((report.member.server, self.monitor.slow_disk(report.member)?));
+        self.monitor.reports().filter_map(of).collect()
     }
 
     /// Whether `shard` is down until a missing server returns, or an operator accepts the loss.

@@ -22,6 +22,7 @@ mod repair;
 mod report;
 mod reporter;
 mod server_maps;
+mod slow_disks;
 
 pub use change::Change;
 pub use coordinator::Coordinator;
@@ -32,3 +33,4 @@ pub use map::{
 };
 pub use report::{FollowerStatus, HeartbeatAck, ReplicaReport, Report, RowsHeld, Space};
 pub use reporter::Reporter;
+pub use slow_disks::SlowDisk;

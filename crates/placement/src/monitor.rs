@@ -10,6 +10,7 @@ use crate::eligibility::{self, Candidate};
 use crate::map::{ClusterMap, Incarnation, Member, Pair, Position, ServerEntry, ServerState};
 use crate::reachability::EXCUSED_TIMEOUTS;
 use crate::report::{FollowerStatus, ReplicaReport, Report};
+use crate::slow_disks::{SlowDisk, SlowDisks};
 
 const MAX_RETIRED: usize = 256;
 
@@ -35,6 +36,7 @@ pub(crate) struct Monitor {
     broken_links: BTreeMap<(Member, Member), Time>,
     /// The highest commit reported for each shard.
     known_committed: BTreeMap<ShardId, Position>,
+    slow_disks: SlowDisks,
     /// Silence counts only from here: before it, we were not running ourselves.
     listening_since: Time,
     /// When another coordinator was last the leader.
@@ -68,6 +70,7 @@ impl Monitor {
             servers,
             broken_links,
             known_committed,
+            slow_disks: SlowDisks::new(timeout),
             listening_since: now,
             stood_by: now,
             suspected: now,
@@ -105,6 +108,7 @@ impl Monitor {
             *known_committed = replica.committed.max(*known_committed);
             self.note_complaints(map, report.member, replica);
         }
+        self.slow_disks.handle_report(self.now, &report);
         self.servers.insert(
             report.member.server,
             LastReport { report, at: self.now, pinged, refused: None, since, informed, had_disk_space },
@@ -239,9 +243,16 @@ impl Monitor {
         eligibility::eligible(map.placement(shard), map.settings.durability, known_committed, &candidates)
     }
 
-    /// Whether it reports, but should be relieved: it is leaving or hung, its disk has stalled or stays full,
-    /// or maps do not reach it.
+    /// Whether it reports, but should be relieved: it is failing, or its disk stays full.
     pub fn is_unhealthy(&self, member: Member) -> bool {
+        let stays_full =
+            |heard: &LastReport| heard.at >= heard.had_disk_space + self.timeout * DISK_FULL_TIMEOUTS;
+        self.is_failing(member)
+            || (self.report(member).is_some() && stays_full(&self.servers[&member.server]))
+    }
+
+    /// Whether it reports, but is leaving or hung, its disk has stalled, or maps do not reach it.
+    pub fn is_failing(&self, member: Member) -> bool {
         self.report(member).is_some_and(|report| {
             let heard = &self.servers[&member.server];
             // If it hears the answers to its pings, the map is only slow in coming.
@@ -250,7 +261,6 @@ impl Monitor {
                 || report.hung
                 || report.replicas.iter().any(|replica| replica.disk_stalled)
                 || heard.at >= heard.informed + self.timeout * map_timeouts
-                || heard.at >= heard.had_disk_space + self.timeout * DISK_FULL_TIMEOUTS
         })
     }
 
@@ -258,6 +268,15 @@ impl Monitor {
     /// true of them all well before any counts as ailing.
     pub fn is_unfit(&self, member: Member) -> bool {
         self.is_unhealthy(member) || self.report(member).is_some_and(|report| report.disk_full)
+    }
+
+    pub fn slow_disk(&self, member: Member) -> Option<SlowDisk> {
+        self.slow_disks.verdict(self.now, member)
+    }
+
+    /// Whether any other server is a better home for a shard, because this one's disk is slow or lately was.
+    pub fn is_avoided(&self, member: Member) -> bool {
+        matches!(self.slow_disk(member), Some(SlowDisk::Relieved | SlowDisk::Avoided(_)))
     }
 
     /// Whether it has been well for long enough to be given work that could wait.

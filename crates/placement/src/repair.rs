@@ -77,9 +77,11 @@ struct Cost {
     /// Such a primary serves nothing. It only passes its log to a backup that has the rows.
     primary_lacks_rows: bool,
     primary_unfit: bool,
-    backup_unfit: bool,
+    backup_failing: bool,
     /// It would take the log, so that writes go on, but no rows.
     backup_lacks_room: bool,
+    /// Writes are refused, but that is no reason to give up a whole copy of the rows.
+    backup_disk_full: bool,
     no_backup: bool,
     primary_loading: bool,
     /// A server that failed with several partners is probably the one at fault.
@@ -89,6 +91,8 @@ struct Cost {
     backup_needs: Needs,
     moves_primary: bool,
     moves_backup: bool,
+    /// A server that was emptied because of its slow disk would otherwise win by its load.
+    backup_avoided: bool,
     backup_load: usize,
     /// Servers that share a machine share its link, and a rebuild is heavy on that.
     backup_machine_load: usize,
@@ -129,8 +133,9 @@ fn cheapest_pair(
             cannot_talk: backup.is_some_and(|backup| monitor.is_link_broken(primary, backup)),
             primary_lacks_rows: rows == RowsHeld::Missing,
             primary_unfit: monitor.is_unfit(primary),
-            backup_unfit: backup.is_some_and(|backup| monitor.is_unfit(backup)),
+            backup_failing: backup.is_some_and(|backup| monitor.is_failing(backup)),
             backup_lacks_room: backup.is_some_and(|backup| !space.has_room(map, shard, backup)),
+            backup_disk_full: backup.and_then(|backup| monitor.report(backup)).is_some_and(|it| it.disk_full),
             no_backup: backup.is_none(),
             primary_loading: rows == RowsHeld::Loading,
             broken_links: monitor.broken_links_of(primary)
@@ -139,6 +144,7 @@ fn cheapest_pair(
             backup_drained: backup.is_some_and(|backup| map.servers[&backup.server].drained),
             moves_primary: primary != current.primary,
             moves_backup: backup != current.backup,
+            backup_avoided: backup.is_some_and(|backup| monitor.is_avoided(backup)),
             backup_load: backup.map_or(0, |backup| load.copies(backup.server)),
             backup_machine_load: backup.map_or(0, |backup| load.on_machine(backup.server)),
         })

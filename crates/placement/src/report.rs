@@ -1,5 +1,7 @@
 //! What servers and coordinators tell each other.
 
+use std::time::Duration;
+
 use embank_rows::ShardId;
 use embank_wire::status::Rebuild;
 use embank_wire::{Epoch, Time};
@@ -81,6 +83,8 @@ pub struct ReplicaReport {
     pub rebuild: Option<Rebuild>,
     /// When it last ran, by its server's clock. It runs at least once in each heartbeat.
     pub ran_at: Time,
+    /// How long its oldest outstanding sync had been waited for by then.
+    pub sync_wait: Duration,
 }
 
 /// How much of a shard's rows a replica has.

@@ -1,15 +1,17 @@
 //! A coordinator among servers that do at once whatever the map says. Faults are the simulator's job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{
     Change, ClusterMap, ClusterSettings, Contact, Coordinator, CoordinatorId, FollowerStatus, Incarnation,
-    Member, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, Space,
+    Member, Position, ReplicaReport, Report, Reporter, RowsHeld, ServerState, SlowDisk, Space,
 };
 use embank_rows::{Init, Optimizer, ShardId, TableSpec};
 use embank_wire::{ClusterId, LogIndex, ServerId, Staleness, Time};
+
+const SHARD_BYTES: u64 = 1000;
 
 struct Cluster {
     coordinator: Coordinator,
@@ -17,6 +19,10 @@ struct Cluster {
     servers: BTreeMap<u32, u32>,
     now: Time,
     learners: usize,
+    /// The servers whose syncs are always late.
+    slow: BTreeSet<u32>,
+    /// What is free on the disks that are not ample.
+    disk_bytes: BTreeMap<u32, u64>,
 }
 
 fn member(server: u32) -> Member {
@@ -32,6 +38,8 @@ impl Cluster {
             servers,
             now: Time(0),
             learners: 0,
+            slow: BTreeSet::new(),
+            disk_bytes: BTreeMap::new(),
         };
         cluster.run(5);
         cluster
@@ -67,10 +75,11 @@ impl Cluster {
                 tip,
                 committed: Position::default(),
                 rows: RowsHeld::Ready,
-                memory_bytes: 0,
+                memory_bytes: SHARD_BYTES,
                 disk_stalled: false,
                 rebuild: None,
                 ran_at: self.now,
+                sync_wait: Duration::from_secs(self.slow.contains(&server).into()),
                 backup: leads.then_some(FollowerStatus::CaughtUp),
                 learner: placement
                     .learner
@@ -78,6 +87,7 @@ impl Cluster {
                     .map(|learner| (learner.member, FollowerStatus::CaughtUp)),
             }
         });
+        let disk_bytes = self.disk_bytes.get(&server).copied().unwrap_or(u64::MAX);
         Report {
             member: member(server),
             sequence: self.now.0,
@@ -86,8 +96,8 @@ impl Cluster {
             newest_map: self.map().version(),
             silent_leader: None,
             leaving: false,
-            disk_full: false,
-            free: Space::AMPLE,
+            disk_full: disk_bytes == 0,
+            free: Space { disk_bytes, ..Space::AMPLE },
             hung: false,
             clean_start: false,
             replicas: replicas.collect(),
@@ -105,6 +115,10 @@ impl Cluster {
             self.map().shards.iter().filter(|p| p.members().take(places).any(|m| m == member(server))).count()
         };
         (self.servers.keys().map(count).min().unwrap(), self.servers.keys().map(count).max().unwrap())
+    }
+
+    fn copies_on(&self, server: u32) -> usize {
+        self.map().placements().filter(|(shard, _)| self.map().names(*shard, ServerId(server))).count()
     }
 
     fn assert_apart(&self) {
@@ -180,6 +194,71 @@ fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
     cluster.servers.insert(2, 2);
     cluster.run(5);
     assert_eq!(cluster.spread(2), (0, 6));
+}
+
+#[test]
+fn a_slow_disk_is_emptied_by_planned_moves_and_tried_again_after_ten_minutes() {
+    let mut cluster = Cluster::new(10, 5, 1);
+    cluster.slow.insert(0);
+    cluster.run(15);
+    assert_eq!(cluster.coordinator.slow_disks(), [(ServerId(0), SlowDisk::Relieved)]);
+    assert_eq!((cluster.copies_on(0), cluster.learners), (0, 4));
+
+    // Not even a failover picks it, though it is the emptiest.
+    cluster.servers.remove(&4);
+    cluster.run(500);
+    assert!(matches!(cluster.coordinator.slow_disks()[..], [(ServerId(0), SlowDisk::Avoided(_))]));
+    assert!(cluster.copies_on(0) == 0 && cluster.map().is_redundant());
+
+    cluster.slow.clear();
+    cluster.run(120);
+    assert_eq!((cluster.spread(2), cluster.coordinator.slow_disks()), ((5, 5), vec![]));
+}
+
+#[test]
+fn a_server_that_was_slow_still_takes_the_shards_that_have_nowhere_else_to_go() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    cluster.slow.insert(0);
+    cluster.run(15);
+    assert_eq!(cluster.copies_on(0), 0);
+    cluster.change(Change::Drain { server: ServerId(1), drained: true }).unwrap();
+    cluster.run(5);
+    assert_eq!((cluster.copies_on(0), cluster.copies_on(1)), (6, 0));
+}
+
+#[test]
+fn no_shard_moves_for_a_disk_that_is_slow_now_and_then_or_for_half_of_the_disks_or_without_room() {
+    let mut cluster = Cluster::new(8, 4, 1);
+    for _ in 0..10 {
+        cluster.slow.insert(0);
+        cluster.run(7);
+        cluster.slow.clear();
+        cluster.run(7);
+    }
+    assert_eq!(cluster.coordinator.slow_disks(), []);
+
+    cluster.slow.extend([0, 1]);
+    cluster.run(30);
+    assert_eq!(cluster.coordinator.slow_disks(), [0, 1].map(|server| (ServerId(server), SlowDisk::Common)));
+
+    cluster.disk_bytes.extend([1, 2, 3].map(|server| (server, SHARD_BYTES)));
+    cluster.slow.remove(&1);
+    cluster.run(30);
+    assert_eq!(cluster.coordinator.slow_disks(), [(ServerId(0), SlowDisk::Relieved)]);
+    assert!(cluster.map().shards.iter().all(|placement| placement.epoch().0 == 1) && cluster.learners == 0);
+}
+
+#[test]
+fn a_full_disk_hands_over_its_shards_only_where_there_is_room_for_their_rows() {
+    let mut cluster = Cluster::new(6, 3, 1);
+    cluster.disk_bytes.extend([(0, 0), (1, SHARD_BYTES), (2, SHARD_BYTES)]);
+    cluster.run(10);
+    assert!(cluster.map().shards.iter().all(|placement| !placement.lacks_room));
+    assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (4, true));
+
+    cluster.disk_bytes.retain(|&server, _| server == 0);
+    cluster.run(5);
+    assert_eq!((cluster.copies_on(0), cluster.map().is_redundant()), (0, true));
 }
 
 #[test]

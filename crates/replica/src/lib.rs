@@ -325,6 +325,7 @@ impl Replica {
             backup: follower_statuses.map(|follower_statuses| follower_statuses.0),
             rebuild: if let Role::Primary(primary, _) = &self.role { primary.rebuild() } else { None },
             ran_at: *now,
+            sync_wait: *now - log.syncing_since().unwrap_or(*now),
             learner: follower_statuses.and_then(|follower_statuses| follower_statuses.1),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use embank_placement::{ClusterMap, Placement, RowsHeld, ServerEntry, ServerState};
+use embank_placement::{ClusterMap, Placement, RowsHeld, ServerEntry, ServerState, SlowDisk};
 use embank_rows::ShardId;
 use embank_wire::ServerId;
 use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
@@ -27,7 +27,8 @@ impl Coordinator {
             durability: map_store::durability(&map.settings),
             redundant: shards.iter().all(|shard| shard.state <= ShardCondition::Moving) && map.is_redundant(),
             trouble: self.readiness().err(),
-            warnings: self.refusals.recent().into_iter().chain(self.room_warning()).collect(),
+            warnings: [self.refusals.recent(), Vec::from_iter(self.room_warning()), self.disk_warnings()]
+                .concat(),
             servers: map.servers.iter().map(|(&id, entry)| self.server_status(&map, id, entry)).collect(),
             shards,
             tables: map.catalog.tables.clone(),
@@ -44,6 +45,32 @@ impl Coordinator {
             shards.join(", "),
             bytes::show(largest)
         ))
+    }
+
+    fn disk_warnings(&self) -> Vec<String> {
+        let (mut warnings, mut common) = (Vec::new(), Vec::new());
+        for (server, verdict) in self.placement.lock().slow_disks() {
+            match verdict {
+                SlowDisk::Common => common.push(server.to_string()),
+                SlowDisk::Relieved => warnings.push(format!(
+                    "Server {server} has a slow disk, and training waits for its syncs. Its shards move to other \
+                     servers if those have room. Check the disk: see embank_sync_seconds."
+                )),
+                SlowDisk::Avoided(left) => warnings.push(format!(
+                    "Server {server} had a slow disk, so it is spared new shards for another {} s. Unless the disk \
+                     has been repaired, drain the server.",
+                    left.as_secs()
+                )),
+            }
+        }
+        if !common.is_empty() {
+            warnings.push(format!(
+                "Training waits for the slow disk of server {}, and too few servers are faster for shards to be \
+                 moved: add servers or use faster disks. See embank_sync_seconds.",
+                common.join(", ")
+            ));
+        }
+        warnings
     }
 
     fn server_status(&self, map: &ClusterMap, id: ServerId, entry: &ServerEntry) -> ServerStatus {
