@@ -17,8 +17,9 @@ const LATE_SHARE: u32 = 4;
 /// A disk is slow once it has been late for so many failure timeouts longer than it has been on time.
 const SLOW_TIMEOUTS: u32 = 10;
 /// A server with no shards makes no syncs, so only shards can show that its disk has recovered. It gets them again
-/// after so many failure timeouts.
-const AVOIDED_TIMEOUTS: u32 = 600;
+/// after as long as its trouble has lasted so far, but after no fewer and no more failure timeouts than these.
+const MIN_AVOIDED_TIMEOUTS: u32 = 30;
+const MAX_AVOIDED_TIMEOUTS: u32 = 600;
 
 /// What is done about a server whose disk is slow, or lately was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,8 +45,14 @@ struct Disk {
     /// Rises while a sync is late, and falls as fast otherwise.
     lateness: Duration,
     slow_at: Option<Time>,
-    /// When it was last slow while most others were not.
-    stood_out_at: Option<Time>,
+    trouble: Option<Trouble>,
+}
+
+/// When a disk was first and last slow while most others were not. It spans the trials in between that failed.
+#[derive(Clone, Copy, Debug)]
+struct Trouble {
+    first: Time,
+    last: Time,
 }
 
 impl SlowDisks {
@@ -55,8 +62,7 @@ impl SlowDisks {
 
     pub fn handle_report(&mut self, now: Time, report: &Report) {
         let (Member { server, incarnation }, limit) = (report.member, self.timeout * SLOW_TIMEOUTS);
-        let new =
-            Disk { incarnation, reported: now, lateness: Duration::ZERO, slow_at: None, stood_out_at: None };
+        let new = Disk { incarnation, reported: now, lateness: Duration::ZERO, slow_at: None, trouble: None };
         let mut disk = self.disks.remove(&server).filter(|it| it.incarnation == incarnation).unwrap_or(new);
         // A report does not speak for a long silence before it.
         let elapsed = (now - std::mem::replace(&mut disk.reported, now)).min(self.timeout);
@@ -71,7 +77,9 @@ impl SlowDisks {
             let late = others.clone().filter(|other| other.lateness >= limit / 2).count();
             disk.slow_at = Some(now);
             if 2 * (late + 1) < others.count() + 1 {
-                disk.stood_out_at = Some(now);
+                let is_relapse = |trouble: &Trouble| now < trouble.last + self.avoided_for(*trouble) * 2;
+                let first = disk.trouble.filter(is_relapse).map_or(now, |trouble| trouble.first);
+                disk.trouble = Some(Trouble { first, last: now });
             }
         }
         self.disks.insert(server, disk);
@@ -79,11 +87,18 @@ impl SlowDisks {
 
     pub fn verdict(&self, now: Time, member: Member) -> Option<SlowDisk> {
         let disk = self.disks.get(&member.server).filter(|it| it.incarnation == member.incarnation)?;
-        let left = |since: Option<Time>, timeouts: u32| {
-            since.map(|since| since + self.timeout * timeouts).filter(|&end| now < end).map(|end| end - now)
-        };
-        (left(disk.stood_out_at, SLOW_TIMEOUTS).map(|_| SlowDisk::Relieved))
-            .or(left(disk.slow_at, SLOW_TIMEOUTS).map(|_| SlowDisk::Common))
-            .or(left(disk.stood_out_at, AVOIDED_TIMEOUTS).map(SlowDisk::Avoided))
+        let is_recent = |at: Time| now < at + self.timeout * SLOW_TIMEOUTS;
+        if disk.trouble.is_some_and(|trouble| is_recent(trouble.last)) {
+            return Some(SlowDisk::Relieved);
+        }
+        if disk.slow_at.is_some_and(is_recent) {
+            return Some(SlowDisk::Common);
+        }
+        let until = disk.trouble.map(|trouble| trouble.last + self.avoided_for(trouble))?;
+        (now < until).then_some(SlowDisk::Avoided(until - now))
+    }
+
+    fn avoided_for(&self, Trouble { first, last }: Trouble) -> Duration {
+        (last - first).clamp(self.timeout * MIN_AVOIDED_TIMEOUTS, self.timeout * MAX_AVOIDED_TIMEOUTS)
     }
 }

@@ -197,7 +197,7 @@ fn a_drained_server_is_emptied_and_forgotten_once_it_stops() {
 }
 
 #[test]
-fn a_slow_disk_is_emptied_by_planned_moves_and_tried_again_after_ten_minutes() {
+fn a_slow_disk_is_emptied_by_planned_moves_and_gets_its_share_back_once_it_recovers() {
     let mut cluster = Cluster::new(10, 5, 1);
     cluster.slow.insert(0);
     cluster.run(15);
@@ -206,13 +206,28 @@ fn a_slow_disk_is_emptied_by_planned_moves_and_tried_again_after_ten_minutes() {
 
     // Not even a failover picks it, though it is the emptiest.
     cluster.servers.remove(&4);
-    cluster.run(500);
+    cluster.run(15);
     assert!(matches!(cluster.coordinator.slow_disks()[..], [(ServerId(0), SlowDisk::Avoided(_))]));
     assert!(cluster.copies_on(0) == 0 && cluster.map().is_redundant());
 
     cluster.slow.clear();
-    cluster.run(120);
+    cluster.run(20);
     assert_eq!((cluster.spread(2), cluster.coordinator.slow_disks()), ((5, 5), vec![]));
+}
+
+#[test]
+fn a_disk_that_stays_slow_is_tried_more_and_more_seldom() {
+    let mut cluster = Cluster::new(8, 4, 1);
+    cluster.slow.insert(0);
+    let mut seconds_in_use = |seconds| {
+        let in_use = (0..seconds).filter(|_| {
+            cluster.run(1);
+            cluster.copies_on(0) > 0
+        });
+        in_use.count()
+    };
+    assert!(seconds_in_use(1000) < 80);
+    assert!((5..25).contains(&seconds_in_use(1200)));
 }
 
 #[test]
