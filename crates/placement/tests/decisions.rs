@@ -68,14 +68,15 @@ impl Cluster {
         let replicas = held.map(|(shard, placement)| {
             let (epoch, leads) = (placement.epoch(), self.map().primary(shard) == Some(ServerId(server)));
             let tip = Position { epoch, index: LogIndex(epoch.0) };
+            let has_rows = placement.log_only_backup() != Some(member(server));
             ReplicaReport {
                 shard,
                 epoch,
                 base: Position::default(),
                 tip,
                 committed: Position::default(),
-                rows: RowsHeld::Ready,
-                memory_bytes: SHARD_BYTES,
+                rows: if has_rows { RowsHeld::Ready } else { RowsHeld::Missing },
+                memory_bytes: if has_rows { SHARD_BYTES } else { 0 },
                 disk_stalled: false,
                 rebuild: None,
                 ran_at: self.now,
