@@ -39,7 +39,7 @@ fn at_once<T>(polled: Poll<Result<T>>) -> Result<()> {
 }
 
 impl Session for Trainer {
-    fn open(&self, name: &str, _: TableSpec, _: Staleness) -> Result<(Handle, TableInfo)> {
+    fn open(&self, name: &str, _: TableSpec, _: Option<Staleness>) -> Result<(Handle, TableInfo)> {
         let table = catalog().tables.swap_remove(name.len() % 4);
         Ok((self.call(|host, now, me| host.open(now, me, &table, History(0)))?, table))
     }
@@ -125,7 +125,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     }
     let TableInfo { spec, staleness, .. } = catalog().tables[0];
     for (trainer, name) in trainers.iter().zip(["", "", "a"]) {
-        trainer.respond(&Request::Open { name: name.into(), spec, staleness: staleness.into() }, &mut []);
+        trainer
+            .respond(&Request::Open { name: name.into(), spec, staleness: Some(staleness).into() }, &mut []);
     }
     for (trainer, request, scribbles) in values::<(u8, Request, Vec<(u16, u8)>)>(data) {
         scribbles.into_iter().for_each(|(at, byte)| memory.0[usize::from(at) % 1024] = byte);
