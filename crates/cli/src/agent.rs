@@ -23,11 +23,11 @@ pub(crate) struct Args {
 #[cfg(target_os = "linux")]
 pub(crate) fn run(args: Args, respawn: &Respawn) -> Result<()> {
     if args.detached {
-        return embank_agent::serve(args.name).context("the agent cannot serve");
+        return embank_client::agent::serve(args.name).context("the agent cannot serve");
     }
     let mut agent = respawn.command();
     agent.args(["agent", &args.name, "--detached"]);
-    embank_agent::detach(agent).context("cannot start the agent")
+    embank_client::agent::detach(agent).context("cannot start the agent")
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -1,10 +1,8 @@
-//! What a worker uses to talk to a cluster. Every call blocks.
+//! What a trainer uses to talk to a cluster. Every call blocks.
 //!
-//! A [`Client`] makes its calls on a [`Session`]. That is a [`Trainer`] of a [`RunningHost`], either in this process
-//! or, through `embank-agent`, in one that a host's workers share. The host's state machine is behind one lock, and
-//! callers run it on their own thread, so a small lookup that the cache can serve wakes nobody. One background
-//! thread, the router, owns every socket: it writes what the host asks, one frame to each server, hands it the
-//! replies, runs its timers and follows the routes.
+//! A [`Client`] opens [`Table`]s, and trains them through a cache of its own. A [`Job`] trains some of them through
+//! the job's cache instead, which lives in an [`agent`] if the host has several trainers. Each cache is the state
+//! machines of `embank-cache`, with a thread for each partition and one for the sockets.
 //!
 //! ```no_run
 //! # use std::sync::Arc;
@@ -22,30 +20,24 @@
 //! # Ok::<(), embank_client::Error>(())
 //! ```
 
+pub mod agent;
+mod caches;
 mod client;
-mod connection;
 mod control;
 mod error;
-mod event;
+mod host;
+mod job;
 mod options;
-mod report;
-mod route_watch;
-mod router;
-mod running;
-mod session;
-mod shared;
-mod state;
+pub mod session;
 mod table;
-mod trainer;
 
 pub use client::Client;
-pub use connection::NetworkStats;
 pub use control::ControlClient;
-pub use embank_cache::{CacheConfig, Histogram, Lost, Stats};
-pub use embank_host::Signal;
+pub use embank_cache::{CacheConfig, JobSpec, Rank, Stats};
+pub use embank_wire::{Histogram, Lost};
 pub use error::{Error, Result};
+pub use host::NetworkStats;
+pub use job::Job;
 pub use options::{INTERRUPT_CHECK_INTERVAL, Options};
-pub use running::RunningHost;
-pub use session::{Counts, HostStats, Session, Source, Wanted};
+pub use session::{AgentStats, Counts};
 pub use table::{Lookup, Table, Update, flush_many, lookup_many, prefetch_many, read_many, update_many};
-pub use trainer::Trainer;

@@ -19,7 +19,8 @@ pub struct Options {
     /// Called now and then by a blocked call, on its own thread and with no lock held. If it
     /// returns true the call gives up with [`crate::Error::Interrupted`].
     pub interrupted: fn() -> bool,
-    /// How many threads the cache spreads large batches over. By default one for each core, up to eight.
+    /// How many partitions a cache has, each with a thread. By default one for each trainer, up to eight, or two
+    /// for a lone trainer.
     pub cache_threads: Option<usize>,
 }
 

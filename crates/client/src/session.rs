@@ -1,81 +1,120 @@
-//! What a [`crate::Client`] needs of the cache behind it, which is in its own process or in the host's agent.
+//! One trainer's calls on one cache, which is in its own process or in its host's agent.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::Stats;
-use embank_host::{Gradients, Handle, Signal};
-use embank_rows::{Batch, TableId, TableSpec, Version};
-use embank_wire::{Staleness, TableInfo};
+use embank_cache::{Count, Handle, Stats};
+use embank_rows::{Batch, TableId, Version};
+use embank_wire::{History, TableInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::connection::NetworkStats;
 use crate::error::Result;
+use crate::host::NetworkStats;
 
-/// One trainer's calls on a cache. [`crate::Client`] and [`crate::Table`] say what each of them does.
-#[allow(missing_docs, reason = "they are the methods of `Client` and `Table`")]
+/// The way to a cache.
 pub trait Session: Send + Sync {
-    fn open(&self, name: &str, spec: TableSpec, staleness: Option<Staleness>) -> Result<(Handle, TableInfo)>;
-    /// Returns how many of the steps of the trainer's group have been inexact.
-    fn signal(&self, signal: Signal) -> Result<u64>;
-    fn prefetch(&self, wanted: &[(Handle, Arc<Batch>)]) -> Result<()>;
-    fn fetch(&self, source: Source, wanted: &mut [Wanted<'_>]) -> Result<()>;
-    fn update(&self, gradients: Vec<Gradients<'_>>, loss: Option<f32>, step: Option<u64>) -> Result<()>;
-    /// Flushes these tables, or else all.
-    fn flush(&self, tables: Option<Vec<Handle>>) -> Result<()>;
-    fn handle_dropped(&self, table: TableId) -> Result<()>;
-    fn forget_if_superseded(&self, table: Handle, successor: Handle);
-    /// How many of the trainer's updates to the table are acknowledged, reported as lost, or given up.
-    fn updates_settled(&self, table: Handle) -> u64;
-    /// The counts of the client, and of one table if one is given.
-    fn counts(&self, table: Option<Handle>) -> Counts;
-    fn close(&self, timeout: Duration) -> Result<()>;
+    /// Makes a call on some batches, and waits for `timeout` at most.
+    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer>;
 }
 
-/// Where rows are fetched from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Source {
-    /// The cache: within the read bound, and with the trainer's own updates.
-    Cache,
-    /// The shards, exactly.
-    Shards,
+/// A call without its arrays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "those without a comment are described in `embank_cache::Call`")]
+pub enum Operation {
+    Open {
+        table: TableInfo,
+        history: History,
+    },
+    Prefetch {
+        steps_ahead: u32,
+    },
+    Lookup,
+    Read,
+    Step,
+    Flush(Option<Vec<Handle>>),
+    Evict(Vec<Handle>),
+    Settle,
+    Abandon {
+        table: TableId,
+        successor: Option<Handle>,
+    },
+    /// For [`Answer::StepsToDrain`].
+    StepsToDrain,
+    /// For the [`Answer::Counts`] of the cache, and of one table if one is given. They can be had after closing too.
+    Counts(Option<Handle>),
+    /// Leaves the job, flushes, and reports all that is lost. The session takes no further calls.
+    Close,
 }
 
-/// One table's part in a fetch. The outputs have room for exactly the batch's distinct rows.
-#[allow(missing_docs, reason = "they are the arguments of `Table::lookup`")]
-pub struct Wanted<'a> {
+/// One table's part in a call.
+pub struct Operand<'a> {
+    /// Which table.
     pub table: Handle,
+    /// Which rows.
     pub batch: Arc<Batch>,
-    pub values: &'a mut [f32],
-    pub versions: Option<&'a mut [Version]>,
+    /// A vector for each of those.
+    pub floats: Floats<'a>,
 }
 
-/// What a cache has done for one trainer.
+/// The array of an [`Operand`].
+#[allow(missing_docs, reason = "they are the arguments of `Table::update` and `Table::lookup`")]
+pub enum Floats<'a> {
+    None,
+    Gradients { values: &'a [f32], lr: f32 },
+    Rows { values: &'a mut [f32], versions: Option<&'a mut [Version]> },
+}
+
+/// What a call returns, apart from rows.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the first three are described in `embank_cache::Outcome`")]
+pub enum Answer {
+    Done,
+    Opened(Handle),
+    Accepted {
+        pending: u64,
+    },
+    /// How many empty steps end every row lease, if the job is a synchronous one of several hosts.
+    StepsToDrain(Option<u32>),
+    Counts(Box<Counts>),
+}
+
+/// What a cache has done, for all the trainers that share it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     /// For one table.
     pub table: Stats,
-    /// What has crossed the connections to servers, for all tables. With a shared cache, the trainer's share.
+    /// What has crossed the connections to servers, for all tables.
     pub traffic: NetworkStats,
-    /// If the cache is shared: what it has done for all of its trainers.
-    pub host: Option<HostStats>,
+    /// The process that holds the cache, if it is shared.
+    pub agent: Option<AgentStats>,
 }
 
-/// A cache that a host's trainers share.
+/// The process that holds a shared cache.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HostStats {
-    /// The process that holds it.
+pub struct AgentStats {
+    /// Its process id.
     pub pid: u32,
-    /// How many trainers use it now.
-    pub trainers: u64,
-    /// How many numbered steps were taken without a trainer, because it did not hand over in time.
-    pub overdue_steps: u64,
-    /// How many numbered steps differed from one step on their group's joint batch.
-    pub inexact_steps: u64,
-    /// This trainer's share of the processor time that the process has used.
-    pub cpu_share_us: u64,
-    /// All the trainers' counts for one table, if one was asked about.
-    pub table: Stats,
-    /// What has crossed its connections to servers.
-    pub traffic: NetworkStats,
+    /// How many trainers its job has on this host.
+    pub trainers: u32,
+    /// The processor time that it has used.
+    pub cpu_us: u64,
+}
+
+impl Counts {
+    /// Adds those of a later cache.
+    pub(crate) fn add(&mut self, later: Self) {
+        self.table.add(&later.table);
+        self.traffic.add(&later.traffic);
+        self.agent = later.agent.or(self.agent.take());
+    }
+}
+
+impl dyn Session {
+    /// A cache that cannot be reached has no counts.
+    pub(crate) fn counts(&self, table: Option<Handle>, timeout: Duration) -> Counts {
+        match self.call(&Operation::Counts(table), &mut [], timeout) {
+            Ok(Answer::Counts(counts)) => *counts,
+            _ => Counts::default(),
+        }
+    }
 }

@@ -2,36 +2,39 @@
 //!
 //! Values and gradients have one vector for each distinct row of a batch.
 
-use std::iter;
 use std::sync::Arc;
 
-use embank_cache::Stats;
-use embank_host::{Gradients, Handle};
+use embank_cache::{Handle, Stats};
 use embank_rows::{Batch, Version};
+use embank_wire::TableInfo;
 
+use crate::caches::{Caches, Route, TableKey};
 use crate::error::{Error, Result};
-use crate::session::{Counts, Session, Source, Wanted};
+use crate::session::{Counts, Floats, Operand, Operation, Session};
 
-/// A table on the cluster, with this worker's cache of it. Clones share that cache.
+/// A table on the cluster, with this trainer's cache of it. Clones share that cache.
 #[derive(Clone)]
 pub struct Table {
-    pub(crate) session: Arc<dyn Session>,
-    pub(crate) handle: Handle,
-    pub(crate) description: embank_wire::TableInfo,
+    pub(crate) caches: Arc<Caches>,
+    pub(crate) key: TableKey,
+    pub(crate) description: TableInfo,
 }
 
 impl Table {
     /// The table's name, shape and bounds, as they were when it was opened.
-    pub fn description(&self) -> &embank_wire::TableInfo {
+    pub fn description(&self) -> &TableInfo {
         &self.description
     }
 
-    /// Asks for the rows that a later lookup of `batch` will need, and returns at once.
-    pub fn prefetch(&self, batch: &Arc<Batch>) -> Result<()> {
-        prefetch_many(&[(self, batch)])
+    /// Announces a batch that will be looked up later, and returns at once.
+    ///
+    /// In a job the lookup will be so many `steps_ahead` of the current step, and two hide the network best. Otherwise
+    /// announced batches are taken to be looked up in order.
+    pub fn prefetch(&self, batch: &Arc<Batch>, steps_ahead: u32) -> Result<()> {
+        prefetch_many(&[(self, batch)], steps_ahead)
     }
 
-    /// Writes rows that are within the read bound, with this worker's own updates in them.
+    /// Writes rows to train on, which are within the read bound.
     pub fn lookup(
         &self,
         batch: &Arc<Batch>,
@@ -43,7 +46,7 @@ impl Table {
 
     /// Accepts all of the gradients or, if it fails, none. `lr` overrides the table's.
     pub fn update(&self, batch: &Arc<Batch>, gradients: &[f32], lr: Option<f32>) -> Result<()> {
-        update_many(&[Update { table: self, batch, gradients, lr }], None, None)
+        update_many(&[Update { table: self, batch, gradients, lr }])
     }
 
     /// Returns once every update accepted so far is acknowledged.
@@ -56,18 +59,18 @@ impl Table {
         read_many(&mut [Lookup { table: self, batch, values, versions: Some(versions) }])
     }
 
-    /// What the cache has done for this worker so far. It can still be read after closing.
+    /// What this client's caches have done with the table so far. It can still be read after closing.
     pub fn stats(&self) -> Stats {
         self.counts().table
     }
 
-    /// The same, together with the client's traffic and the counts of a shared cache as a whole.
+    /// The same, together with the client's traffic and the agent that has held the table.
     pub fn counts(&self) -> Counts {
-        self.session.counts(Some(self.handle))
+        self.caches.counts(Some(self.key))
     }
 
-    fn shares_client_with(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.session, &other.session)
+    pub(crate) fn route(&self) -> Result<(Route, Option<String>)> {
+        self.caches.route(self.key)
     }
 }
 
@@ -80,7 +83,7 @@ pub struct Lookup<'a> {
     pub versions: Option<&'a mut [Version]>,
 }
 
-/// One table's part in [`update_many`].
+/// One table's part in [`update_many`] or [`crate::Job::step`].
 #[derive(Clone, Copy)]
 #[allow(missing_docs, reason = "they are the arguments of `Table::update`")]
 pub struct Update<'a> {
@@ -90,71 +93,93 @@ pub struct Update<'a> {
     pub lr: Option<f32>,
 }
 
-/// Prefetches from several tables, with one frame to each server.
-pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)]) -> Result<()> {
-    let wanted = wanted.iter().map(|&(table, batch)| (table, (table.handle, batch.clone())));
-    by_client(wanted, |session, wanted| session.prefetch(&wanted))
+/// Announces batches of several tables, which then share their frames.
+pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)], steps_ahead: u32) -> Result<()> {
+    for (first, session, parts) in by_cache(wanted.iter().copied())? {
+        let operands = parts.into_iter().map(|(table, batch)| Operand {
+            table,
+            batch: batch.clone(),
+            floats: Floats::None,
+        });
+        session.call(
+            &Operation::Prefetch { steps_ahead },
+            &mut Vec::from_iter(operands),
+            first.caches.timeout(),
+        )?;
+    }
+    Ok(())
 }
 
 /// Looks up in several tables, with one frame to each server.
 pub fn lookup_many(lookups: &mut [Lookup<'_>]) -> Result<()> {
-    fetch(Source::Cache, lookups)
+    fetch(&Operation::Lookup, lookups)
 }
 
 /// Reads from several tables exactly, with one frame to each server.
 pub fn read_many(reads: &mut [Lookup<'_>]) -> Result<()> {
-    fetch(Source::Shards, reads)
+    fetch(&Operation::Read, reads)
 }
 
 /// Flushes several tables, with one frame to each server.
 pub fn flush_many(tables: &[&Table]) -> Result<()> {
-    by_client(tables.iter().map(|&table| (table, table.handle)), |session, handles| {
-        session.flush(Some(handles))
-    })
-}
-
-/// Accepts the gradients of all the tables or, if it fails, of none. They must be of one client.
-///
-/// `loss` is what the gradients are the derivative of. Without it, staleness budgets stay at their tight start.
-///
-/// Workers that wait for each other in every step, between its lookups and its update, give it the same `step`
-/// number, which rises. A cache that they share then takes one optimizer step on the sum of their gradients.
-pub fn update_many(updates: &[Update<'_>], loss: Option<f32>, step: Option<u64>) -> Result<()> {
-    let Some(Update { table: first, .. }) = updates.first() else { return Ok(()) };
-    if !updates.iter().all(|it| it.table.shares_client_with(first)) {
-        return Err(Error::Invalid("one call updates different tables of one client".into()));
-    }
-    let gradients = updates.iter().map(|&Update { table, batch, gradients, lr }| Gradients {
-        table: table.handle,
-        batch: batch.clone(),
-        values: gradients.into(),
-        lr,
-    });
-    first.session.update(gradients.collect(), loss, step)
-}
-
-fn fetch(source: Source, lookups: &mut [Lookup<'_>]) -> Result<()> {
-    lookups.iter().try_for_each(Lookup::check_sizes)?;
-    let wanted = lookups.iter_mut().map(|Lookup { table, batch, values, versions }| {
-        (
-            *table,
-            Wanted { table: table.handle, batch: batch.clone(), values, versions: versions.as_deref_mut() },
-        )
-    });
-    by_client(wanted, |session, mut wanted| session.fetch(source, &mut wanted))
-}
-
-/// Makes one `call` for each run of tables that have the same client.
-fn by_client<'a, T>(
-    items: impl Iterator<Item = (&'a Table, T)>,
-    call: impl Fn(&dyn Session, Vec<T>) -> Result<()>,
-) -> Result<()> {
-    let mut items = items.peekable();
-    while let Some(&(first, _)) = items.peek() {
-        let of_this_client = iter::from_fn(|| items.next_if(|(table, _)| table.shares_client_with(first)));
-        call(&*first.session, of_this_client.map(|(_, item)| item).collect())?;
+    for (first, session, parts) in by_cache(tables.iter().map(|&table| (table, ())))? {
+        let handles = parts.into_iter().map(|(handle, ())| handle).collect();
+        session.call(&Operation::Flush(Some(handles)), &mut [], first.caches.timeout())?;
     }
     Ok(())
+}
+
+/// Accepts the gradients of all the tables or, if it fails, of none. They must be of one client, and in no job.
+pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
+    let Some(Update { table: first, .. }) = updates.first() else { return Ok(()) };
+    let ((session, _), _) = first.route()?;
+    let operands = updates.iter().map(|update| match update.table.route()? {
+        (_, Some(job)) => Err(Error::Invalid(format!(
+            "table {:?} is in the job {job:?}, so its gradients must go to that job's step",
+            update.table.description.name
+        ))),
+        ((own, handle), None) if Arc::ptr_eq(&own, &session) => Ok(update.operand(handle)),
+        _ => Err(Error::Invalid("one call updates different tables of one client".into())),
+    });
+    session
+        .call(&Operation::Step, &mut operands.collect::<Result<Vec<_>>>()?, first.caches.timeout())
+        .map(drop)
+}
+
+fn fetch(operation: &Operation, lookups: &mut [Lookup<'_>]) -> Result<()> {
+    lookups.iter().try_for_each(Lookup::check_sizes)?;
+    for (first, session, parts) in by_cache(lookups.iter_mut().map(|lookup| (lookup.table, lookup)))? {
+        let operands = parts.into_iter().map(|(table, Lookup { batch, values, versions, .. })| Operand {
+            table,
+            batch: batch.clone(),
+            floats: Floats::Rows { values, versions: versions.as_deref_mut() },
+        });
+        session.call(operation, &mut Vec::from_iter(operands), first.caches.timeout())?;
+    }
+    Ok(())
+}
+
+/// The first table of a cache, the cache, and its items with their tables' handles.
+type OfOneCache<'a, T> = (&'a Table, Arc<dyn Session>, Vec<(Handle, T)>);
+
+fn by_cache<'a, T>(items: impl Iterator<Item = (&'a Table, T)>) -> Result<Vec<OfOneCache<'a, T>>> {
+    let mut all = Vec::<OfOneCache<'a, T>>::new();
+    for (table, item) in items {
+        let ((session, handle), _) = table.route()?;
+        match all.iter_mut().find(|it| Arc::ptr_eq(&it.1, &session)) {
+            Some((_, _, parts)) => parts.push((handle, item)),
+            None => all.push((table, session, vec![(handle, item)])),
+        }
+    }
+    Ok(all)
+}
+
+impl<'a> Update<'a> {
+    /// Here the table's default rate takes the place of none, so that nothing below has to tell the two apart.
+    pub(crate) fn operand(&self, table: Handle) -> Operand<'a> {
+        let lr = self.lr.unwrap_or(self.table.description.spec.optimizer.lr());
+        Operand { table, batch: self.batch.clone(), floats: Floats::Gradients { values: self.gradients, lr } }
+    }
 }
 
 impl Lookup<'_> {

@@ -49,26 +49,13 @@ impl Batch {
         Self { distinct, counts, inverse, occurrences: ids.len() as u64, joined: None }
     }
 
-    /// The batch that has these [`Self::distinct`] rows and [`Self::counts`], if there is one. It has no
-    /// [`Self::inverse`].
-    pub fn from_counts(distinct: &[RowId], counts: Vec<u32>) -> Option<Self> {
+    /// The batch that has these [`Self::distinct`] rows and [`Self::counts`], unless those do not go together. It has
+    /// no [`Self::inverse`], and takes the rows to be distinct without looking.
+    pub fn from_counts(distinct: Vec<RowId>, counts: Vec<u32>) -> Option<Self> {
         let occurrences = counts.iter().map(|&count| u64::from(count)).sum();
-        if distinct.len() != counts.len() || counts.contains(&0) || occurrences > Self::MAX_IDS as u64 {
-            return None;
-        }
-        let batch = Self { counts, inverse: Vec::new(), occurrences, ..Self::new(distinct) };
-        (batch.distinct.len() == distinct.len()).then_some(batch)
-    }
-
-    /// The distinct rows at these ascending `positions` of one trainer's batch. It has no [`Self::inverse`].
-    pub fn select(&self, positions: &[u32]) -> Self {
-        let counts: Vec<_> = positions.iter().map(|&i| self.counts[i as usize]).collect();
-        Self {
-            distinct: positions.iter().map(|&i| self.distinct[i as usize]).collect(),
-            occurrences: counts.iter().map(|&count| u64::from(count)).sum(),
-            counts,
-            ..Self::default()
-        }
+        let is_sound =
+            distinct.len() == counts.len() && !counts.contains(&0) && occurrences <= Self::MAX_IDS as u64;
+        is_sound.then(|| Self { distinct, counts, occurrences, ..Self::default() })
     }
 
     /// The batch of a step that several trainers take together. Its ids are each part's distinct rows, one part

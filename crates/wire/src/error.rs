@@ -94,6 +94,8 @@ pub enum Cause {
     Other(String),
     #[error("the job {job:?} can take no more steps: {detail}")]
     JobEnded { job: String, detail: String },
+    #[error("the trainers of this host cannot share a cache: {0}")]
+    CannotShare(String),
 }
 
 /// What is wrong with a file of a checkpoint or an export.

@@ -4,14 +4,16 @@ use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use embank_client::INTERRUPT_CHECK_INTERVAL;
-use embank_wire::{Error, Result};
+use embank_wire::Cause;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::channel::Channel;
-use crate::memory::SharedMemory;
-use crate::protocol::{Arrays, Hello, MAX_MEMORY_BYTES, Request, Response};
+use super::channel::Channel;
+use super::memory::SharedMemory;
+use super::protocol::{Arrays, BUILD, Hello, MAX_MEMORY_BYTES, Request};
+use crate::error::{Error, Result};
+use crate::options::INTERRUPT_CHECK_INTERVAL;
+use crate::session::Answer;
 
 /// The agent keeps a call's timeout itself, and knows more about the cause. It gets this long to say so.
 const SLACK: Duration = Duration::from_secs(1);
@@ -22,19 +24,19 @@ const LEAST_USE: usize = 64;
 const SMALL_BYTES: usize = 256 << 20;
 
 /// An `io::Error` from any of its methods means that the agent is lost.
-pub(crate) struct Connection {
+pub(super) struct Connection {
     channel: Channel,
     memory: SharedMemory,
 }
 
 /// When to cancel a call.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub(super) struct Deadline {
     pub timeout: Duration,
     pub interrupted: fn() -> bool,
 }
 
-struct Answer<T> {
+struct Received<T> {
     message: T,
     file: Option<OwnedFd>,
     was_interrupted: bool,
@@ -42,25 +44,36 @@ struct Answer<T> {
 
 impl Connection {
     /// Says hello, and returns the connection with the agent's process id.
-    pub fn open(channel: Channel, hello: &Hello, patience: Patience) -> io::Result<Result<(Self, u32)>> {
+    pub fn open(channel: Channel, hello: &Hello, deadline: Deadline) -> io::Result<Result<(Self, u32)>> {
         let mut connection = Self { channel, memory: SharedMemory::default() };
-        let Answer::<Result<u32>> { message, was_interrupted, .. } = connection.exchange(hello, patience)?;
+        let Received::<String> { message: build, .. } = connection.exchange(&BUILD, deadline)?;
+        if build != BUILD {
+            return Ok(Err(Error::Denied(format!(
+                "this trainer is build {BUILD} of embank, but another on its host started the shared cache as build \
+                 {build}: install the same package for all"
+            ))));
+        }
+        let Received::<Result<u32>> { message, was_interrupted, .. } =
+            connection.exchange(hello, deadline)?;
         let joined = if was_interrupted { Err(Error::Interrupted) } else { message };
         // Now, so that a host that cannot share memory is found out while the trainer can still do without.
         let Ok(pid) = joined else { return Ok(joined.map(|pid| (connection, pid))) };
-        Ok(connection.reserve(1, patience)?.map(|()| (connection, pid)))
+        Ok(match connection.reserve(1, deadline)? {
+            Err(Error::Unavailable(why)) => Err(Cause::CannotShare(why.detail).into()),
+            reserved => reserved.map(|()| (connection, pid)),
+        })
     }
 
     /// Makes sure that the shared memory has at least so many `bytes`.
-    pub fn reserve(&mut self, bytes: usize, patience: Patience) -> io::Result<Result<()>> {
+    pub fn reserve(&mut self, bytes: usize, deadline: Deadline) -> io::Result<Result<()>> {
         let held = self.memory.bytes().len();
         if bytes == 0 || (bytes..=SMALL_BYTES.max(LEAST_USE * bytes)).contains(&held) {
             return Ok(Ok(()));
         }
         // Pages that are never touched cost nothing.
         let request = Request::Resize((2 * bytes).next_power_of_two().clamp(1 << 20, MAX_MEMORY_BYTES));
-        let answer: Answer<Response> = self.exchange(&request, patience)?;
-        if let Err(error) = answer.message.result {
+        let answer: Received<Result<Answer>> = self.exchange(&request, deadline)?;
+        if let Err(error) = answer.message {
             return Ok(Err(error));
         }
         self.memory = SharedMemory::default();
@@ -80,35 +93,35 @@ impl Connection {
 
     /// Makes a call. One that ends before the agent hears of an interruption has its usual result, so that an
     /// update which returns an error was not accepted.
-    pub fn call(&mut self, request: &Request, patience: Patience) -> io::Result<Response> {
-        let Answer::<Response> { message: mut response, was_interrupted, .. } =
-            self.exchange(request, patience)?;
-        if matches!(response.result, Err(Error::Interrupted)) && !was_interrupted {
-            response.result = Err(Error::unavailable(format!("timed out after {:?}", patience.timeout)));
-        }
-        Ok(response)
+    pub fn call(&mut self, request: &Request, deadline: Deadline) -> io::Result<Result<Answer>> {
+        Ok(match self.exchange(request, deadline)? {
+            Received { message: Err(Error::Interrupted), was_interrupted: false, .. } => {
+                Err(Error::unavailable(format!("timed out after {:?}", deadline.timeout)))
+            }
+            received => received.message,
+        })
     }
 
     /// Even a call that is given up waits for its answer, since only that says whether an update was accepted.
     fn exchange<T: DeserializeOwned>(
         &self,
         message: &impl Serialize,
-        patience: Patience,
-    ) -> io::Result<Answer<T>> {
+        deadline: Deadline,
+    ) -> io::Result<Received<T>> {
         self.channel.send(message, None)?;
         let (began, mut cancelled, mut was_interrupted) = (Instant::now(), None::<Instant>, false);
         while !self.channel.is_ready(Some(INTERRUPT_CHECK_INTERVAL)) {
             if cancelled.is_some_and(|at| at.elapsed() > CANCEL_TIMEOUT) {
                 return Err(ErrorKind::TimedOut.into());
             } else if cancelled.is_none() {
-                was_interrupted = (patience.interrupted)();
-                if was_interrupted || began.elapsed() > patience.timeout.saturating_add(SLACK) {
+                was_interrupted = (deadline.interrupted)();
+                if was_interrupted || began.elapsed() > deadline.timeout.saturating_add(SLACK) {
                     self.channel.send(&Request::Cancel, None)?;
                     cancelled = Some(Instant::now());
                 }
             }
         }
         let (message, file) = self.channel.receive()?;
-        Ok(Answer { message, file, was_interrupted })
+        Ok(Received { message, file, was_interrupted })
     }
 }

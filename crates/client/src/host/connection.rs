@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use embank_link::{Error, Receiver, Security, Sender};
+use embank_link::{Error, Receiver, Sender};
+use embank_wire::activity::Activity;
 use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -14,7 +15,8 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::event::{ConnectionId, Event};
+use super::event::{ConnectionId, Event};
+use super::shared::Shared;
 
 /// A server that owes an answer and sends nothing for this long is dialled again. After a partition
 /// TCP would recover too, but only when its retransmission timer, by then very long, next fires.
@@ -27,14 +29,16 @@ const REQUEST_BYTES: usize = 128;
 /// A server acts on a frame only once it has all of it. So more rows than this go in short frames, and the first
 /// are answered or replicated while the last are still on their way.
 const ONE_FRAME_BYTES: usize = 256 << 10;
-const SHORT_FRAME_BYTES: usize = 64 << 10;
-/// How many ids all of a client's connections remember together, for their short names. That takes 24 MiB.
-const REMEMBERED_IDS: usize = 1 << 21;
+pub(super) const SHORT_FRAME_BYTES: usize = 64 << 10;
 
 embank_cache::counters! {
     /// What has crossed a client's connections to servers.
     #[derive(Copy)]
     pub struct NetworkStats {
+        /// Requests sent to servers, retries included.
+        requests: u64,
+        /// Requests sent again.
+        retries: u64 => retries,
         /// Frames sent to servers, for all of the client's tables together.
         frames_sent: u64,
         /// Frames received from servers, for all of the client's tables together.
@@ -47,21 +51,20 @@ embank_cache::counters! {
 }
 
 /// What all of a client's connections have in common.
-pub(crate) struct Connector {
-    pub security: Security,
+pub(super) struct Connector {
+    pub shared: Arc<Shared>,
     pub events: mpsc::Sender<Event>,
-    pub traffic: Arc<Mutex<NetworkStats>>,
 }
 
 /// The router's end of a connection. Dropping it closes the socket.
-pub(crate) struct Connection {
+pub(super) struct Connection {
     pub outbox: Outbox,
     task: AbortHandle,
 }
 
 /// Where any thread leaves requests for a connection.
 #[derive(Clone)]
-pub(crate) struct Outbox {
+pub(super) struct Outbox {
     pub id: ConnectionId,
     /// Unbounded here because the caches bound what they have in flight.
     queue: mpsc::UnboundedSender<Vec<Request>>,
@@ -119,7 +122,8 @@ impl Task {
         address: &str,
         requests: mpsc::UnboundedReceiver<Vec<Request>>,
     ) -> Result<Infallible, Error> {
-        let link = embank_link::connect(address, &self.connector.security, Role::Worker).await?;
+        let link =
+            embank_link::connect(address, &self.connector.shared.options.security, Role::Worker).await?;
         self.report(Event::Connected(self.id)).await;
         // Both at once: a server that cannot write to us may stop reading.
         tokio::select! {
@@ -146,7 +150,7 @@ impl Task {
                     frame.iter_mut().for_each(|request| shortener.shorten_request(&mut request.body));
                 }
                 sender.queue(frame)?;
-                self.count_sent(sender.queued_bytes());
+                self.count_sent(frame.len(), sender.queued_bytes());
                 sender.flush().await?;
             }
         }
@@ -156,6 +160,7 @@ impl Task {
     async fn read(&self, mut receiver: Receiver, peer: SocketAddr) -> Result<Infallible, Error> {
         // Whether the silence is excused only by the size of what was sent. A slow link and a cut one then look alike.
         let mut is_in_doubt = false;
+        let mut has_answered = false;
         loop {
             let before = receiver.bytes_received();
             let patience = async {
@@ -168,13 +173,16 @@ impl Task {
                 is_reachable = patience => Err(is_reachable),
             };
             let bytes = receiver.bytes_received() - before;
-            self.connector.traffic.lock().bytes_received += bytes;
+            self.connector.shared.traffic.lock().bytes_received += bytes;
             is_in_doubt = false;
             match received {
                 Ok(replies) => {
                     *self.reply_due.lock() = None;
-                    self.connector.traffic.lock().frames_received += 1;
-                    self.report(Event::Replies(self.id, self.take_own(replies?))).await;
+                    self.connector.shared.traffic.lock().frames_received += 1;
+                    self.connector.shared.partitions.deliver(self.id, self.take_own(replies?));
+                    if !std::mem::replace(&mut has_answered, true) {
+                        self.report(Event::Answered(self.id)).await;
+                    }
                 }
                 Err(is_reachable) => {
                     let Some(due) = self.reply_due.lock().filter(|_| bytes == 0) else { continue };
@@ -191,15 +199,16 @@ impl Task {
     fn take_own(&self, mut replies: Vec<Reply>) -> Vec<Reply> {
         replies.retain(|reply| {
             let ReplyBody::Remembers { ids } = reply.body else { return true };
-            self.ring_size
-                .get_or_init(|| RingSize::at_most((ids as usize).min(REMEMBERED_IDS / self.servers.max(1))));
+            let share = self.connector.shared.config.cache.named_ids() / self.servers.max(1);
+            self.ring_size.get_or_init(|| RingSize::at_most(share.min(ids as usize)));
             false
         });
         replies
     }
 
-    fn count_sent(&self, bytes: usize) {
-        let mut traffic = self.connector.traffic.lock();
+    fn count_sent(&self, requests: usize, bytes: usize) {
+        let mut traffic = self.connector.shared.traffic.lock();
+        traffic.requests += requests as u64;
         traffic.frames_sent += 1;
         traffic.bytes_sent += bytes as u64;
         let mut reply_due = self.reply_due.lock();

@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// One end of a connection between two processes of the same user.
-pub(crate) struct Channel {
+pub(super) struct Channel {
     socket: UnixStream,
     /// The other process, if it is being watched. Its forked children may keep its socket open after it has died.
     process: Option<OwnedFd>,

@@ -6,28 +6,23 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embank_wire::Role;
 use embank_wire::control::{Answer, Call};
-use embank_wire::{ClusterId, Role};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use super::event::Event;
+use super::report::Reporter;
+use super::shared::Shared;
 use crate::error::{Error, Result, link_error};
-use crate::event::Event;
 use crate::options::backoff;
-use crate::report::Reporter;
-use crate::shared::Shared;
 
 /// Three missed heartbeats. A coordinator may die with a primary, and then this is part of the stall.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1_500);
 
-/// Sends the coordinators' news of `cluster` to the router, for as long as the runtime lives.
-pub(crate) async fn watch(
-    shared: Arc<Shared>,
-    coordinators: Vec<String>,
-    cluster: ClusterId,
-    events: mpsc::Sender<Event>,
-) {
-    let mut watch = Watch { shared, cluster, events, reporter: Reporter::default(), failures: 0 };
+/// Sends the coordinators' news of the cluster to the router, for as long as the runtime lives.
+pub(super) async fn watch(shared: Arc<Shared>, coordinators: Vec<String>, events: mpsc::Sender<Event>) {
+    let mut watch = Watch { shared, events, reporter: Reporter::default(), failures: 0 };
     for address in coordinators.iter().cycle() {
         // Once all have failed, the fault is more likely slowness than silence.
         let rounds = watch.failures / coordinators.len() as u32;
@@ -41,7 +36,6 @@ pub(crate) async fn watch(
 
 struct Watch {
     shared: Arc<Shared>,
-    cluster: ClusterId,
     events: mpsc::Sender<Event>,
     reporter: Reporter,
     /// Connections since the last sign of life.
@@ -56,7 +50,7 @@ impl Watch {
         with.wait(link.sender.send(&Call::Watch)).await?;
         loop {
             match with.wait(link.receiver.receive()).await? {
-                Answer::Routes(routes) if routes.cluster == self.cluster => {
+                Answer::Routes(routes) if routes.cluster == self.shared.cluster => {
                     self.tell(Event::Routes(routes)).await;
                     self.tell(Event::Coordinator(None)).await;
                 }

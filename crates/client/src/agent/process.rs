@@ -9,24 +9,32 @@ use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use embank_client::{ControlClient, Error, Options, Result, RunningHost, Trainer};
+use embank_cache::Rank;
 use embank_wire::Cause;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::channel::Channel;
-use crate::discovery::{listen, name_of};
-use crate::memory::SharedMemory;
-use crate::protocol::{Hello, MAX_MEMORY_BYTES, Outcome, Request, Response};
-use crate::service::Service;
+use super::channel::Channel;
+use super::discovery::{listen, name_of};
+use super::memory::SharedMemory;
+use super::protocol::{BUILD, Declaration, Hello, MAX_MEMORY_BYTES, Request};
+use super::service::Service;
+use crate::control::ControlClient;
+use crate::error::{Error, Result};
+use crate::host::{RunningHost, Trainer};
+use crate::options::Options;
+use crate::session::{Answer, Operation};
 
 /// How long a connection may take to say hello.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the agent goes on trying to deliver the updates of a trainer that died, once all trainers have gone.
+const ORPHANS_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// At this many connections, further ones are closed at once.
 const MAX_CONNECTIONS: usize = 1024;
 
@@ -35,11 +43,15 @@ thread_local! {
     static CHANNEL: OnceCell<Arc<Channel>> = const { OnceCell::new() };
 }
 
+#[derive(Default)]
 struct Agent {
     name: String,
-    /// Started for the first trainer, with its timeout.
-    host: Mutex<Option<(Arc<RunningHost>, Duration)>>,
-    trainers: Mutex<HashMap<u128, Weak<Service<Trainer>>>>,
+    /// Started for the first trainer, as that one has declared the job.
+    host: Mutex<Option<(Arc<RunningHost>, Declaration)>>,
+    /// Every trainer that has ever joined, with its secret.
+    trainers: Mutex<HashMap<Rank, (u128, Weak<Service<Trainer>>)>>,
+    /// How many of them have closed, and so been told how their updates ended.
+    closed: AtomicUsize,
 }
 
 /// Runs `agent`, a command that calls [`serve`], with nothing of this process's but its standard input.
@@ -70,21 +82,26 @@ pub fn serve(name: String) -> io::Result<()> {
     let listener = listen(&name)?;
     starter.shutdown(Shutdown::Write)?;
     let Some(listener) = listener else { return Ok(()) };
-    let agent = Arc::new(Agent { name, host: Mutex::default(), trainers: Mutex::default() });
+    let agent = Arc::new(Agent { name, ..Agent::default() });
     accept_until_idle(starter, listener, &agent)?;
-    let Some((host, timeout)) = agent.host.lock().take() else { return Ok(()) };
-    if let Err(error) = host.close(timeout) {
-        leave_note(&format!("the updates of trainers that had gone could not be delivered: {error}"));
-    } else if let lost @ 1.. = host.updates_lost_untold() {
-        leave_note(&format!(
-            "the servers refused, or may not have applied, up to {lost} updates of trainers that had died"
-        ));
+    let Some((host, _)) = agent.host.lock().take() else { return Ok(()) };
+    if agent.closed.load(Relaxed) < agent.trainers.lock().len() {
+        match host.deliver(ORPHANS_TIMEOUT) {
+            Ok(0) => {}
+            Ok(lost) => leave_note(&format!(
+                "the servers refused, or may not have applied, up to {lost} updates of trainers that had died"
+            )),
+            Err(error) => {
+                leave_note(&format!("the updates of trainers that had died could not be delivered: {error}"))
+            }
+        }
     }
+    host.stop(Error::Closed);
     Ok(())
 }
 
 /// Where an agent says why it failed, since it has no terminal.
-pub(crate) fn note_path(pid: u32) -> PathBuf {
+pub(super) fn note_path(pid: u32) -> PathBuf {
     std::env::temp_dir().join(format!("embank-agent-{pid}.log"))
 }
 
@@ -124,6 +141,11 @@ impl Agent {
         if !channel.is_ready(Some(HELLO_TIMEOUT)) {
             return Ok(());
         }
+        let (build, _) = channel.receive::<String>()?;
+        channel.send(&BUILD, None)?;
+        if build != BUILD || !channel.is_ready(Some(HELLO_TIMEOUT)) {
+            return Ok(());
+        }
         let joined = self.join(&channel.receive()?.0);
         channel.send(&joined.as_ref().map(|_| std::process::id()), None)?;
         let Ok(service) = joined else { return Ok(()) };
@@ -134,46 +156,82 @@ impl Agent {
                 Request::Resize(bytes) => {
                     let created = SharedMemory::create(bytes.clamp(1, MAX_MEMORY_BYTES));
                     let failed = |why| Error::unavailable(format!("the agent cannot share memory: {why}"));
-                    let result = created.as_ref().map(|_| Outcome::Done).map_err(failed);
-                    channel.send(
-                        &Response { result, settled: Vec::new() },
-                        created.as_ref().ok().map(|it| &it.1),
-                    )?;
+                    let answer = created.as_ref().map(|_| Answer::Done).map_err(failed);
+                    channel.send(&answer, created.as_ref().ok().map(|it| &it.1))?;
                     memory = created.map_or(memory, |(memory, _)| memory);
                 }
-                request => channel.send(&service.respond(&request, memory.bytes()), None)?,
+                Request::Call { operation, parts, timeout } => {
+                    channel.send(&service.call(&operation, &parts, timeout, memory.bytes()), None)?;
+                    self.closed.fetch_add(matches!(operation, Operation::Close).into(), Relaxed);
+                }
             }
         }
     }
 
-    /// The trainer leaves the cache when the last connection that holds its service ends.
+    /// The trainer leaves the job when the last connection that holds its service ends.
     fn join(&self, hello: &Hello) -> Result<Arc<Service<Trainer>>> {
-        if name_of(&hello.identity) != self.name {
+        let Hello { identity, declaration: Declaration { job, .. }, rank, secret, .. } = hello;
+        if name_of(identity) != self.name {
             return Err(Error::Denied("this agent serves another job".into()));
         }
-        if !hello.is_first {
-            return self.trainers.lock().get(&hello.secret).and_then(Weak::upgrade).ok_or(Error::Closed);
+        job.check(*rank)?;
+        let (host, mut trainers) = (self.host(hello)?, self.trainers.lock());
+        match trainers.get(rank) {
+            Some((known, service)) if known == secret => service.upgrade().ok_or(Error::Closed),
+            Some(_) => Err(Error::Invalid(format!(
+                "trainer {rank} of host {} has declared the job {:?} already: give each trainer a number of its own, \
+                 and each attempt a new name",
+                job.host, job.name
+            ))),
+            None => {
+                let service = Arc::new(Service::new(Trainer::new(host, *rank)));
+                trainers.insert(*rank, (*secret, Arc::downgrade(&service)));
+                Ok(service)
+            }
         }
-        let service = Arc::new(Service::new(Trainer::join(self.host(hello)?, hello.timeout)));
-        let mut trainers = self.trainers.lock();
-        trainers.retain(|_, service| service.strong_count() > 0);
-        trainers.insert(hello.secret, Arc::downgrade(&service));
-        Ok(service)
     }
 
     fn host(&self, hello: &Hello) -> Result<Arc<RunningHost>> {
-        let mut host = self.host.lock();
-        if let Some((host, _)) = &*host {
-            return Ok(host.clone());
+        let (mut host, declared) = (self.host.lock(), &hello.declaration);
+        match &*host {
+            Some((host, first)) if first == declared => return Ok(host.clone()),
+            Some((_, first)) => return Err(Error::Invalid(describe_difference(hello.rank, declared, first))),
+            None => {}
         }
         let Hello { timeout, cache_threads, .. } = *hello;
         let options = Options { timeout, security: hello.credentials.load()?, interrupted, cache_threads };
-        let control = Arc::new(ControlClient::new(&hello.address, options)?);
-        if control.routes()?.cluster != hello.identity.cluster {
-            return Err(Cause::ClusterReplaced.into());
-        }
-        Ok(host.insert((RunningHost::start(control, hello.identity.cache, true)?, timeout)).0.clone())
+        let control = ControlClient::new(&hello.address, options)?;
+        let routes = Some(control.routes()?).filter(|routes| routes.cluster == hello.identity.cluster);
+        let started = RunningHost::start(
+            &control,
+            routes.ok_or(Cause::ClusterReplaced)?,
+            declared.cache,
+            Some(declared.job.clone()),
+        )?;
+        Ok(host.insert((Arc::new(started), declared.clone())).0.clone())
     }
+}
+
+fn describe_difference(rank: Rank, own: &Declaration, first: &Declaration) -> String {
+    let describe = |Declaration { job, cache, tables }: &Declaration| match () {
+        () if own.job != first.job => format!(
+            "hosts={}, trainers={}, synchronous={}, first_step={}",
+            job.hosts, job.trainers, job.is_synchronous, job.first_step
+        ),
+        () if own.cache != first.cache => format!(
+            "a cache of {} bytes with wire {}, max_read_delay {:?} and flush_interval {:?}",
+            cache.bytes,
+            cache.wire.map_or("left open".into(), |wire| wire.to_string()),
+            cache.max_read_delay,
+            cache.flush_interval
+        ),
+        () => format!("the tables numbered {:?}", Vec::from_iter(tables.iter().map(|(table, _)| table.0))),
+    };
+    let (job, own, first) = (&own.job, describe(own), describe(first));
+    format!(
+        "trainer {rank} of host {} declares the job {:?} with {own}, but another declared {first}",
+        job.host, job.name
+    )
 }
 
 /// Whether the trainer of this thread has cancelled its call, or has gone.

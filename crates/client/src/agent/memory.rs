@@ -11,7 +11,7 @@
 //! - A trainer that writes out of turn makes a data race, which Rust's rules cannot describe. The agent therefore
 //!   does only three things with the memory: it copies out of it, compares it, and writes to it. No length, index
 //!   or branch that safety rests on comes from it. So the worst outcome is a copy with torn values, which is then
-//!   checked like any other. See [`crate::service`].
+//!   checked like any other. See [`super::service`].
 
 #![allow(unsafe_code)]
 
@@ -23,7 +23,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create
 
 /// A connection's memory. It starts out empty.
 #[derive(Default)]
-pub(crate) struct SharedMemory(Option<MmapMut>);
+pub(super) struct SharedMemory(Option<MmapMut>);
 
 impl SharedMemory {
     /// New memory, and the file through which the other side maps it.

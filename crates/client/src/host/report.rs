@@ -5,13 +5,13 @@ use std::time::Duration;
 use embank_wire::Time;
 use embank_wire::activity::{Activity, Holdings, WorkerReport};
 
-use crate::shared::Shared;
+use super::shared::Shared;
 
 /// Reports ride on the coordinator's heartbeats, so this makes one for every second heartbeat.
 const REPORT_INTERVAL: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
-pub(crate) struct Reporter {
+pub(super) struct Reporter {
     reported: Activity,
     due: Time,
 }
@@ -23,15 +23,14 @@ impl Reporter {
             return None;
         }
         self.due = shared.now() + REPORT_INTERVAL;
-        let mut total = shared.traffic.lock().add_to(Activity::default());
-        let host = &shared.state.lock().host;
-        let workers = host.trainers() as u64;
+        let mut total = Activity::default();
+        shared.traffic.lock().add_to(&mut total);
+        let workers = shared.config.job.as_ref().map_or(1, |job| job.trainers.into());
         let mut held = Holdings { workers, caches: 1, ..Holdings::default() };
-        for stats in host.totals() {
+        for stats in shared.state.lock().group.all_stats() {
             held.unacknowledged += stats.updates_pending();
             held.cache_bytes += stats.bytes;
-            held.add_staleness_cost(stats.staleness_cost);
-            total = stats.add_to(total);
+            stats.add_to(&mut total);
         }
         let done = total.since(&self.reported);
         self.reported = total;

@@ -14,11 +14,11 @@ use std::process::{Command, Stdio};
 use ring::digest::{SHA256, digest};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 
-use crate::channel::Channel;
-use crate::protocol::Identity;
+use super::channel::Channel;
+use super::protocol::Identity;
 
 /// The agent's name. Everyone on the host can list it, but it does not give away the identity that a hello needs.
-pub(crate) fn name_of(identity: &Identity) -> String {
+pub(super) fn name_of(identity: &Identity) -> String {
     let user = rustix::process::geteuid().as_raw();
     let hash = digest(&SHA256, &postcard::to_stdvec(identity).expect("an identity is plain data"));
     hash.as_ref()[..16]
@@ -27,7 +27,7 @@ pub(crate) fn name_of(identity: &Identity) -> String {
 }
 
 /// Connects to the agent, if it is running.
-pub(crate) fn find(identity: &Identity) -> io::Result<Channel> {
+pub(super) fn find(identity: &Identity) -> io::Result<Channel> {
     // Anyone can take the name and never accept, and a blocking socket would wait for that without end.
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?);
@@ -42,7 +42,7 @@ pub(crate) fn find(identity: &Identity) -> io::Result<Channel> {
 }
 
 /// Starts an agent with the `embank` `command`, and connects to it, or to the one that was first.
-pub(crate) fn start(identity: &Identity, command: &[OsString]) -> io::Result<Channel> {
+pub(super) fn start(identity: &Identity, command: &[OsString]) -> io::Result<Channel> {
     let (program, leading) = command.split_first().ok_or(ErrorKind::NotFound)?;
     // To the agent this is its first trainer, so it neither exits too soon nor stays for ever if this process dies.
     let (mut tether, theirs) = UnixStream::pair()?;
@@ -68,7 +68,7 @@ pub(crate) fn start(identity: &Identity, command: &[OsString]) -> io::Result<Cha
 }
 
 /// Takes the agent's `name`, unless another process has it.
-pub(crate) fn listen(name: &str) -> io::Result<Option<UnixListener>> {
+pub(super) fn listen(name: &str) -> io::Result<Option<UnixListener>> {
     match UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?) {
         Err(error) if error.kind() == ErrorKind::AddrInUse => Ok(None),
         bound => bound.map(Some),

@@ -1,6 +1,6 @@
 //! What the router's tasks tell it.
 
-use embank_wire::{Reply, Routes};
+use embank_wire::Routes;
 
 /// News of the coordinators, or of one connection to a server.
 pub(crate) enum Event {
@@ -8,7 +8,8 @@ pub(crate) enum Event {
     /// Why no coordinator is being followed, or `None` once one is.
     Coordinator(Option<String>),
     Connected(ConnectionId),
-    Replies(ConnectionId, Vec<Reply>),
+    /// The first reply has come.
+    Answered(ConnectionId),
     Disconnected(ConnectionId, String),
 }
 

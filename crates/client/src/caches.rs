@@ -1,0 +1,254 @@
+//! A client's caches, and which of them each of its tables is trained through.
+//!
+//! A table is in the client's own cache unless it is in an open job. The client's own cache starts at its first use,
+//! so a trainer that only takes part in jobs has no threads or sockets for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, Count, Handle, Rank};
+use embank_rows::TableId;
+use embank_wire::{Cause, History, Lost, Routes, TableInfo};
+use parking_lot::Mutex;
+
+use crate::control::ControlClient;
+use crate::error::{Error, Result};
+use crate::host::{RunningHost, Trainer};
+use crate::session::{Answer, Counts, Operation, Session};
+
+/// A restore may keep a table's id, but never its history.
+pub(crate) type TableKey = (TableId, History);
+
+/// A cache, and a table's name in it.
+pub(crate) type Route = (Arc<dyn Session>, Handle);
+
+pub(crate) struct Caches {
+    pub control: Arc<ControlClient>,
+    pub config: CacheConfig,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The latest that a coordinator has given.
+    routes: Routes,
+    own: Option<Arc<dyn Session>>,
+    /// The open jobs, by name.
+    jobs: BTreeMap<String, Arc<dyn Session>>,
+    tables: BTreeMap<TableKey, OpenTable>,
+    /// Of the jobs that are over.
+    past: Counts,
+    is_closed: bool,
+}
+
+struct OpenTable {
+    info: TableInfo,
+    own: Option<Handle>,
+    job: Option<(String, Handle)>,
+    past: Counts,
+}
+
+impl Caches {
+    pub fn new(control: Arc<ControlClient>, config: CacheConfig) -> Result<Self> {
+        let (routes, (own, jobs, tables, past, is_closed)) = (control.routes()?, Default::default());
+        Ok(Self { control, config, state: Mutex::new(State { routes, own, jobs, tables, past, is_closed }) })
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.control.options().timeout
+    }
+
+    pub fn routes(&self) -> Routes {
+        self.state.lock().routes.clone()
+    }
+
+    /// Notes a table as a coordinator has just described it, and tells the caches that have it of any new bounds.
+    pub fn open(&self, info: &TableInfo, routes: Routes) -> Result<TableKey> {
+        let (key, mut state) = ((info.id, routes.history), self.state.lock());
+        if state.is_closed {
+            return Err(Error::Closed);
+        } else if routes.cluster != state.routes.cluster {
+            return Err(Cause::ClusterReplaced.into());
+        } else if routes.revision > state.routes.revision {
+            state.routes = routes;
+        }
+        let new = || OpenTable { info: info.clone(), own: None, job: None, past: Counts::default() };
+        let table = state.tables.entry(key).or_insert_with(new);
+        if info.revision > table.info.revision {
+            table.info = info.clone();
+        }
+        let routes = state.all_routes(key);
+        drop(state);
+        routes.iter().try_for_each(|(session, _)| self.open_in(&**session, info, key).map(drop))?;
+        Ok(key)
+    }
+
+    /// Where a table is trained now, and the job that it is in, if any.
+    pub fn route(&self, key: TableKey) -> Result<(Route, Option<String>)> {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(Error::Closed);
+        } else if let Some((job, handle)) = &state.tables[&key].job {
+            return Ok(((state.jobs[job].clone(), *handle), Some(job.clone())));
+        }
+        let own = match &state.own {
+            Some(own) => own.clone(),
+            None => {
+                let host = RunningHost::start(&self.control, state.routes.clone(), self.config, None)?;
+                state.own.insert(Arc::new(Trainer::alone(host))).clone()
+            }
+        };
+        let table = state.tables.get_mut(&key).expect("a table stays open");
+        let handle = table.own.map_or_else(|| self.open_in(&*own, &table.info, key), Ok)?;
+        Ok(((own, *table.own.insert(handle)), None))
+    }
+
+    /// Moves tables to the cache of a job, which `start` makes once the client's own cache has flushed them.
+    pub fn begin_job(
+        &self,
+        name: &str,
+        keys: &[TableKey],
+        start: impl FnOnce() -> Result<Arc<dyn Session>>,
+    ) -> Result<Arc<dyn Session>> {
+        let state = self.state.lock();
+        state.check_free(name, keys)?;
+        let infos = Vec::from_iter(keys.iter().map(|key| state.tables[key].info.clone()));
+        let (own, used) =
+            (state.own.clone(), Vec::from_iter(keys.iter().filter_map(|key| state.tables[key].own)));
+        drop(state);
+        if let Some(own) = own {
+            own.call(&Operation::Flush(Some(used.clone())), &mut [], self.timeout())?;
+            own.call(&Operation::Evict(used), &mut [], self.timeout())?;
+        }
+        let session = start()?;
+        let handles = infos.iter().zip(keys).map(|(info, &key)| self.open_in(&*session, info, key));
+        let handles = handles.collect::<Result<Vec<_>>>()?;
+        let mut state = self.state.lock();
+        state.check_free(name, keys)?;
+        for (key, handle) in keys.iter().zip(handles) {
+            state.tables.get_mut(key).expect("a table stays open").job = Some((name.into(), handle));
+        }
+        state.jobs.insert(name.into(), session.clone());
+        Ok(session)
+    }
+
+    /// Closes a job's cache, unless that is done, and gives its tables back to the client's own.
+    pub fn end_job(&self, name: &str, session: &Arc<dyn Session>, timeout: Duration) -> Result<()> {
+        let is_open = |state: &State| state.jobs.get(name).is_some_and(|open| Arc::ptr_eq(open, session));
+        if !is_open(&self.state.lock()) {
+            return Ok(());
+        }
+        let closed = session.call(&Operation::Close, &mut [], timeout);
+        let mut state = self.state.lock();
+        if is_open(&state) {
+            state.jobs.remove(name);
+            state.past.add(Counts { agent: None, ..session.counts(None, timeout) });
+            for table in state.tables.values_mut() {
+                if let Some((_, handle)) = table.job.take_if(|(job, _)| job == name) {
+                    table.past.add(session.counts(Some(handle), timeout));
+                }
+            }
+        }
+        closed.map(drop)
+    }
+
+    /// Forgets a table in every cache, with its updates. The table that has replaced it may have the same id.
+    pub fn abandon(&self, table: TableId, successor: Option<TableKey>) -> Result<()> {
+        let state = self.state.lock();
+        let spared = successor.map(|key| state.all_routes(key)).unwrap_or_default();
+        let sessions = state.sessions();
+        drop(state);
+        sessions.iter().try_for_each(|session| {
+            let successor = spared.iter().find(|route| Arc::ptr_eq(&route.0, session)).map(|route| route.1);
+            session.call(&Operation::Abandon { table, successor }, &mut [], self.timeout()).map(drop)
+        })
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        let state = self.state.lock();
+        let sessions = if state.is_closed { return Err(Error::Closed) } else { state.sessions() };
+        drop(state);
+        sessions.iter().try_for_each(|it| it.call(&Operation::Flush(None), &mut [], self.timeout()).map(drop))
+    }
+
+    /// The traffic of all caches so far, and their counts for one table.
+    pub fn counts(&self, key: Option<TableKey>) -> Counts {
+        let state = self.state.lock();
+        let (sessions, routes) = (state.sessions(), key.map(|key| state.all_routes(key)).unwrap_or_default());
+        let past = key.map(|key| state.tables[&key].past.clone()).unwrap_or_default();
+        let mut total = Counts { traffic: state.past.traffic, ..past };
+        drop(state);
+        for session in sessions {
+            match routes.iter().find(|route| Arc::ptr_eq(&route.0, &session)) {
+                Some(&(_, handle)) => total.add(session.counts(Some(handle), self.timeout())),
+                None if key.is_none() => total.add(session.counts(None, self.timeout())),
+                None => total.traffic.add(&session.counts(None, self.timeout()).traffic),
+            }
+        }
+        total
+    }
+
+    /// Closes every cache. If updates are lost, the error counts them all.
+    pub fn close(&self, timeout: Duration) -> Result<()> {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.is_closed, true) {
+            return Ok(());
+        }
+        let (own, jobs) = (state.own.clone(), state.jobs.clone());
+        drop(state);
+        let jobs = jobs.iter().map(|(name, session)| self.end_job(name, session, timeout));
+        let own = own.into_iter().map(|own| own.call(&Operation::Close, &mut [], timeout).map(drop));
+        jobs.chain(own).filter_map(Result::err).reduce(worse).map_or(Ok(()), Err)
+    }
+
+    fn open_in(&self, session: &dyn Session, info: &TableInfo, (_, history): TableKey) -> Result<Handle> {
+        match session.call(&Operation::Open { table: info.clone(), history }, &mut [], self.timeout())? {
+            Answer::Opened(handle) => Ok(handle),
+            other => Err(Cause::Internal(format!("the cache's answer makes no sense: {other:?}")).into()),
+        }
+    }
+}
+
+impl State {
+    fn sessions(&self) -> Vec<Arc<dyn Session>> {
+        self.own.iter().chain(self.jobs.values()).cloned().collect()
+    }
+
+    /// Every cache that has the table.
+    fn all_routes(&self, key: TableKey) -> Vec<Route> {
+        let table = &self.tables[&key];
+        let in_job = table.job.as_ref().map(|(job, handle)| (self.jobs[job].clone(), *handle));
+        self.own.clone().zip(table.own).into_iter().chain(in_job).collect()
+    }
+
+    fn check_free(&self, name: &str, keys: &[TableKey]) -> Result<()> {
+        let taken = keys
+            .iter()
+            .map(|key| &self.tables[key])
+            .find_map(|it| Some((&it.info.name, &it.job.as_ref()?.0)));
+        match taken {
+            _ if self.is_closed => Err(Error::Closed),
+            Some((table, job)) => {
+                Err(Error::Invalid(format!("table {table:?} is in the job {job:?}: close that first")))
+            }
+            None if self.jobs.contains_key(name) => {
+                Err(Error::Invalid(format!("this client has a job called {name:?} already")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Of two errors, the one that tells of lost updates, or one that counts those of both.
+pub(crate) fn worse(first: Error, second: Error) -> Error {
+    match (first, second) {
+        (Error::UpdatesLost(a), Error::UpdatesLost(b)) => {
+            Lost { refused: a.refused + b.refused, unknown: a.unknown + b.unknown, ..a }.into()
+        }
+        (_, lost @ Error::UpdatesLost(_)) => lost,
+        (first, _) => first,
+    }
+}
+
+/// The only trainer of a cache in its own process.
+pub(crate) const ONLY_RANK: Rank = Rank(0);

@@ -1,0 +1,140 @@
+//! The threads that own a cache's partitions, and the messages that reach them.
+//!
+//! For each shard a partition sees one ordered stream at a time. Whenever the connection behind a shard changes, it
+//! sends again what is unanswered, and late replies on the old connection are dropped.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Duration;
+
+use embank_cache::{Command, Partition};
+use embank_rows::ShardId;
+use embank_wire::{Reply, Request};
+
+use super::connection::{Outbox, SHORT_FRAME_BYTES};
+use super::event::ConnectionId;
+use super::shared::Shared;
+
+/// The queues need no bound of their own: the group gives one step at a time, and replies answer requests.
+pub(super) struct Partitions {
+    inboxes: Vec<Sender<Message>>,
+    /// For each shard, its partition.
+    owners: Vec<usize>,
+}
+
+pub(super) enum Message {
+    Commands(Arc<[Command]>),
+    Replies(ConnectionId, Vec<Reply>),
+    Link(ShardId, Option<Outbox>),
+    Stop,
+}
+
+impl Partitions {
+    pub fn new(inboxes: Vec<Sender<Message>>, owned: &[Vec<ShardId>]) -> Self {
+        let mut owners = vec![0; owned.iter().map(Vec::len).sum()];
+        for (partition, shards) in owned.iter().enumerate() {
+            shards.iter().for_each(|shard| owners[shard.0 as usize] = partition);
+        }
+        Self { inboxes, owners }
+    }
+
+    /// A partition is gone only when its cache is broken or stopped, which callers are told.
+    pub fn tell_all(&self, message: impl Fn() -> Message) {
+        self.inboxes.iter().for_each(|inbox| drop(inbox.send(message())));
+    }
+
+    pub fn set_link(&self, shard: ShardId, outbox: Option<Outbox>) {
+        let _ = self.inboxes[self.owners[shard.0 as usize]].send(Message::Link(shard, outbox));
+    }
+
+    pub fn deliver(&self, via: ConnectionId, replies: Vec<Reply>) {
+        let mut dealt = BTreeMap::<usize, Vec<Reply>>::new();
+        for reply in replies {
+            if let Some(&owner) = self.owners.get(reply.shard.0 as usize) {
+                dealt.entry(owner).or_default().push(reply);
+            }
+        }
+        dealt
+            .into_iter()
+            .for_each(|(owner, replies)| drop(self.inboxes[owner].send(Message::Replies(via, replies))));
+    }
+}
+
+/// Runs a partition until it is told to stop.
+pub(super) fn run(shared: &Shared, mut partition: Partition, inbox: &Receiver<Message>) {
+    let (mut links, mut frames) = (BTreeMap::<ShardId, Outbox>::new(), Frames::default());
+    let mut awaited = None;
+    loop {
+        let mut is_stopped = false;
+        for message in awaited.take().into_iter().chain(inbox.try_iter()) {
+            match message {
+                Message::Commands(commands) => partition.handle_commands(shared.now(), &commands),
+                Message::Replies(via, replies) => {
+                    let current = replies
+                        .into_iter()
+                        .filter(|it| links.get(&it.shard).is_some_and(|link| link.id == via));
+                    current.for_each(|reply| partition.handle_reply(shared.now(), reply));
+                }
+                Message::Link(shard, outbox) => {
+                    partition.handle_link(shard, outbox.is_some());
+                    links.remove(&shard);
+                    links.extend(outbox.map(|outbox| (shard, outbox)));
+                }
+                Message::Stop => is_stopped = true,
+            }
+        }
+        if partition.advance(shared.now()) {
+            frames.collect(shared, &mut partition, &links);
+            frames.send(0);
+            report(shared, &mut partition);
+        }
+        if partition.finish_a_step(shared.now()) {
+            // Small requests wait for those of the server's other shards, to share a frame.
+            frames.collect(shared, &mut partition, &links);
+            frames.send(SHORT_FRAME_BYTES);
+            report(shared, &mut partition);
+        } else if is_stopped {
+            return;
+        } else {
+            frames.send(0);
+            let wait = partition.next_timer().map_or(Duration::MAX, |due| due - shared.now());
+            awaited = inbox.recv_timeout(wait).ok();
+        }
+        awaited = if is_stopped { Some(Message::Stop) } else { awaited };
+    }
+}
+
+fn report(shared: &Shared, partition: &mut Partition) {
+    let events = partition.take_events();
+    if !events.is_empty() {
+        shared.change(|state| {
+            let now = shared.now();
+            events.into_iter().for_each(|event| state.group.handle_event(now, event));
+        });
+    }
+}
+
+/// The requests that are about to go out on each connection.
+#[derive(Default)]
+struct Frames(BTreeMap<ConnectionId, (Outbox, Vec<Request>)>);
+
+impl Frames {
+    fn collect(&mut self, shared: &Shared, partition: &mut Partition, links: &BTreeMap<ShardId, Outbox>) {
+        partition.take_requests(|shard, history, body, is_retry| {
+            let Some(outbox) = links.get(&shard) else { return };
+            let (_, requests) = self.0.entry(outbox.id).or_insert_with(|| (outbox.clone(), Vec::new()));
+            requests.push(Request { shard, cluster: shared.cluster, history, body });
+            is_retry.then(|| shared.traffic.lock().retries += 1);
+        });
+    }
+
+    /// Sends those that have at least so many `bytes` of rows.
+    fn send(&mut self, bytes: usize) {
+        let is_large =
+            |requests: &[Request]| requests.iter().map(|it| it.body.row_bytes()).sum::<usize>() >= bytes;
+        self.0
+            .extract_if(.., |_, frame| is_large(&frame.1))
+            .for_each(|(_, (outbox, requests))| outbox.send(requests));
+    }
+}

@@ -1,0 +1,165 @@
+//! Where callers, partitions and the router meet: the group under its lock, one clock, and ways to wake each other.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
+use embank_wire::{Cause, ClusterId, Outage, Time};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use super::connection::NetworkStats;
+use super::partitions::{Message, Partitions};
+use crate::error::{Error, Result, timed_out};
+use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
+
+/// A timeout's message names this many shards at most.
+const MAX_SHARDS_NAMED: usize = 3;
+
+pub(super) struct Shared {
+    pub options: Options,
+    pub config: HostConfig,
+    pub cluster: ClusterId,
+    pub state: Mutex<State>,
+    pub partitions: Partitions,
+    pub traffic: Mutex<NetworkStats>,
+    pub stop_router: Notify,
+    wake_callers: Condvar,
+    origin: Instant,
+}
+
+pub(super) struct State {
+    pub group: Group,
+    /// For each shard, why it cannot be reached, if it cannot.
+    pub link_trouble: Vec<Option<String>>,
+    pub coordinator_trouble: Option<String>,
+    pub is_stopped: bool,
+    /// A thread found an invariant broken, so the cache cannot be trusted.
+    pub is_broken: bool,
+}
+
+impl Shared {
+    pub fn new(
+        options: Options,
+        config: &HostConfig,
+        cluster: ClusterId,
+        group: Group,
+        partitions: Partitions,
+    ) -> Self {
+        let link_trouble = vec![Some("not dialled yet".into()); config.shards as usize];
+        Self {
+            options,
+            config: config.clone(),
+            cluster,
+            state: Mutex::new(State {
+                group,
+                link_trouble,
+                coordinator_trouble: None,
+                is_stopped: false,
+                is_broken: false,
+            }),
+            partitions,
+            traffic: Mutex::default(),
+            stop_router: Notify::new(),
+            wake_callers: Condvar::new(),
+            origin: Instant::now(),
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        Time(0) + self.origin.elapsed()
+    }
+
+    /// Changes the state, and passes on whatever the group then has to say.
+    pub fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        self.pass_on(&mut state);
+        result
+    }
+
+    /// Makes a call on the group, and waits for `timeout` at most.
+    pub fn call(&self, rank: Rank, call: Call, timeout: Duration) -> Result<Outcome> {
+        let mut state = self.state.lock();
+        let began = self.now();
+        let (mut pending, mut next_check) =
+            (PendingCall::new(began, rank, call), began + INTERRUPT_CHECK_INTERVAL);
+        loop {
+            let now = self.now();
+            let polled = state
+                .check()
+                .map_or_else(|error| Poll::Ready(Err(error)), |()| state.group.poll(now, &mut pending));
+            let has_news = self.pass_on(&mut state);
+            let is_interrupted = match polled {
+                Poll::Ready(result) => return result,
+                // This thread was not waiting yet when the others were woken, and the news may be for it.
+                Poll::Pending if has_news => continue,
+                Poll::Pending if now >= began + timeout => false,
+                Poll::Pending if now < next_check => {
+                    self.wake_callers.wait_for(&mut state, next_check.min(began + timeout) - now);
+                    continue;
+                }
+                Poll::Pending if MutexGuard::unlocked(&mut state, self.options.interrupted) => true,
+                Poll::Pending => {
+                    next_check = self.now() + INTERRUPT_CHECK_INTERVAL;
+                    continue;
+                }
+            };
+            let awaited = state.group.cancel(pending);
+            self.pass_on(&mut state);
+            return Err(if is_interrupted {
+                Error::Interrupted
+            } else {
+                timed_out(timeout, state.explain(awaited))
+            });
+        }
+    }
+
+    /// Commands go out under the lock, so that every partition gets them in the same order.
+    fn pass_on(&self, state: &mut State) -> bool {
+        let commands = state.group.take_commands();
+        if !commands.is_empty() {
+            let commands = Arc::<[_]>::from(commands);
+            self.partitions.tell_all(|| Message::Commands(commands.clone()));
+        }
+        let has_news = state.group.take_news() || state.is_stopped || state.is_broken;
+        if has_news {
+            self.wake_callers.notify_all();
+        }
+        has_news
+    }
+}
+
+impl State {
+    fn check(&self) -> Result<()> {
+        if self.is_broken {
+            return Err(
+                Cause::Internal("the client has hit a bug: please report what it printed".into()).into()
+            );
+        }
+        if self.is_stopped { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    /// Adds what is known of the shards that a call was waiting for, unless they wait for another member of the job.
+    fn explain(&self, Outage { shards, detail }: Outage) -> Outage {
+        let are_all_connected = shards.iter().all(|shard| self.link_trouble[shard.0 as usize].is_none());
+        if !detail.is_empty() && are_all_connected {
+            return Outage { shards, detail };
+        }
+        let mut text = format!("{} of {} shards have not answered", shards.len(), self.link_trouble.len());
+        for shard in shards.iter().take(MAX_SHARDS_NAMED) {
+            let why = self.link_trouble[shard.0 as usize].as_deref();
+            let _ = write!(
+                text,
+                "; shard {shard}: {}",
+                why.unwrap_or("its server is connected, but silent, busy or full")
+            );
+        }
+        if let Some(why) = &self.coordinator_trouble {
+            let _ = write!(text, "; nor has any coordinator: {why}");
+        }
+        Outage { shards, detail: text + ". `embank status` may say more" }
+    }
+}

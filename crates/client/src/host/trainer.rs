@@ -1,0 +1,121 @@
+//! One trainer's blocking calls on a cache in this process.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use embank_cache::{Call, Gradients, Handle, Outcome, Rank};
+use embank_wire::Lost;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::RunningHost;
+use crate::caches::{ONLY_RANK, worse};
+use crate::error::{Error, Result};
+use crate::session::{AgentStats, Answer, Counts, Floats, Operand, Operation, Session};
+
+/// A trainer of a [`RunningHost`]. If it is dropped without being closed, its job ends, but a shared cache still
+/// delivers its updates.
+pub(crate) struct Trainer {
+    host: Arc<RunningHost>,
+    rank: Rank,
+    is_closed: AtomicBool,
+}
+
+impl Trainer {
+    /// One of the trainers of a shared cache.
+    pub fn new(host: Arc<RunningHost>, rank: Rank) -> Self {
+        Self { host, rank, is_closed: AtomicBool::new(false) }
+    }
+
+    /// The trainer of a cache that is not shared. Closing it stops the cache.
+    pub fn alone(host: RunningHost) -> Self {
+        Self::new(Arc::new(host), ONLY_RANK)
+    }
+
+    fn trainers(&self) -> u32 {
+        self.host.shared.config.job.as_ref().map_or(1, |job| job.trainers)
+    }
+
+    fn counts(&self, table: Option<Handle>) -> Counts {
+        let (shared, trainers) = (&self.host.shared, self.trainers());
+        let table =
+            table.and_then(|table| shared.state.lock().group.stats(table).cloned()).unwrap_or_default();
+        let agent = (trainers > 1).then(|| {
+            let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+            AgentStats { pid: std::process::id(), trainers, cpu_us: cpu.as_micros() as u64 }
+        });
+        Counts { table, traffic: *shared.traffic.lock(), agent }
+    }
+
+    fn close(&self, timeout: Duration) -> Result<()> {
+        let (shared, is_alone) = (&self.host.shared, self.trainers() == 1);
+        let failure = shared.call(self.rank, Call::Leave, timeout).err();
+        if is_alone {
+            self.host.stop(failure.clone().unwrap_or(Error::Closed));
+        }
+        let group = &mut shared.state.lock().group;
+        // A shared cache goes on trying, but this trainer will not hear how that ends.
+        let unknown = group.all_stats().map(|stats| stats.updates_pending()).sum();
+        let in_doubt =
+            failure.clone().filter(|failure| unknown > 0 && !matches!(failure, Error::UpdatesLost(_)));
+        let in_doubt = in_doubt.map(|reason| Lost { refused: 0, unknown, reason: reason.into() });
+        let lost = group.take_lost(self.rank).into_iter().chain(in_doubt).map(Error::from);
+        failure.into_iter().chain(lost).reduce(worse).map_or(Ok(()), Err)
+    }
+}
+
+impl Session for Trainer {
+    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
+        let shared = &self.host.shared;
+        let batches = || operands.iter().map(|it| (it.table, it.batch.clone())).collect();
+        let call = match operation.clone() {
+            Operation::Counts(table) => return Ok(Answer::Counts(self.counts(table).into())),
+            Operation::Close if self.is_closed.swap(true, Relaxed) => return Ok(Answer::Done),
+            Operation::Close => return self.close(timeout).map(|()| Answer::Done),
+            _ if self.is_closed.load(Relaxed) => return Err(Error::Closed),
+            Operation::StepsToDrain => {
+                return Ok(Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()));
+            }
+            Operation::Open { table, history } => {
+                table.spec.check().and_then(|()| table.staleness.check())?;
+                Call::Open { table, history }
+            }
+            Operation::Prefetch { steps_ahead } => Call::Prefetch { batches: batches(), steps_ahead },
+            Operation::Lookup => Call::Lookup(batches()),
+            Operation::Read => Call::Read(batches()),
+            Operation::Step => Call::Step(operands.iter().map(copy_gradients).collect::<Result<_>>()?),
+            Operation::Flush(tables) => Call::Flush(tables),
+            Operation::Evict(tables) => Call::Evict(tables),
+            Operation::Settle => Call::Settle,
+            Operation::Abandon { table, successor } => Call::Abandon { table, successor },
+        };
+        Ok(match shared.call(self.rank, call, timeout)? {
+            Outcome::Done => Answer::Done,
+            Outcome::Opened(handle) => Answer::Opened(handle),
+            Outcome::Accepted { pending } => Answer::Accepted { pending },
+            Outcome::Rows(fetched) => {
+                for (rows, operand) in fetched.iter().zip(operands) {
+                    if let Floats::Rows { values, versions } = &mut operand.floats {
+                        rows.copy_to(values, versions.as_deref_mut());
+                    }
+                }
+                Answer::Done
+            }
+        })
+    }
+}
+
+impl Drop for Trainer {
+    fn drop(&mut self) {
+        let shared = &self.host.shared;
+        shared.change(|state| state.group.handle_departure(shared.now(), self.rank));
+    }
+}
+
+/// The gradients are checked only once they are copied, since they may lie in memory that another process can write.
+fn copy_gradients(operand: &Operand<'_>) -> Result<Gradients> {
+    let Floats::Gradients { values, lr } = operand.floats else {
+        return Err(Error::Invalid("a step's batches need gradients".into()));
+    };
+    Ok(Gradients::new(operand.table, operand.batch.clone(), values.to_vec(), lr)?)
+}

@@ -1,0 +1,102 @@
+//! One trainer's part in a declared job.
+
+use std::sync::Arc;
+
+use embank_cache::JobSpec;
+use embank_wire::Step;
+use parking_lot::Mutex;
+
+use crate::caches::Caches;
+use crate::error::{Error, Result};
+use crate::session::{Answer, Operation, Session};
+use crate::table::Update;
+
+/// A job, as [`crate::Client::job`] has declared it. Dropping it closes it.
+///
+/// Every trainer of a host, and of a synchronous job, calls [`Self::step`] and [`Self::drain`] equally often.
+pub struct Job {
+    caches: Arc<Caches>,
+    session: Arc<dyn Session>,
+    spec: JobSpec,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    next_step: Step,
+    /// How many empty steps there have been since the last one with gradients, in drains.
+    drained: u32,
+}
+
+impl Job {
+    pub(crate) fn new(caches: Arc<Caches>, session: Arc<dyn Session>, spec: JobSpec) -> Self {
+        Self {
+            caches,
+            session,
+            progress: Mutex::new(Progress { next_step: spec.first_step, drained: 0 }),
+            spec,
+        }
+    }
+
+    /// How it was declared.
+    pub fn spec(&self) -> &JobSpec {
+        &self.spec
+    }
+
+    /// The number of the step that this trainer is in. A job that resumes here takes it as its first.
+    pub fn next_step(&self) -> Step {
+        self.progress.lock().next_step
+    }
+
+    /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.
+    /// The step is then still open, and the call can be repeated.
+    ///
+    /// It waits only for the trainer's previous step, and not for the other trainers to reach this one.
+    pub fn step(&self, updates: &[Update<'_>]) -> Result<()> {
+        let operands = updates.iter().map(|update| match update.table.route()? {
+            ((session, handle), _) if Arc::ptr_eq(&session, &self.session) => Ok(update.operand(handle)),
+            _ => Err(Error::Invalid(format!(
+                "table {:?} is not in the job {:?}",
+                update.table.description.name, self.spec.name
+            ))),
+        });
+        self.session.call(
+            &Operation::Step,
+            &mut operands.collect::<Result<Vec<_>>>()?,
+            self.caches.timeout(),
+        )?;
+        let mut progress = self.progress.lock();
+        *progress = Progress { next_step: progress.next_step.next(), drained: 0 };
+        Ok(())
+    }
+
+    /// Returns once every update so far is acknowledged.
+    ///
+    /// A synchronous job takes empty steps until all row leases have ended, so it stays repeatable and no round is
+    /// larger than usual. If the call fails, repeating it goes on from where it stopped. Other jobs simply flush.
+    pub fn drain(&self) -> Result<()> {
+        let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
+        let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {
+            return call(Operation::Flush(None)).map(drop);
+        };
+        while self.progress.lock().drained < steps {
+            call(Operation::Step)?;
+            let mut progress = self.progress.lock();
+            *progress = Progress { next_step: progress.next_step.next(), drained: progress.drained + 1 };
+        }
+        call(Operation::Settle).map(drop)
+    }
+
+    /// Leaves the job, which then takes no more steps on this host, and flushes. Its tables go back to the client's
+    /// own cache. Drain first if the last bits matter. If updates are lost, the error counts them.
+    pub fn close(&self) -> Result<()> {
+        self.caches.end_job(&self.spec.name, &self.session, self.caches.timeout())
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        if let Err(error) = self.close() {
+            tracing::error!(%error, "a job was dropped before its updates were acknowledged");
+        }
+    }
+}
