@@ -11,7 +11,7 @@ use embank_checkpoint::row_file;
 use embank_planted::planted;
 use embank_rows::{ShardId, ShardSalt, TableId};
 use embank_wire::Cause;
-use embank_wire::transfer::{RestorePlan, RestoredTable, TransferRequest};
+use embank_wire::transfer::{RestorePlan, RestoredTable, ResumedTable, TransferRequest};
 
 use crate::staging::{NewTable, SwapOptions};
 use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers};
@@ -55,6 +55,7 @@ impl Transfers {
             |ids| {
                 let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
                 self.for_each_shard("restore", threads, |shard, on_progress| {
+                    self.request(shard, TransferRequest::Resume(resumed(&checkpoint, ids, shard)))?;
                     let plan = plan(&checkpoint, ids, shard, self.shards);
                     if is_direct {
                         // A new primary starts over when it is asked, and rows loaded twice do no harm.
@@ -86,7 +87,7 @@ impl Transfers {
             planted!(Bug::CheckpointMissesRows, continue);
             if (saved.rows, saved.versions) != (found.rows, found.versions) {
                 return Err(Cause::Internal(format!(
-                    "table {:?} came to {} rows and {} updates, but checkpoint {} recorded {} and {}",
+                    "table {:?} came to {} rows and {} optimizer steps, but checkpoint {} recorded {} and {}",
                     saved.name, found.rows, found.versions, checkpoint.id, saved.rows, saved.versions
                 ))
                 .into());
@@ -94,6 +95,16 @@ impl Transfers {
         }
         Ok(())
     }
+}
+
+/// A row does not know how many updates it has had, so the first shard takes over each table's whole count.
+fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId) -> Vec<ResumedTable> {
+    let tables = checkpoint.tables.iter().zip(ids).map(|(saved, &table)| ResumedTable {
+        table,
+        updates: if shard == ShardId(0) { saved.updates } else { 0 },
+        history: saved.round_history.clone(),
+    });
+    tables.collect()
 }
 
 fn plan(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> RestorePlan {

@@ -6,7 +6,7 @@ use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::ShardId;
-use embank_wire::transfer::{SnapshotInfo, TransferReply, TransferRequest};
+use embank_wire::transfer::{SnapshotInfo, TableStats, TransferReply, TransferRequest};
 use embank_wire::{Catalog, LogIndex, TableInfo};
 
 use crate::Result;
@@ -94,9 +94,12 @@ impl Save<'_> {
         })?;
         let (shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
         let tables = self.catalog.tables.iter().enumerate().map(|(i, table)| {
-            let table_stats = total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
+            let TableStats { rows, versions, updates } =
+                total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableInfo { id, name, spec, staleness, .. } = table.clone();
-            SavedTable { id, name, spec, staleness, rows: table_stats.rows, versions: table_stats.versions }
+            let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
+            let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
+            SavedTable { id, name, spec, staleness, rows, versions, updates, round_history }
         });
         let checkpoint = Checkpoint {
             id: 0,

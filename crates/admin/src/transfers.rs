@@ -129,7 +129,7 @@ impl Transfers {
         self.request(shard, TransferRequest::Load { table, rows: rows.into_bytes() }).map(drop)
     }
 
-    fn request(&self, shard: ShardId, transfer: TransferRequest) -> Result<TransferReply> {
+    pub(crate) fn request(&self, shard: ShardId, transfer: TransferRequest) -> Result<TransferReply> {
         match self
             .pool_control
             .call_primary(shard, ServerCall::Transfer { cluster: self.id, shard, transfer })?
@@ -197,6 +197,7 @@ pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableSta
     parts.fold(TableStats::default(), |sum, part| TableStats {
         rows: sum.rows + part.rows,
         versions: sum.versions.wrapping_add(part.versions),
+        updates: sum.updates.wrapping_add(part.updates),
     })
 }
 

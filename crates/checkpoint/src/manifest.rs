@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{TableId, TableSpec};
-use embank_wire::transfer::RowFile;
+use embank_wire::transfer::{RoundHistory, RowFile};
 use embank_wire::{Cause, ClusterId, History, LogIndex, Staleness, frame};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -17,7 +17,7 @@ use crate::{Result, row_file};
 /// The folder that holds all row files.
 pub const ROWS: &str = "rows";
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// What one checkpoint holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,10 @@ pub struct SavedTable {
     pub rows: u64,
     /// The sum of their versions.
     pub versions: u64,
+    /// How many updates had been applied to it.
+    pub updates: u64,
+    /// Its recent learning rates, and what else its leases follow from. A synchronous job leaves all shards the same.
+    pub round_history: RoundHistory,
 }
 
 /// A shard in a checkpoint.

@@ -61,11 +61,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("write bound", staleness.write_bound.to_string()),
                 ("adaptive", staleness.adaptive.to_string()),
                 ("rows", table_stats.rows.to_string()),
-                ("updates", table_stats.versions.to_string()),
+                ("updates", table_stats.updates.to_string()),
                 ("values and state", bytes::show(table_stats.rows * spec.row_floats() as u64 * 4)),
             ];
             let mut json = json!(table);
-            (json["rows"], json["updates"]) = (table_stats.rows.into(), table_stats.versions.into());
+            (json["rows"], json["updates"]) = (table_stats.rows.into(), table_stats.updates.into());
             (columns(["name", &name], facts.map(|(label, fact)| [label.into(), fact])), json)
         }
         Action::Drop(OneTable { cluster, name }) => {

@@ -1,6 +1,6 @@
 //! Who waits for an answer, and how it reaches them.
 
-use embank_wire::{History, Refusal, Reply, ReplyBody, Subject, Target};
+use embank_wire::{History, Refusal, Reply, ReplyBody, Subject};
 
 use crate::interface::{ConnectionId, Outbox, Output};
 
@@ -10,14 +10,18 @@ pub(crate) const HOLD_TIMEOUTS: u32 = 2;
 /// Whom an answer is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Caller {
-    Worker { connection: ConnectionId, target: Target, history: History, subject: Subject },
+    Worker { connection: ConnectionId, history: History, subject: Subject },
     Operator { ticket: u64 },
 }
 
 impl Caller {
+    pub fn is_on(self, wanted: ConnectionId) -> bool {
+        matches!(self, Self::Worker { connection, .. } if connection == wanted)
+    }
+
     pub fn answer(self, answer: ReplyBody, out: &mut Outbox) {
-        if let Self::Worker { connection, target, .. } = self {
-            out.push(Output::Reply(connection, Reply { target, body: answer }));
+        if let Self::Worker { connection, .. } = self {
+            out.push(Output::Reply(connection, Reply { shard: out.shard, body: answer }));
         }
     }
 

@@ -15,8 +15,6 @@ use crate::message::{Message, PeerMessage};
 pub struct ReplicaConfig {
     /// Writes wait while this much of the log is uncommitted. Also the most applied in one go.
     pub uncommitted_bytes: usize,
-    /// How long the pushes of many writers may wait, to share a sync and a message to the backup.
-    pub group_commit_delay: Duration,
     /// Requests that cannot be handled yet are refused as busy beyond this.
     pub held_bytes: usize,
     /// The most log sent to one follower and not yet on its disk.
@@ -43,7 +41,6 @@ impl Default for ReplicaConfig {
     fn default() -> Self {
         Self {
             uncommitted_bytes: 32 << 20,
-            group_commit_delay: Duration::from_millis(4),
             held_bytes: 64 << 20,
             window_bytes: 32 << 20,
             recent_bytes: 64 << 20,
@@ -80,7 +77,7 @@ pub struct MemoryShare {
 /// Asks the driver for room for a reply of so many bytes on a connection. A read waits until it gets some.
 pub type ReserveReply<'a> = &'a mut dyn FnMut(ConnectionId, usize) -> bool;
 
-/// Tells workers' connections apart, so that replies find their way back.
+/// Tells workers' connections apart, so that replies find their way back. A later one has a higher number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
@@ -106,11 +103,13 @@ pub struct ReplicaStats {
     pub reads: u64,
     /// Rows in those reads.
     pub rows_read: u64,
-    /// Pushes logged as the primary.
+    /// Pushes logged as the primary, the parts of rounds included.
     pub pushes: u64,
     /// Rows in those pushes.
     pub rows_pushed: u64,
-    /// Pushes that had been logged already.
+    /// Rounds logged as the primary.
+    pub rounds: u64,
+    /// Pushes that had been logged or staged already.
     pub duplicates: u64,
     /// Requests refused as malformed, such as for a gradient that is not finite.
     pub invalid: u64,
@@ -134,7 +133,7 @@ pub struct ReplicaStats {
     pub bytes_copied: u64,
     /// Bytes added to the log.
     pub bytes_logged: u64,
-    /// Now: the bytes of requests that wait.
+    /// Now: the bytes of requests that wait, staged parts included.
     pub held_bytes: u64,
     /// Now: the entries that are logged and not yet applied.
     pub unapplied_entries: u64,

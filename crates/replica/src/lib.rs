@@ -19,12 +19,14 @@ mod interface;
 mod lag;
 mod log;
 mod message;
+mod open_round;
 mod outline;
 mod planted_bugs;
 mod primary;
 mod progress;
 mod queue;
 mod reads;
+mod rounds;
 mod saving;
 mod scrubbing;
 mod service;
@@ -169,7 +171,7 @@ impl Replica {
         match &mut self.role {
             Role::Primary(primary, service) => {
                 primary.handle_map(placement, core);
-                service.handle_map(map);
+                service.handle_map(map, &mut core.out);
             }
             Role::Idle if follows => {
                 self.role = Role::Follower(Follower::new(pair.epoch, pair.primary.server, is_backup))
@@ -190,6 +192,13 @@ impl Replica {
         match &mut self.role {
             Role::Primary(_, service) => service.take_request(from, request, &mut self.core),
             _ => self.core.out.push(Output::Reply(from, request.refuse(Refusal::NotPrimary))),
+        }
+    }
+
+    /// Forgets the reads and the staged parts that came on a connection that has ended.
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        if let Role::Primary(_, service) = &mut self.role {
+            service.disconnect(connection);
         }
     }
 

@@ -71,7 +71,7 @@ pub(crate) struct Append {
     pub cut_ids: Vec<CutIds>,
 }
 
-/// The short names of the ids that were taken from this `offset` of one of an [`Append`]'s records.
+/// The short names of the ids that belong at this `offset` of what is left of one of an [`Append`]'s records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CutIds {
     pub record: u32,

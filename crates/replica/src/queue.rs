@@ -42,14 +42,13 @@ impl WriteQueue {
     pub fn push(&mut self, write: Write, max_bytes: usize) -> Result<(), Refusal> {
         self.arrivals += 1;
         let (writer, order) = match &write.entry {
-            LogEntry::Push { push, .. } => (push.writer, push.sequence.0),
+            LogEntry::Push(push) => (push.writer, push.sequence.0),
             LogEntry::Close { writer } => (*writer, CLOSE),
-            LogEntry::Open { .. } => (OPENING, self.arrivals),
+            LogEntry::Open => (OPENING, self.arrivals),
             _ => (OPERATORS, self.arrivals),
         };
         let earlier = self.writes.range((writer, 0)..(writer, order)).next_back().map(|(key, _)| key.1);
-        if matches!(write.entry, LogEntry::Push { .. }) && earlier.is_some_and(|earlier| earlier + 1 < order)
-        {
+        if matches!(write.entry, LogEntry::Push(_)) && earlier.is_some_and(|earlier| earlier + 1 < order) {
             return Err(Refusal::Gap);
         }
         let limit = if earlier.is_some() && writer != OPENING { max_bytes } else { 2 * max_bytes };
@@ -110,25 +109,20 @@ impl WriteQueue {
 
 #[cfg(test)]
 mod tests {
-    use embank_rows::TableId;
     use embank_wire::{Push, Sequence};
 
     use super::*;
 
     fn offer(queue: &mut WriteQueue, writer: u64, sequence: u64) -> Result<(), Refusal> {
-        let push = Push {
-            writer: WriterId(writer),
-            sequence: Sequence(sequence),
-            report: Default::default(),
-            rows: Default::default(),
-        };
-        let entry = LogEntry::Push { table: TableId(1), push };
+        let push =
+            Push { writer: WriterId(writer), sequence: Sequence(sequence), tag: None, tables: Vec::new() };
+        let entry = LogEntry::Push(push);
         queue.push(Write { caller: Caller::Operator { ticket: 0 }, entry, bytes: 100 }, 250)
     }
 
     fn drain(queue: &mut WriteQueue) -> Vec<(u64, u64)> {
         let name = |write: Write| match write.entry {
-            LogEntry::Push { push, .. } => (push.writer.0, push.sequence.0),
+            LogEntry::Push(push) => (push.writer.0, push.sequence.0),
             other => panic!("{other:?}"),
         };
         std::iter::from_fn(|| queue.pop()).map(name).collect()

@@ -1,20 +1,25 @@
 //! Reads. A deposed primary cannot commit, but it could still answer with stale rows, so every read
 //! needs the lease, or else the backup's word from after the read arrived.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::{Shard, WriterState};
-use embank_wire::{LogIndex, Read, Refusal, ReplyBody, Sequence, Time};
+use embank_shard::{Preview, Shard, WriterState};
+use embank_wire::{LogIndex, MAX_ROWS_BYTES, Read, ReadKind, Refusal, ReplyBody, TableRead, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
-use crate::interface::ReserveReply;
+use crate::interface::{ConnectionId, ReserveReply};
 use crate::primary::Primary;
+use crate::rounds::Rounds;
+use crate::writes::Writes;
 
 /// How soon a read that found no room for its reply asks again.
 const REPLY_ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// In a table's first rounds every row changes a lot, so free-running hosts wait for each of them to close.
+const ROUNDS_IN_STEP: u64 = 10;
 
 #[derive(Default)]
 pub(crate) struct Reads {
@@ -24,6 +29,8 @@ pub(crate) struct Reads {
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
     last_pass: Option<Pass>,
+    /// No read is overdue before this.
+    next_deadline: Time,
 }
 
 /// What the held reads were waiting for when they were last looked at. Until some of that changes, only newer
@@ -32,6 +39,7 @@ pub(crate) struct Reads {
 struct Pass {
     last_read: u64,
     applied: LogIndex,
+    rounds_progress: u64,
     has_lease: bool,
     first_unconfirmed: Option<u64>,
 }
@@ -42,55 +50,86 @@ struct HeldRead {
     read: Read,
     bytes: usize,
     until: Time,
+    /// The latest free-running round that was logged before it came.
+    last_free_round: LogIndex,
+}
+
+enum Readiness<'a> {
+    Wait,
+    /// Its writer was closed without the pushes that it waits for.
+    Never,
+    /// It can be answered, with this open round's step on top.
+    Now(Option<&'a Preview>),
 }
 
 impl Reads {
-    pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, core: &mut Core) {
-        if self.held_bytes > core.queue_limit(core.config.held_bytes) {
+    pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, rounds: &Rounds, core: &mut Core) {
+        // The reads that fill the queue may be waiting for a round, and the round for the answer to this peek.
+        let shares = if let ReadKind::Peek { .. } = read.kind { 2 } else { 1 };
+        if self.held_bytes > shares * core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
         core.reads += 1;
         self.held_bytes += bytes;
         let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
-        self.held.push_back(HeldRead { number: core.reads, caller, read, bytes, until });
+        let (number, last_free_round) = (core.reads, rounds.last_free_round);
+        self.held.push_back(HeldRead { number, caller, read, bytes, until, last_free_round });
+        self.next_deadline = self.next_deadline.min(until);
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.held.retain(|read| !read.caller.is_on(connection));
+        self.held_bytes = self.held.iter().map(|read| read.bytes).sum();
     }
 
     /// Answers every read that need not wait. None waits behind another.
-    pub fn answer(&mut self, primary: &Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
+    pub fn answer(
+        &mut self,
+        primary: &Primary,
+        rounds: &mut Rounds,
+        reserve_reply: ReserveReply<'_>,
+        core: &mut Core,
+    ) {
         let has_lease = primary.has_lease(core);
         planted!(Bug::NoLease, let has_lease = true);
         let Some(shard) = core.state.shard() else { return };
-        let applied = shard.applied();
+        let (applied, rounds_progress) = (shard.applied(), rounds.progress);
         let unchanged = self.last_pass.filter(|pass| {
-            (pass.applied, pass.has_lease) == (applied, has_lease)
+            (pass.applied, pass.rounds_progress, pass.has_lease) == (applied, rounds_progress, has_lease)
                 && pass.first_unconfirmed.is_none_or(|read| !primary.has_confirmed(read))
         });
         let (last_read, mut first_unconfirmed) =
             unchanged.map_or((0, None), |pass| (pass.last_read, pass.first_unconfirmed));
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
-        reads.retain(|HeldRead { number, caller, read, bytes, .. }| {
-            let Caller::Worker { connection, target, history, .. } = *caller else { return false };
+        reads.retain(|HeldRead { number, caller, read, bytes, last_free_round, .. }| {
+            let Caller::Worker { connection, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
                 first_unconfirmed.get_or_insert(*number);
                 return true;
             }
-            if awaits_pushes(shard, read) {
-                return true;
-            }
-            if !reserve_reply(connection, shard.max_reply_bytes(target.table, read)) {
+            let open_round = match readiness(shard, rounds, read, *last_free_round) {
+                Readiness::Wait => return true,
+                Readiness::Never => {
+                    caller.refuse(Refusal::Busy, &mut core.out);
+                    self.held_bytes -= bytes;
+                    return false;
+                }
+                Readiness::Now(open_round) => open_round,
+            };
+            if !reserve_reply(connection, shard.max_reply_bytes(read).min(MAX_ROWS_BYTES)) {
                 core.wake = core.wake.min(core.now + REPLY_ROOM_POLL_INTERVAL);
                 lacks_room = true;
                 return true;
             }
-            match shard.check_history(history).and_then(|()| shard.read(target.table, read)) {
+            match shard.check_history(history).and_then(|()| shard.read(read, open_round)) {
                 // The worker has seen a newer catalog, which is on its way here.
                 Err(Refusal::Busy) => return true,
                 Err(refusal) => caller.refuse(refusal, &mut core.out),
                 Ok(rows) => {
                     core.out.stats.reads += 1;
-                    core.out.stats.rows_read += read.rows.ids().len() as u64;
+                    core.out.stats.rows_read += read.row_count() as u64;
                     caller.answer(ReplyBody::Rows(rows), &mut core.out);
                 }
             }
@@ -99,15 +138,46 @@ impl Reads {
         });
         self.held.append(&mut reads);
         // Nothing tells us when there is room again.
-        self.last_pass =
-            (!lacks_room).then_some(Pass { last_read: core.reads, applied, has_lease, first_unconfirmed });
+        self.last_pass = (!lacks_room).then_some(Pass {
+            last_read: core.reads,
+            applied,
+            rounds_progress,
+            has_lease,
+            first_unconfirmed,
+        });
     }
 
-    pub fn give_up_overdue(&mut self, core: &mut Core) {
-        while let Some(read) = self.held.pop_front_if(|read| read.until <= core.now) {
-            self.held_bytes -= read.bytes;
-            read.caller.refuse(Refusal::Busy, &mut core.out);
+    /// Refuses the reads that have been held for too long, except those that wait for a round: that is no failure.
+    pub fn give_up_overdue(&mut self, writes: &Writes, core: &mut Core) {
+        if core.now < self.next_deadline {
+            return;
         }
+        let applied_by = |writer| core.state.shard().map(|shard| shard.writer(writer));
+        let awaits_round = |read: &Read| {
+            read.writer.is_some_and(|writer| {
+                (read.kind != ReadKind::Plain || writes.rounds.staged(writer).is_some())
+                    && writes.has_taken(writer, read.after)
+                    && matches!(applied_by(writer), Some(WriterState::Open { applied }) if applied < read.after)
+            })
+        };
+        let (now, longest_hold) = (core.now, core.settings.failure_timeout * HOLD_TIMEOUTS);
+        let mut kept = BTreeSet::new();
+        self.held.retain_mut(|HeldRead { caller, read, until, .. }| {
+            let Caller::Worker { connection, .. } = *caller else { return false };
+            if awaits_round(read) {
+                *until = now + longest_hold;
+                // A host may ask again meanwhile, and needs only one answer.
+                return kept.insert((connection, read.id));
+            }
+            if *until <= now {
+                caller.refuse(Refusal::Busy, &mut core.out);
+            }
+            *until > now
+        });
+        self.held_bytes = self.held.iter().map(|read| read.bytes).sum();
+        // Looking twice in each span gives a read whose round closes at least half a span more.
+        let deadlines = self.held.iter().map(|read| read.until);
+        self.next_deadline = deadlines.fold(now + longest_hold / 2, Time::min);
     }
 
     pub fn check_invariants(&self) {
@@ -120,7 +190,40 @@ impl Reads {
     }
 }
 
-fn awaits_pushes(shard: &Shard, read: &Read) -> bool {
-    let writer = read.writer.filter(|_| read.after > Sequence(0)).map(|writer| shard.writer(writer));
-    matches!(writer, Some(WriterState::Open { applied }) if applied < read.after)
+fn readiness<'a>(
+    shard: &Shard,
+    rounds: &'a mut Rounds,
+    read: &Read,
+    last_free_round: LogIndex,
+) -> Readiness<'a> {
+    let is_free = matches!(read.kind, ReadKind::Free { .. });
+    if is_free && shard.applied() < last_free_round {
+        return Readiness::Wait;
+    }
+    let Some(writer) = read.writer else { return Readiness::Now(None) };
+    let is_applied = match shard.writer(writer) {
+        WriterState::Open { applied } => applied >= read.after,
+        WriterState::Closed { applied } if applied < read.after && read.kind != ReadKind::Plain => {
+            return Readiness::Never;
+        }
+        WriterState::Closed { .. } | WriterState::Unknown => return Readiness::Now(None),
+    };
+    if is_free {
+        let is_staged = rounds.staged(writer) >= Some(read.after);
+        let preview = rounds.free_round(writer).map(|round| round.preview(shard));
+        let is_young = |&TableRead { table, .. }: &TableRead| {
+            preview.is_some_and(|preview| preview.trains(table))
+                && shard.round_history(table).is_some_and(|history| history.rounds < ROUNDS_IN_STEP)
+        };
+        let is_ready = is_applied || (is_staged && preview.is_some() && !read.tables.iter().any(is_young));
+        return if is_ready { Readiness::Now(preview) } else { Readiness::Wait };
+    }
+    match read.kind {
+        _ if is_applied => Readiness::Now(None),
+        ReadKind::Peek { .. } => match rounds.peek(writer, read.after) {
+            Some(round) => Readiness::Now(Some(round.preview(shard))),
+            None => Readiness::Wait,
+        },
+        _ => Readiness::Wait,
+    }
 }

@@ -33,47 +33,49 @@ impl WorkerService {
         Self { cluster: map.cluster, catalog: map.catalog.clone(), catalog_logged: 0, writes, reads }
     }
 
-    pub fn handle_map(&mut self, map: &ClusterMap) {
+    pub fn handle_map(&mut self, map: &ClusterMap, out: &mut Outbox) {
         if map.catalog.revision > self.catalog.revision {
+            if map.catalog.history != self.catalog.history {
+                self.writes.end_history(out);
+            }
             self.catalog = map.catalog.clone();
         }
     }
 
     /// Sends everyone who waits to the next primary.
     pub fn resign(self, out: &mut Outbox) {
-        self.writes
-            .into_callers()
-            .chain(self.reads.callers())
-            .for_each(|caller| caller.refuse(Refusal::NotPrimary, out));
+        let callers = self.writes.into_callers().into_iter().chain(self.reads.callers());
+        callers.for_each(|caller| caller.refuse(Refusal::NotPrimary, out));
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.writes.disconnect(connection);
+        self.reads.disconnect(connection);
     }
 
     pub fn take_request(&mut self, connection: ConnectionId, request: Request, core: &mut Core) {
-        let Request { target, cluster, history, body: ask } = request;
-        let caller = Caller::Worker { connection, target, history, subject: ask.subject() };
+        let Request { cluster, history, body: ask, .. } = request;
+        let caller = Caller::Worker { connection, history, subject: ask.subject() };
         if cluster != self.cluster || history < self.catalog.history {
             return caller.refuse(Refusal::HistoryChanged, &mut core.out);
         }
-        let table = target.table;
         match ask {
-            RequestBody::Open(_) => self.take_write(caller, LogEntry::Open { table }, core),
-            RequestBody::Push(push) => self.take_write(caller, LogEntry::Push { table, push }, core),
+            RequestBody::Open(_) => self.take_write(caller, LogEntry::Open, core),
+            RequestBody::Push(push) if push.tag.is_some() => self.writes.hold_part(caller, push, core),
+            RequestBody::Push(push) => self.take_write(caller, LogEntry::Push(push), core),
             RequestBody::Close(writer) => self.take_write(caller, LogEntry::Close { writer }, core),
             RequestBody::Read(read) => {
                 if let Some(writer) = read.writer {
                     self.writes.note_alive(writer, core.now);
                 }
-                self.reads.hold(caller, read.rows.bytes() + REQUEST_OVERHEAD, read, core);
+                let bytes = read.row_bytes() + size_of_val(&read.tables[..]) + REQUEST_OVERHEAD;
+                self.reads.hold(caller, bytes, read, &self.writes.rounds, core);
             }
         }
     }
 
     pub fn take_write(&mut self, caller: Caller, entry: LogEntry, core: &mut Core) {
-        let bytes = match &entry {
-            LogEntry::Push { push, .. } => push.rows.bytes(),
-            LogEntry::Load { rows, .. } => rows.bytes(),
-            _ => 0,
-        };
-        self.writes.hold(Write { caller, entry, bytes: bytes + REQUEST_OVERHEAD }, core);
+        self.writes.hold(Write { caller, bytes: entry.bytes() + REQUEST_OVERHEAD, entry }, core);
     }
 
     /// Answers what has been applied, and takes up what was held.
@@ -81,11 +83,10 @@ impl WorkerService {
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if shard.catalog().revision >= self.catalog.revision {
-                // Reads first: they keep a worker waiting, and no write admitted now could change them.
-                self.reads.answer(primary, reserve_reply, core);
-                if !self.writes.is_batching(self.reads.held_bytes > 0, core) {
-                    self.writes.admit(primary, core);
-                }
+                self.writes.advance_rounds(primary, core);
+                // Reads before plain pushes: they keep a worker waiting, and no write admitted now could change them.
+                self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);
+                self.writes.admit(primary, core);
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;
@@ -94,7 +95,7 @@ impl WorkerService {
         }
         self.writes.give_up_if_stuck(core);
         self.writes.held.release_frames();
-        self.reads.give_up_overdue(core);
+        self.reads.give_up_overdue(&self.writes, core);
     }
 
     /// The number of the last read that waits for the backup's word.
@@ -108,6 +109,6 @@ impl WorkerService {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.writes.held.bytes + self.reads.held_bytes
+        self.writes.held_bytes() + self.reads.held_bytes
     }
 }

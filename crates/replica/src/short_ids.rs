@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use embank_shard::LogEntry;
-use embank_wire::{IdExpander, IdShortener, Malformed, Remember, RingSize};
+use embank_wire::{IdExpander, IdShortener, Malformed, Remember, RingSize, frame};
 
 use crate::message::{CutIds, Message, PeerMessage};
 
@@ -20,17 +20,26 @@ impl PeerShortener {
     pub fn shorten(&mut self, message: &mut PeerMessage) {
         let Message::Append(append) = &mut message.message else { return };
         for (number, record) in (0..).zip(&mut append.records) {
-            let Ok(LogEntry::Push { push, .. }) = LogEntry::decode(&record.payload) else { continue };
-            let Some(ids) = push.rows.compact_ids().filter(|ids| !ids.is_empty()) else { continue };
-            let Some(offset) =
-                record.payload.windows(ids.len()).position(|bytes| bytes[0] == ids[0] && bytes == ids)
-            else {
-                continue;
-            };
-            let short = self.0.get_or_insert_with(|| IdShortener::new(RING)).shorten(ids, Remember::Yes);
-            append.cut_ids.push(CutIds { record: number, offset: offset as u32, short: short.into() });
-            record.payload =
-                [&record.payload[..offset], &record.payload[offset + ids.len()..]].concat().into();
+            let Ok(entry) = LogEntry::decode(&record.payload) else { continue };
+            let blocks = entry.pushes().iter().flat_map(|push| &push.tables);
+            let (mut rest, mut copied) = (Vec::new(), 0);
+            for ids in blocks.filter_map(|block| block.rows.compact_ids()).filter(|ids| !ids.is_empty()) {
+                // A decoded entry's ids are views of its payload, and lie there in this order.
+                let start = ids.as_ptr().addr() - record.payload.as_ptr().addr();
+                rest.reserve(record.payload.len() - copied);
+                rest.extend_from_slice(&record.payload[copied..start]);
+                copied = start + ids.len();
+                let short = self.0.get_or_insert_with(|| IdShortener::new(RING)).shorten(ids, Remember::Yes);
+                append.cut_ids.push(CutIds {
+                    record: number,
+                    offset: rest.len() as u32,
+                    short: short.into(),
+                });
+            }
+            if copied > 0 {
+                rest.extend_from_slice(&record.payload[copied..]);
+                record.payload = rest.into();
+            }
         }
     }
 }
@@ -48,15 +57,20 @@ impl PeerExpander {
     /// It must see all of a connection's messages, in order. After an error the connection must end.
     pub fn expand(&mut self, message: &mut PeerMessage) -> Result<(), Malformed> {
         let Message::Append(append) = &mut message.message else { return Ok(()) };
-        for CutIds { record, offset, short } in std::mem::take(&mut append.cut_ids) {
-            let payload = append.records.get_mut(record as usize).map(|record| &mut record.payload);
-            let payload = payload.filter(|payload| offset as usize <= payload.len());
-            let payload = payload.ok_or(Malformed::Content("ids that belong to no log entry"))?;
-            let (before, after) = payload.split_at(offset as usize);
-            let mut whole = before.to_vec();
-            self.0.expand(&short, Remember::Yes, &mut whole)?;
-            whole.reserve_exact(after.len());
-            whole.extend_from_slice(after);
+        const MISPLACED: Malformed = Malformed::Content("ids that belong nowhere in a log entry");
+        for cuts in std::mem::take(&mut append.cut_ids).chunk_by(|a, b| a.record == b.record) {
+            let payload = &mut append.records.get_mut(cuts[0].record as usize).ok_or(MISPLACED)?.payload;
+            let (mut whole, mut copied) = (Vec::with_capacity(payload.len()), 0);
+            for CutIds { offset, short, .. } in cuts {
+                whole.extend_from_slice(payload.get(copied..*offset as usize).ok_or(MISPLACED)?);
+                copied = *offset as usize;
+                self.0.expand(short, Remember::Yes, &mut whole)?;
+                if whole.len() > frame::MAX_BODY_BYTES {
+                    return Err(MISPLACED);
+                }
+            }
+            whole.extend_from_slice(&payload[copied..]);
+            whole.shrink_to_fit();
             *payload = Bytes::from(whole);
         }
         Ok(())
@@ -65,25 +79,34 @@ impl PeerExpander {
 
 #[cfg(test)]
 mod tests {
-    use embank_rows::{Format, RowId, ShardId, TableId, Version, mix};
+    use embank_rows::{Format, RowId, ShardId, TableId, mix};
+    use embank_shard::Round;
     use embank_store::Record;
-    use embank_wire::{Epoch, LogIndex, Push, PushedRow, PushedRowsBuilder, Sequence, WriterId, frame};
+    use embank_wire::{Epoch, LogIndex, Push, PushedRow, PushedRowsBuilder, Sequence, TablePush, WriterId};
 
     use super::*;
     use crate::message::{Append, LeaseStamp};
 
-    fn push(format: Format) -> LogEntry {
+    fn push(format: Format) -> Push {
         let mut rows = PushedRowsBuilder::new(format, 1, 1.0, 100);
         for id in (0..100).map(mix).map(RowId) {
-            rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &[1.0], 0);
+            rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0);
         }
-        let (writer, sequence, report) = (WriterId(1), Sequence(1), Default::default());
-        LogEntry::Push { table: TableId(1), push: Push { writer, sequence, report, rows: rows.finish() } }
+        let tables = vec![TablePush { table: TableId(1), rows: rows.finish() }];
+        Push { writer: WriterId(1), sequence: Sequence(1), tag: None, tables }
     }
 
     #[test]
     fn the_follower_gets_the_very_bytes_of_the_primarys_log_for_fewer_on_the_wire() {
-        let entries = [push(Format::Compact), LogEntry::Epoch, push(Format::F32), push(Format::Compact)];
+        let entries = [
+            LogEntry::Push(push(Format::Compact)),
+            LogEntry::Epoch,
+            LogEntry::Round(Round::new(
+                None,
+                3,
+                [Format::Compact, Format::F32, Format::Compact].map(push).into(),
+            )),
+        ];
         let record =
             |entry: LogEntry| Record { epoch: Epoch(1), index: LogIndex(1), payload: entry.encode() };
         let append = Append {
@@ -101,8 +124,8 @@ mod tests {
         PeerShortener::default().shorten(&mut message);
         frame::serialize(&whole, &mut whole_bytes);
         frame::serialize(&message, &mut short_bytes);
-        // The second push's hundred ids take 3.25 bytes each, and the first's 8.25.
-        assert!(short_bytes.len() + 400 < whole_bytes.len());
+        // The first push's hundred ids take 8.25 bytes each, and those of the round's compact pushes 3.25.
+        assert!(short_bytes.len() + 800 < whole_bytes.len());
         PeerExpander::default().expand(&mut message).unwrap();
         assert_eq!(message, whole);
     }

@@ -3,28 +3,26 @@
 //! The applied state knows each writer's last applied push. Here we add what is logged and not yet
 //! applied. That needs no rebuilding after a failover, because a new primary admits nothing until
 //! its whole log is applied. Every answer is read from the applied state, so it is a committed fact.
+//!
+//! The parts of rounds are counted by writer and sequence like any push. They wait in [`Rounds`], not in the queue.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
-use embank_wire::{Full, LogIndex, Refusal, Sequence, Time, WriterId};
+use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
 use crate::growth::PendingGrowth;
-use crate::interface::Output;
+use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
-
-/// Writes are batched until there are enough for this many commits to take one from every writer.
-const COMMITS_PER_ROUND: usize = 16;
-/// The same, once so many caches push.
-const CROWDED_COMMITS_PER_ROUND: usize = 4;
-const MANY_CACHES: u32 = 32;
+use crate::rounds::Rounds;
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
-/// request meanwhile. It goes through the 400,000 writers of a very large job in a few seconds.
+/// request meanwhile.
 const EXPIRY_SLICE: usize = 512;
 const EXPIRY_PAUSE: Duration = Duration::from_millis(2);
 
@@ -33,7 +31,10 @@ pub(crate) struct Writes {
     pub held: WriteQueue,
     /// Since when writes have been held and none has got through.
     stuck_since: Option<Time>,
-    batching_since: Option<Time>,
+    /// Parts of rounds that have not been looked at, and when they came. They stay only while the shard is not open.
+    arrived: VecDeque<(Caller, Push, Time)>,
+    arrived_bytes: usize,
+    pub rounds: Rounds,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -75,6 +76,36 @@ impl Writes {
         }
     }
 
+    pub fn hold_part(&mut self, caller: Caller, part: Push, core: &mut Core) {
+        if self.arrived_bytes > 2 * core.queue_limit(core.config.held_bytes) {
+            return caller.refuse(Refusal::Busy, &mut core.out);
+        }
+        self.arrived_bytes += LogEntry::push_bytes(&part);
+        self.arrived.push_back((caller, part, core.now));
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId) {
+        self.arrived.retain(|(caller, ..)| !caller.is_on(connection));
+        self.arrived_bytes = self.arrived.iter().map(|(_, part, _)| LogEntry::push_bytes(part)).sum();
+        self.rounds.disconnect(connection);
+    }
+
+    /// Refuses the open rounds, whose writers are about to be forgotten.
+    pub fn end_history(&mut self, out: &mut Outbox) {
+        std::mem::take(&mut self.rounds)
+            .callers()
+            .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
+    }
+
+    /// Whether a writer's push is staged or logged, and so will be applied without being sent again.
+    pub fn has_taken(&self, writer: WriterId, sequence: Sequence) -> bool {
+        self.rounds.staged(writer).or(self.writers.get(&writer).map(|it| it.logged)) >= Some(sequence)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held.bytes + self.arrived_bytes + self.rounds.bytes()
+    }
+
     /// Notes that a writer's worker is alive.
     pub fn note_alive(&mut self, writer: WriterId, now: Time) {
         if let Some(writer) = self.writers.get_mut(&writer) {
@@ -82,40 +113,72 @@ impl Writes {
         }
     }
 
-    /// Whether the held writes should wait for a few more, to share a commit.
-    ///
-    /// A commit costs about as much as a hundred rows, which is all that a push holds when there are many
-    /// shards. The wait is a small part of a round of pushes, so with few writers there is none.
-    ///
-    /// A read may be waiting for these writes, as one does in every step of a cache with hot rows. That ends the wait
-    /// at once, unless so many caches push that their commits would take much of the server's time.
-    pub fn is_batching(&mut self, are_reads_waiting: bool, core: &mut Core) -> bool {
-        let since = self.batching_since.take().unwrap_or(core.now);
-        let Some(next) = self.held.peek() else { return false };
-        let is_crowded = caches_of(next, core) >= MANY_CACHES;
-        let commits_per_round = if is_crowded { CROWDED_COMMITS_PER_ROUND } else { COMMITS_PER_ROUND };
-        let is_enough = self.held.count() >= self.writers.len() / commits_per_round
-            || self.held.bytes >= core.config.batch_bytes / 4;
-        let delay = match (are_reads_waiting, is_crowded) {
-            (true, false) => Duration::ZERO,
-            // Behind a commit that is under way, the writes would wait for the disks anyway.
-            (true, true) if core.log.committed == core.log.tip() => core.config.group_commit_delay / 4,
-            _ => core.config.group_commit_delay,
-        };
-        if !is_enough && core.now < since + delay {
-            self.batching_since = Some(since);
-            core.wake_by(since + delay);
+    /// Stages the parts that have come, and logs the rounds that are due.
+    pub fn advance_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
+        self.log_rounds(primary, core);
+        while let Some((caller, part, _)) = self.arrived.pop_front() {
+            let bytes = LogEntry::push_bytes(&part);
+            self.arrived_bytes -= bytes;
+            match self.decide_push(caller, &part, core) {
+                Ok(Admission::Log) => {
+                    let logged = self.writers[&part.writer].logged;
+                    match self.rounds.stage(caller, part, logged, primary, core) {
+                        Ok(()) => self.log_rounds(primary, core),
+                        Err(refusal) => caller.refuse(refusal, &mut core.out),
+                    }
+                }
+                Ok(Admission::Wait) => self.wait(caller, bytes, core.log.tip()),
+                Ok(Admission::Reply) => answer(caller, LogIndex(0), core),
+                Err(refusal) => caller.refuse(refusal, &mut core.out),
+            }
         }
-        self.batching_since.is_some()
+        // A primary that may have been deposed must not ask hosts to go on waiting for it.
+        if primary.has_lease(core) {
+            self.rounds.send_notices(core);
+        }
+    }
+
+    fn log_rounds(&mut self, primary: &mut Primary, core: &mut Core) {
+        let mut previous = None;
+        while let Some(job) = self.rounds.next_job(previous) {
+            previous = Some(job);
+            let (growth, (spare_bytes, fullest)) =
+                (self.rounds.growth_bytes(job), primary.least_spare_memory(core));
+            if growth > spare_bytes {
+                // All of its hosts are refused, so none is left waiting for the others.
+                let full = Refusal::Full(Full::Memory(fullest));
+                self.rounds
+                    .take(job, core.now)
+                    .callers()
+                    .for_each(|it| it.refuse(full.clone(), &mut core.out));
+            } else if self.rounds.is_due(job, core)
+                && self.may_log(primary, core)
+                && !core.state.shard().is_some_and(Shard::is_throttled)
+                && !self.growth.delays(growth, spare_bytes)
+            {
+                let (round, index) = (self.rounds.take(job, core.now), core.log.tip().next());
+                // One acknowledgement covers all of a host's parts.
+                let share = round.bytes.div_ceil(round.members().len());
+                round.members().values().for_each(|it| self.wait(round.caller(it, it.staged), share, index));
+                if round.step.is_none() {
+                    self.rounds.last_free_round = index;
+                }
+                self.log(&round.close(), primary, core);
+                self.growth.add(index, growth);
+                core.out.stats.rounds += 1;
+            }
+        }
+    }
+
+    fn may_log(&self, primary: &Primary, core: &Core) -> bool {
+        self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes) && !primary.is_throttled(core)
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
     pub fn admit(&mut self, primary: &mut Primary, core: &mut Core) {
-        let max_bytes = core.queue_limit(core.config.uncommitted_bytes);
         let spare = (self.held.count() > 0).then(|| primary.least_spare_memory(core));
         while let Some((spare_bytes, fullest)) = spare
-            && self.waiting_bytes < max_bytes
-            && !primary.is_throttled(core)
+            && self.may_log(primary, core)
             && let Some(next) = self.held.peek().filter(|write| !awaits_checkpoint(write, core))
             && let growth = core.state.shard().map_or(0, |shard| shard.max_growth_bytes(&next.entry))
             && !self.growth.delays(growth, spare_bytes)
@@ -129,9 +192,9 @@ impl Writes {
                 Ok(Admission::Log) => {
                     self.log(&write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);
-                    self.wait(&write, core.log.tip());
+                    self.wait(write.caller, write.bytes, core.log.tip());
                 }
-                Ok(Admission::Wait) => self.wait(&write, core.log.tip()),
+                Ok(Admission::Wait) => self.wait(write.caller, write.bytes, core.log.tip()),
                 Ok(Admission::Reply) => answer(write.caller, LogIndex(0), core),
                 Err(refusal) => write.caller.refuse(refusal, &mut core.out),
             }
@@ -148,33 +211,42 @@ impl Writes {
     }
 
     fn decide(&mut self, write: &Write, primary: &Primary, core: &mut Core) -> Result<Admission, Refusal> {
-        let Some(shard) = core.state.shard() else { return Err(Refusal::Busy) };
-        if let Caller::Worker { history, .. } = write.caller {
-            shard.check_history(history)?;
+        if let LogEntry::Push(push) = &write.entry
+            && let repeated @ (Admission::Wait | Admission::Reply) =
+                self.decide_push(write.caller, push, core)?
+        {
+            return Ok(repeated);
         }
+        let shard = shard_for(write.caller, core)?;
         match &write.entry {
-            LogEntry::Push { push, .. } => {
-                let Some((applied, writer)) = self.open_writer(shard, push.writer, core.now) else {
-                    return Ok(Admission::Reply);
-                };
-                if writer.is_closing {
-                    return Ok(Admission::Wait);
-                } else if is_repeated_push(push.sequence, writer.logged)? {
-                    core.out.stats.duplicates += 1;
-                    return Ok(if push.sequence <= applied { Admission::Reply } else { Admission::Wait });
-                }
-                shard.check(&write.entry)?;
-                primary.check_headroom(core)?;
+            LogEntry::Push(push) => {
+                is_repeated_push(push.sequence, self.writers[&push.writer].logged)?;
+                shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
             LogEntry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
                 None => return Ok(Admission::Reply),
                 Some((_, writer)) if writer.is_closing => return Ok(Admission::Wait),
                 Some(_) => {}
             },
-            LogEntry::Load { .. } | LogEntry::Open { .. } => {
+            LogEntry::Load { .. } | LogEntry::Open => {
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
             other => shard.check(other)?,
+        }
+        Ok(Admission::Log)
+    }
+
+    /// Whether a push is still to be logged. Its tag makes no difference, so it counts once in whichever form it comes.
+    fn decide_push(&mut self, caller: Caller, push: &Push, core: &mut Core) -> Result<Admission, Refusal> {
+        let Some((applied, writer)) = self.open_writer(shard_for(caller, core)?, push.writer, core.now)
+        else {
+            return Ok(Admission::Reply);
+        };
+        if writer.is_closing {
+            return Ok(Admission::Wait);
+        } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
+            core.out.stats.duplicates += 1;
+            return Ok(if push.sequence <= applied { Admission::Reply } else { Admission::Wait });
         }
         Ok(Admission::Log)
     }
@@ -198,24 +270,24 @@ impl Writes {
 
     fn log(&mut self, entry: &LogEntry, primary: &mut Primary, core: &mut Core) {
         primary.log(entry, core);
-        match entry {
-            LogEntry::Push { push, .. } => {
-                core.out.stats.pushes += 1;
-                core.out.stats.rows_pushed += push.rows.ids().len() as u64;
-                self.writers
-                    .entry(push.writer)
-                    .and_modify(|writer| writer.logged = writer.logged.max(push.sequence));
-            }
-            LogEntry::Close { writer } => {
-                self.writers.entry(*writer).and_modify(|writer| writer.is_closing = true);
-            }
-            _ => {}
+        for push in entry.pushes() {
+            core.out.stats.pushes += 1;
+            core.out.stats.rows_pushed += push.row_count() as u64;
+            let writer = self.writers.get_mut(&push.writer).expect("its sequence was checked");
+            (writer.logged, writer.last_seen) = (writer.logged.max(push.sequence), core.now);
+            planted!(Bug::PlainPushLeavesTwin, continue);
+            // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
+            self.rounds.unstage(push.writer);
+        }
+        if let LogEntry::Close { writer } = *entry {
+            self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
+            self.rounds.forget(writer);
         }
     }
 
-    fn wait(&mut self, write: &Write, index: LogIndex) {
-        self.waiting_bytes += write.bytes;
-        self.waiting.push_back(Waiter { index, caller: write.caller, bytes: write.bytes });
+    fn wait(&mut self, caller: Caller, bytes: usize, index: LogIndex) {
+        self.waiting_bytes += bytes;
+        self.waiting.push_back(Waiter { index, caller, bytes });
     }
 
     /// Looks at the next slice of the writers. Expiry goes through the log like any close, so that all replicas
@@ -240,8 +312,8 @@ impl Writes {
                 self.writers.remove(&id);
                 continue;
             }
-            // A writer that waits for its turn is not silent.
-            match self.writers.get(&id).filter(|_| !self.held.holds(id)) {
+            // A writer that waits for its turn, or for other hosts, is not silent.
+            match self.writers.get(&id).filter(|_| !self.held.holds(id) && self.rounds.staged(id).is_none()) {
                 None => drop(self.open_writer(shard, id, core.now)),
                 Some(writer) if writer.is_closing => {}
                 Some(writer) if core.now < writer.last_seen + core.config.writer_expiry => {}
@@ -266,11 +338,15 @@ impl Writes {
 
     /// Refuses what is held if the shard is stuck. If it is merely slow, a retry would only add to its work.
     pub fn give_up_if_stuck(&mut self, core: &mut Core) {
-        self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
-        if self
-            .stuck_since
-            .is_some_and(|since| core.now >= since + core.settings.failure_timeout * HOLD_TIMEOUTS)
+        let longest_hold = core.settings.failure_timeout * HOLD_TIMEOUTS;
+        while let Some((caller, part, _)) =
+            self.arrived.pop_front_if(|(.., came)| core.now >= *came + longest_hold)
         {
+            self.arrived_bytes -= LogEntry::push_bytes(&part);
+            caller.refuse(Refusal::Busy, &mut core.out);
+        }
+        self.stuck_since = self.held.peek().map(|_| self.stuck_since.unwrap_or(core.now));
+        if self.stuck_since.is_some_and(|since| core.now >= since + longest_hold) {
             while let Some(write) = self.held.pop() {
                 write.caller.refuse(Refusal::Busy, &mut core.out);
             }
@@ -279,26 +355,31 @@ impl Writes {
 
     pub fn check_invariants(&self, core: &Core) {
         self.held.check_invariants();
+        self.rounds.check_invariants();
         assert_eq!(self.waiting_bytes, self.waiting.iter().map(|waiter| waiter.bytes).sum::<usize>());
         let indices = self.waiting.iter().map(|waiter| waiter.index);
         assert!(indices.chain([core.log.tip()]).is_sorted(), "callers wait for logged entries, in order");
     }
 
-    pub fn into_callers(mut self) -> impl Iterator<Item = Caller> {
-        let held = std::iter::from_fn(move || self.held.pop()).map(|write| write.caller);
-        self.waiting.into_iter().map(|waiter| waiter.caller).chain(held)
+    pub fn into_callers(mut self) -> Vec<Caller> {
+        let held = std::iter::from_fn(|| self.held.pop()).map(|write| write.caller);
+        let parts = self.rounds.callers().chain(self.arrived.iter().map(|&(caller, ..)| caller));
+        self.waiting.iter().map(|waiter| waiter.caller).chain(held).chain(parts).collect()
     }
 }
 
-/// How many caches push to the table that `write` is for.
-fn caches_of(write: &Write, core: &Core) -> u32 {
-    let (LogEntry::Push { table, .. }, Some(shard)) = (&write.entry, core.state.shard()) else { return 0 };
-    shard.caches(*table)
+/// The applied state, if `caller` may write to it.
+fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
+    let shard = core.state.shard().ok_or(Refusal::Busy)?;
+    if let Caller::Worker { history, .. } = caller {
+        shard.check_history(history)?;
+    }
+    Ok(shard)
 }
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, LogEntry::Push { .. }) && core.state.shard().is_some_and(Shard::is_throttled)
+    matches!(write.entry, LogEntry::Push(_)) && core.state.shard().is_some_and(Shard::is_throttled)
 }
 
 /// Tells a caller what has become of its write, whose entry, if it has one, is at `index`.

@@ -4,7 +4,7 @@
 //! block checksums it.
 
 use bytes::Bytes;
-use embank_store::{RowHeader, RowStore, WindowHeader, WindowSlot};
+use embank_store::{RowHeader, RowStore};
 use embank_wire::Malformed;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
@@ -15,9 +15,6 @@ pub struct RowBlock {
     /// For each row, its header and its floats.
     #[serde(with = "embank_wire::zero_copy")]
     rows: Bytes,
-    /// For each row that is marked as having a window, that window's header and floats.
-    #[serde(with = "embank_wire::zero_copy")]
-    windows: Bytes,
 }
 
 /// One row of a block.
@@ -30,12 +27,12 @@ pub struct BlockRow<'a> {
 }
 
 impl RowBlock {
-    /// Rows without windows, from what [`Self::into_bytes`] gave.
+    /// Rows from what [`Self::into_bytes`] gave.
     pub fn from_bytes(rows: Bytes) -> Self {
-        Self { rows, windows: Bytes::new() }
+        Self { rows }
     }
 
-    /// The rows, leaving their windows behind.
+    /// The rows as they lie in it.
     pub fn into_bytes(self) -> Bytes {
         self.rows
     }
@@ -47,7 +44,7 @@ impl RowBlock {
 
     /// Its size.
     pub fn bytes(&self) -> usize {
-        self.rows.len() + self.windows.len()
+        self.rows.len()
     }
 
     /// Its rows, if each has so many `floats`.
@@ -64,63 +61,34 @@ impl RowBlock {
             BlockRow { header, floats }
         }))
     }
-
-    pub(crate) fn bytes_without_windows(&self) -> usize {
-        self.rows.len()
-    }
-
-    /// Its windows, of so many `floats`, in the order of the rows that are marked as having one.
-    pub(crate) fn windows(&self, floats: usize) -> impl Iterator<Item = (WindowHeader, &[u8])> {
-        let windows = self.windows.chunks_exact(size_of::<WindowHeader>() + floats * size_of::<f32>());
-        windows.flat_map(WindowHeader::read_from_prefix)
-    }
 }
 
 /// Collects a [`RowBlock`].
 #[derive(Debug, Default)]
 pub struct RowBlockBuilder {
     rows: Vec<u8>,
-    windows: Vec<u8>,
 }
 
 impl RowBlockBuilder {
     /// Sets aside room for `bytes` of rows.
     pub fn new(bytes: usize) -> Self {
-        Self { rows: Vec::with_capacity(bytes), windows: Vec::new() }
+        Self { rows: Vec::with_capacity(bytes) }
     }
 
-    /// Adds a row without a window.
+    /// Adds a row.
     #[inline]
     pub fn add(&mut self, header: &RowHeader, floats: &[u8]) {
-        self.put(RowHeader { window: WindowSlot::NONE, ..*header }, floats);
+        self.rows.extend_from_slice(header.as_bytes());
+        self.rows.extend_from_slice(floats);
     }
 
     /// The size so far.
     pub fn bytes(&self) -> usize {
-        self.rows.len() + self.windows.len()
+        self.rows.len()
     }
 
     /// The rows.
     pub fn finish(self) -> RowBlock {
-        RowBlock { rows: self.rows.into(), windows: self.windows.into() }
-    }
-
-    pub(crate) fn add_with_window(
-        &mut self,
-        header: &RowHeader,
-        floats: &[u8],
-        window: (WindowHeader, &[f32]),
-    ) {
-        self.put(RowHeader { window: WindowSlot::IN_BLOCK, ..*header }, floats);
-        // Growing by steps would copy them all again.
-        self.windows.reserve(self.rows.capacity().saturating_sub(self.bytes()));
-        self.windows.extend_from_slice(window.0.as_bytes());
-        self.windows.extend_from_slice(window.1.as_bytes());
-    }
-
-    #[inline]
-    fn put(&mut self, header: RowHeader, floats: &[u8]) {
-        self.rows.extend_from_slice(header.as_bytes());
-        self.rows.extend_from_slice(floats);
+        RowBlock { rows: self.rows.into() }
     }
 }

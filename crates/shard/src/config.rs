@@ -11,8 +11,6 @@ pub struct ShardConfig {
     pub shards: u32,
     /// Keys the index. It changes no result, and should be random so that nobody can choose ids that collide.
     pub hash_seed: u64,
-    /// How many announcements each table's feed remembers.
-    pub feed_ids: usize,
     /// How many closed writers are remembered. Replicas must agree on it.
     pub tombstones: usize,
     /// A [`crate::Snapshot`] may hold this many bytes of rows, or a tenth of the shard if that is more.
@@ -22,7 +20,7 @@ pub struct ShardConfig {
 impl ShardConfig {
     /// The usual settings for `shard` out of `shards`.
     pub fn new(shard: ShardId, shards: u32, hash_seed: u64) -> Self {
-        Self { shard, shards, hash_seed, feed_ids: 1 << 18, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
+        Self { shard, shards, hash_seed, tombstones: 1 << 16, snapshot_bytes: 16 << 20 }
     }
 }
 

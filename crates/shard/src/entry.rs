@@ -1,14 +1,18 @@
 //! The entries that a shard's log holds.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
-use embank_wire::{Catalog, Malformed, Push, WriterId, frame};
+use embank_wire::transfer::ResumedTable;
+use embank_wire::{Catalog, Malformed, Push, PushedRows, TablePush, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
+use crate::round::Round;
 
-/// Room for all of an entry that is not rows, unless it is a catalog.
-const ENVELOPE_BYTES: usize = 64;
+/// Room for what surrounds an entry, a push, or one table's rows in a push.
+const ENVELOPE_BYTES: usize = 48;
 
 /// One change to a shard. Logs on disk hold these, so new variants go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,9 +23,9 @@ pub enum LogEntry {
     /// Makes, changes and drops tables to match. An older revision changes nothing.
     Catalog(Catalog),
     /// Opens a writer, which is named by this entry's index.
-    Open { table: TableId },
-    /// Gradients, as they came off the wire.
-    Push { table: TableId, push: Push },
+    Open,
+    /// A plain push, as it came off the wire.
+    Push(Push),
     /// Settles for good which of the writer's pushes count.
     Close { writer: WriterId },
     /// Whole rows for a table that is being restored or imported. Of two copies of a row the higher version
@@ -30,17 +34,36 @@ pub enum LogEntry {
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
     /// version of a later generation.
     Remove { table: TableId, ids: Vec<RowId> },
+    /// One optimizer step for each row, on the sum of many hosts' gradients.
+    Round(Round),
+    /// What restored tables had besides their rows. It may be repeated.
+    Resume(Vec<ResumedTable>),
 }
 
 impl LogEntry {
+    /// Its pushes, in the order in which they count.
+    pub fn pushes(&self) -> &[Push] {
+        match self {
+            Self::Push(push) => std::slice::from_ref(push),
+            Self::Round(round) => &round.pushes,
+            _ => &[],
+        }
+    }
+
+    /// About the size of its payload, if that is mostly rows.
+    pub fn bytes(&self) -> usize {
+        let loaded = if let Self::Load { rows, .. } = self { rows.bytes() } else { 0 };
+        ENVELOPE_BYTES + loaded + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
+    }
+
+    /// The most that `push` adds to an entry, without its tag.
+    pub fn push_bytes(push: &Push) -> usize {
+        push.row_bytes() + (1 + push.tables.len()) * ENVELOPE_BYTES
+    }
+
     /// The payload of its log record.
     pub fn encode(&self) -> Bytes {
-        let rows_bytes = match self {
-            Self::Push { push, .. } => push.rows.bytes(),
-            Self::Load { rows, .. } => rows.bytes(),
-            _ => 0,
-        };
-        let mut payload = Vec::with_capacity(rows_bytes + ENVELOPE_BYTES);
+        let mut payload = Vec::with_capacity(self.bytes());
         frame::serialize(self, &mut payload);
         payload.into()
     }
@@ -49,4 +72,13 @@ impl LogEntry {
     pub fn decode(payload: &Bytes) -> Result<Self, Malformed> {
         frame::deserialize_shared(payload)
     }
+}
+
+/// Each table's blocks of rows in `pushes`, in their order.
+pub(crate) fn blocks_by_table<'a>(pushes: &[&'a Push]) -> BTreeMap<TableId, Vec<&'a PushedRows>> {
+    let mut blocks = BTreeMap::<_, Vec<_>>::new();
+    for TablePush { table, rows } in pushes.iter().flat_map(|push| &push.tables) {
+        blocks.entry(*table).or_default().push(rows);
+    }
+    blocks
 }

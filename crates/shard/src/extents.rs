@@ -23,11 +23,11 @@ pub(crate) struct Extents(Vec<Extent>);
 struct Extent {
     id: ExtentId,
     bytes: u64,
-    /// The bytes of its rows, live or not, without their windows.
+    /// The bytes of its rows, live or not.
     rows_bytes: u64,
     has_tombstones: bool,
-    /// Written since the latest flush began. Until the next, only overwritten rows count as its garbage: its
-    /// windows may still be open, so compacting it for their sake would get nowhere.
+    /// Written since the latest flush began. Until the next, only overwritten rows count as its garbage: it may
+    /// be small because a compaction has just ended with it, and compacting it again would get nowhere.
     is_recent: bool,
     /// It has to go, however little garbage it has, because it or a later one is damaged.
     is_condemned: bool,
@@ -62,7 +62,7 @@ impl Extents {
         let extent = self.0.last_mut().expect("just made sure");
         extent.bytes += bytes as u64;
         match block {
-            Block::Rows(_, rows) => extent.rows_bytes += rows.bytes_without_windows() as u64,
+            Block::Rows(_, rows) => extent.rows_bytes += rows.bytes() as u64,
             Block::Tombstones(..) => extent.has_tombstones = true,
             Block::Header(_) => {}
         }

@@ -1,7 +1,10 @@
-//! One shard's applied state: its tables, its writers and its feed.
+//! One shard's applied state: its tables and its writers.
 //!
 //! A [`Shard`] is a deterministic function of the committed log. Every replica [applies](Shard::apply) the same
 //! [`LogEntry`]s and reaches the same bits. It has no clock and does no I/O.
+//!
+//! Gradients come as plain pushes, which are applied as they are, or in a [`Round`], which adds up all hosts'
+//! gradients of a step. `lease.rs` decides for how many steps a host may keep a row.
 //!
 //! Two ways lead out of it while pushes go on, and neither copies the table:
 //! a [`Scan`] is fuzzy and needs the log to make it exact; a [`Snapshot`] is exact by itself.
@@ -9,18 +12,22 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod block;
+mod checks;
 mod config;
 mod copy_on_write;
 mod entry;
 mod extents;
-mod feed;
+mod lease;
 mod loader;
 mod planted_bugs;
+mod rates;
+mod round;
 mod saver;
 mod scan;
 mod shard;
 mod sizes;
 mod snapshot;
+mod sums;
 mod table;
 mod tables;
 mod writers;
@@ -30,8 +37,9 @@ pub use config::{SaveConfig, ShardConfig};
 pub use embank_store::RowHeader;
 pub use entry::LogEntry;
 pub use loader::Loader;
+pub use round::{Preview, Round};
 pub use saver::{SaveStep, Saver};
 pub use scan::Scan;
-pub use shard::{Shard, TableStats};
+pub use shard::Shard;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use writers::{WriterState, is_repeated_push};

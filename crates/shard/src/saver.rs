@@ -212,7 +212,7 @@ impl Saver {
 }
 
 impl Shard {
-    /// The bytes that its rows take in blocks, without their windows.
+    /// The bytes that its rows take in blocks.
     pub fn rows_bytes(&self) -> u64 {
         self.tables.footprint().rows_bytes
     }

@@ -69,7 +69,7 @@ impl Shard {
             position: self.applied,
             catalog: self.catalog.clone(),
             writers: self.writers.clone(),
-            push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats)).collect(),
+            push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
         };
         Block::Header(header).encode()
     }

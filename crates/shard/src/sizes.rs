@@ -1,43 +1,47 @@
 //! Upper bounds on the memory that a request can come to, which is often far more than its own size.
 //!
-//! A read names a row in nine bytes and may get 256 KiB back. A byte of an `int8` push may become 28 bytes of
-//! row, optimizer state and window. So a server asks here before it answers a read or logs a write.
+//! A read names a row in nine bytes and may get 256 KiB back. A byte of an `int8` push may become 16 bytes of
+//! row, optimizer state and sum. So a server asks here before it answers a read or logs a write.
 
-use embank_rows::TableId;
-use embank_staleness::window_floats;
 use embank_store::RowStore;
-use embank_wire::{MAX_ROWS_BYTES, Read, WantedRows};
+use embank_wire::{Push, Read, TablePush, TableRead, WantedRows};
 
 use crate::entry::LogEntry;
 use crate::shard::Shard;
 
-/// A row's share of the index and of the feed, or the header of its window.
+/// A row's share of the index, or of a round's.
 const ROW_OVERHEAD_BYTES: usize = 32;
 
 impl Shard {
-    /// The most that the reply to `read` can take.
-    pub fn max_reply_bytes(&self, table: TableId, read: &Read) -> usize {
-        let Some(table) = self.tables.get(&table) else { return 0 };
-        let row_bytes = MAX_ROWS_BYTES.div_ceil(WantedRows::max_rows(read.rows.format(), &table.spec));
-        let feed_bytes = read.cursor.map_or(0, |cursor| table.feed.bytes_since(cursor));
-        (read.rows.ids().len() * row_bytes).min(MAX_ROWS_BYTES) + feed_bytes
+    /// About the most that the rows in the reply to `read` can take.
+    pub fn max_reply_bytes(&self, read: &Read) -> usize {
+        let bytes = |TableRead { table, rows, .. }: &TableRead| {
+            Some(rows.ids().len() * WantedRows::max_row_bytes(rows.format(), &self.tables.get(table)?.spec))
+        };
+        read.tables.iter().filter_map(bytes).sum()
     }
 
-    /// The most that applying `entry` can add to [`Self::memory_bytes`]: as if all its rows were new.
+    /// The most memory that applying `entry` can take: as if all its rows were new.
     pub fn max_growth_bytes(&self, entry: &LogEntry) -> u64 {
-        let bytes = match entry {
-            LogEntry::Push { table, push } => self.tables.get(table).map(|table| {
-                let spec = &table.spec;
-                let window_floats = if spec.optimizer.is_linear() { 0 } else { window_floats(spec) };
-                let row_bytes = RowStore::row_bytes(spec.row_floats() + window_floats);
-                push.rows.ids().len() * (row_bytes + 2 * ROW_OVERHEAD_BYTES)
-            }),
-            LogEntry::Load { table, rows } => self.tables.get(table).map(|table| {
-                rows.bytes()
-                    + rows.bytes() / RowStore::row_bytes(table.spec.row_floats()) * ROW_OVERHEAD_BYTES
-            }),
-            _ => None,
+        let LogEntry::Load { table, rows } = entry else {
+            return entry.pushes().iter().map(|push| self.max_push_growth_bytes(push)).sum();
         };
-        bytes.unwrap_or(0) as u64
+        self.tables.get(table).map_or(0, |table| {
+            let count = rows.bytes() / RowStore::row_bytes(table.spec.row_floats());
+            (rows.bytes() + count * ROW_OVERHEAD_BYTES) as u64
+        })
+    }
+
+    /// The same for one push. A part of a round also needs room for its sums.
+    pub fn max_push_growth_bytes(&self, push: &Push) -> u64 {
+        let bytes = |TablePush { table, rows }: &TablePush| {
+            let spec = &self.tables.get(table)?.spec;
+            let sum_floats = if push.tag.is_some() { spec.dim } else { 0 };
+            Some(
+                rows.ids().len()
+                    * (RowStore::row_bytes(spec.row_floats() + sum_floats) + 2 * ROW_OVERHEAD_BYTES),
+            )
+        };
+        push.tables.iter().filter_map(bytes).sum::<usize>() as u64
     }
 }

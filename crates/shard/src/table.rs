@@ -1,37 +1,47 @@
-//! One table on one shard: the loops that push and read its rows. This is a server's hot path.
+//! One table on one shard, and the loops that change its rows. This is a server's hot path.
 
+mod reading;
 mod stored;
 
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
-use embank_staleness::{
-    Budgets, Overlap, PullPrecision, ShardReport, Staleness, Training, join_window, open_window,
-    window_floats,
-};
-use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses, WindowHeader, WindowSlot, Windows};
-use embank_wire::{
-    FoundRows, FoundRowsBuilder, FoundState, LogIndex, Push, PushedRow, WantedRow, WantedRows,
-};
+use embank_rows::{RowId, TableSpec, Version, mix};
+use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
+use embank_wire::transfer::RoundHistory;
+use embank_wire::{LogIndex, PushedRows, Staleness};
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
 pub(crate) use self::stored::Tombstone;
 use crate::config::ShardConfig;
-use crate::feed::FeedRing;
+use crate::lease::RowUsage;
+use crate::round::{RoundTerms, Stepper};
+use crate::sums::Sums;
 
 /// What the log has brought a table, apart from its rows.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+///
+/// All of it follows from the log alone and never from a row, since a replay may find rows missing or ahead.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PushStats {
-    pub training: Training,
-    /// The rows in all pushes: the clock by which windows lapse.
-    pub rows_pushed: u64,
-    /// No row has had a higher version. It follows from the log alone, since a replay may find rows missing.
+    /// How many updates have been applied.
+    pub updates: u64,
+    /// See [`embank_wire::TableRows::Found`].
+    pub clock: u64,
+    pub history: RoundHistory,
+    /// No row has had a higher version.
     pub version_bound: Version,
     /// Where new rows start: above any row that has been removed.
     pub first_version: Version,
     /// The latest entry that removed rows.
     pub removed_at: LogIndex,
+}
+
+impl PushStats {
+    #[inline]
+    fn raise_version_bound(&mut self, steps: u16) {
+        self.version_bound.0 = self.version_bound.0.saturating_add(steps.into());
+    }
 }
 
 /// Where an entry stands in the log.
@@ -47,10 +57,8 @@ pub(crate) struct ShardTable {
     pub staleness: Staleness,
     pub push_stats: PushStats,
     pub rows: RowStore,
-    pub feed: FeedRing,
     /// The sum of the rows' versions, each counted from the start of its generation.
     pub versions: u64,
-    windows: Windows,
     /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
     tombstones: VecDeque<Tombstone>,
 }
@@ -62,125 +70,71 @@ impl ShardTable {
             staleness,
             push_stats: PushStats::default(),
             rows: RowStore::new(spec.row_floats(), config.hash_seed),
-            feed: FeedRing::new(config.feed_ids),
             versions: 0,
             tombstones: VecDeque::new(),
-            windows: Windows::new(window_floats(&spec)),
         }
     }
 
     pub fn bytes(&self) -> u64 {
-        size_of::<Self>() as u64
-            + self.rows.bytes()
-            + self.windows.bytes()
-            + self.feed.bytes()
-            + (self.tombstones.len() * size_of::<Tombstone>()) as u64
+        size_of::<Self>() as u64 + self.rows.bytes() + (self.tombstones.len() * size_of::<Tombstone>()) as u64
     }
 
-    pub fn budgets(&self) -> Budgets {
-        Budgets::new(&self.spec, &self.staleness, &self.push_stats.training)
-    }
-
-    /// What a reader is told of the table's training.
-    pub fn report(&self) -> ShardReport {
-        let Training { caches, rounds, steering, .. } = self.push_stats.training;
-        let (scale, prefetch_from) = (self.budgets().scale(), steering.prefetch_from());
-        ShardReport { caches, rounds, scale, cost: steering.cost(), prefetch_from }
-    }
-
-    /// Changes what the budgets follow from, at entry `index`. If that lowers any, the feed lapses, so that
-    /// caches check the copies that they got under the old ones.
-    pub fn change_training(&mut self, index: LogIndex, change: impl FnOnce(&mut Training, &Staleness)) {
-        let before = self.budgets();
-        change(&mut self.push_stats.training, &self.staleness);
-        planted!(Bug::CopyOutlivesBudget, return);
-        if self.budgets().are_tighter_than(&before) {
-            self.feed.lapse(index);
-        }
-    }
-
-    /// Applies a push, showing each row to `before_change` first.
-    pub fn push(&mut self, at: ApplyContext, push: &Push, mut before_change: impl FnMut(Slot, Row<'_>)) {
-        let budgets = self.budgets();
-        // A replay skips rows, so it cannot tell which marks they passed.
-        let has_feed = budgets.has_feed() && !at.is_replay;
+    /// Applies the `blocks` of a plain push, showing each row to `before_change` first.
+    pub fn push(
+        &mut self,
+        at: ApplyContext,
+        blocks: &[&PushedRows],
+        mut before_change: impl FnMut(Slot, Row<'_>),
+    ) {
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
-        let probe = self.rows.probe(push.rows.ids());
-        let done = self.already_applied(at, &probe, push.rows.ids());
-        let mut scratch = vec![0.0; self.spec.row_floats()];
-        let mut marked = Vec::new();
-        let writer = mix(push.writer.0);
-
-        for (i, (pushed, update_at)) in push.rows.iter(&self.spec).enumerate() {
-            self.push_stats.rows_pushed += 1;
-            self.push_stats.version_bound.0 =
-                self.push_stats.version_bound.0.saturating_add(pushed.updates.into());
-            if done.get(i) == Some(&true) {
-                continue;
+        let mut ids = Vec::new();
+        blocks.iter().for_each(|block| ids.extend(block.ids()));
+        let probe = self.rows.probe(ids.iter().copied());
+        let done = self.already_applied(at, &probe, ids.iter().copied());
+        let (spec, mut places) = (self.spec, 0..);
+        let mut scratch = vec![0.0; spec.row_floats()];
+        for block in blocks {
+            let mut most_steps = 0;
+            for ((pushed, update_at), i) in block.iter(&spec).zip(&mut places) {
+                most_steps = update_at.steps().max(most_steps);
+                self.push_stats.updates = self.push_stats.updates.wrapping_add(pushed.updates.into());
+                self.push_stats.raise_version_bound(update_at.steps());
+                if done.get(i) == Some(&true) {
+                    continue;
+                }
+                let row = self.change(at, (&probe, i, pushed.id), update_at.steps(), &mut before_change);
+                let update = block.decode(update_at, spec.dim, &mut scratch);
+                planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
+                spec.optimizer.apply(row.floats, update);
+                row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
             }
-            self.rows.prefetch_for_change(&probe, i, &self.windows);
-            let (slot, is_new) = self.rows.find_or_insert(&probe, i, pushed.id);
-            if is_new {
-                self.rows.row_mut(slot).header.version = self.push_stats.first_version;
-                self.spec.create(pushed.id, self.rows.row_mut(slot).floats);
-            } else {
-                before_change(slot, self.rows.row(slot));
-            }
-            let update = push.rows.decode(update_at, self.spec.dim, &mut scratch);
-            planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
-            // It differs by row, so that two writers are never taken for one on all the rows of a shard.
-            let writer_hash = mix(writer ^ pushed.id.0) as u8;
-            self.step(slot, pushed, update, writer_hash);
-
-            let header = self.rows.row_mut(slot).header;
-            let (from, to) =
-                (header.version, Version(header.version.0.saturating_add(pushed.updates.into())));
-            (header.version, header.changed_at) = (to, at.index);
-            // A copy, because reading all of it back just after writing its bytes would stall.
-            let mut usage = header.usage;
-            usage.record_push(&self.staleness.tuning, writer_hash, pushed.updates, pushed.samples, to);
-            if budgets.passes_mark(pushed.id, from, to, &mut usage) {
-                marked.push(pushed.id);
-            }
-            header.usage = usage;
-            self.versions = self.versions.wrapping_add(to.age()).wrapping_sub(from.age());
-        }
-
-        if has_feed {
-            self.feed.announce(at.index, &marked);
-        } else {
-            self.feed.lapse(at.index);
+            self.push_stats.clock += u64::from(most_steps);
         }
     }
 
-    /// Answers a read. `noise` decides the rounding of a lossy format.
-    pub fn read(&self, wanted: &WantedRows, noise: u64) -> FoundRows {
-        let budgets = self.budgets();
-        let probe = self.rows.probe(wanted.ids());
-        let precision =
-            PullPrecision::new(&self.staleness.tuning, &self.spec, self.push_stats.training.caches);
-        let mut found = FoundRowsBuilder::new(wanted.format(), &self.spec, wanted.ids().len());
-        for (i, WantedRow { id, held, with_state, is_used_once }) in wanted.iter().enumerate() {
-            let Some(slot) = self.rows.find(&probe, i, id) else {
-                found.unwritten();
-                continue;
-            };
-            let Row { header, floats } = self.rows.row(slot);
-            let RowHeader { version, usage, .. } = *header;
-            if let Some(terms) = held.and_then(|held| budgets.renew(id, held, version, usage)) {
-                found.still_good(version, terms);
-            } else {
-                let (values, state) = floats.split_at(self.spec.dim);
-                let state = match with_state || state.len() <= 1 {
-                    true => FoundState::Whole(state),
-                    false => FoundState::MeanSquare(self.spec.optimizer.squares(state)),
-                };
-                let terms = budgets.terms(version, usage);
-                let precision = precision.of_row(usage, terms, is_used_once);
-                found.row((id, version), terms, values, state, precision, mix(noise ^ id.0));
-            }
+    /// Takes a round's step on each row that has one of the `sums`, showing it to `before_change` first.
+    pub fn take_round(
+        &mut self,
+        at: ApplyContext,
+        terms: RoundTerms,
+        sums: &Sums,
+        mut before_change: impl FnMut(Slot, Row<'_>),
+    ) {
+        planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
+        let stepper = Stepper::begin(&self.spec, &self.staleness, &mut self.push_stats.history, terms);
+        if sums.is_empty() {
+            return;
         }
-        found.finish()
+        self.push_stats.updates = self.push_stats.updates.wrapping_add(sums.updates());
+        self.push_stats.clock += 1;
+        self.push_stats.raise_version_bound(1);
+        let probe = self.rows.probe(sums.ids());
+        let done = self.already_applied(at, &probe, sums.ids());
+        for (i, sum) in sums.iter().enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
+            let row = self.change(at, (&probe, i, sum.id), 1, &mut before_change);
+            planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), continue);
+            row.header.usage = stepper.step(row.floats, RowUsage::of(row.header), sum).into();
+        }
     }
 
     /// A checksum of these rows that is the same on every replica, in whatever order they are named.
@@ -189,26 +143,9 @@ impl ShardTable {
         let slots = ids.enumerate().filter_map(|(i, id)| self.rows.find(&probe, i, id));
         slots.fold(0, |sum, slot| {
             let Row { header, floats } = self.rows.row(slot);
-            let window = self.window(slot).map_or([0; 4], |(header, floats)| {
-                [header.opened.0, header.lapses_at, header.lr.to_bits().into(), weighted_sum(floats)]
-            });
-            let row = [
-                header.id.0,
-                header.version.0,
-                zerocopy::transmute!(header.usage),
-                header.changed_at.0,
-                weighted_sum(floats),
-            ];
-            sum.wrapping_add(row.into_iter().chain(window).fold(0, |hash, part| mix(hash ^ part)))
+            let words = header.as_bytes().as_chunks().0.iter().map(|&word| u32::from_le_bytes(word).into());
+            sum.wrapping_add(words.fold(weighted_sum(floats), |hash, word: u64| mix(hash ^ word)))
         })
-    }
-
-    /// A row's version, and how many of other caches' updates a copy of it may lack now.
-    pub fn budget_of(&self, id: RowId) -> (Version, u32) {
-        let slot = self.rows.search(id);
-        let RowHeader { version, usage, .. } =
-            slot.map_or(RowHeader::default(), |slot| *self.rows.row(slot).header);
-        (version, self.budgets().of_row(id, version, usage))
     }
 
     /// Panics if the table contradicts itself, or holds a change from after entry `newest`.
@@ -225,56 +162,32 @@ impl ShardTable {
             );
         }
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
-        self.feed.check_invariants(newest);
     }
 
-    /// Changes a row's floats by one update, alone or in a window.
-    #[inline]
-    fn step(&mut self, slot: Slot, pushed: PushedRow, update: RowUpdate<'_>, writer_hash: u8) {
-        let Self { spec, windows, staleness, push_stats: PushStats { training, rows_pushed, .. }, .. } = self;
-        let row = self.rows.row_mut(slot);
-        let from = row.header.version;
-        let open = windows.get(row.header.window, slot, *rows_pushed);
-        // A trainer's steps follow each other, however much its copy lacks. Among many caches the hash
-        // would be wrong too often, and some fresh copy soon ends the window anyway.
-        let follows_own_push = training.caches <= staleness.tuning.few_caches
-            && !training.runs_freely
-            && row.header.usage.was_last_pushed_by(writer_hash);
-        // Adam's local steps are a finished move, which cannot be redone on a larger sum.
-        let can_merge = staleness.window_rows > 0
-            && !spec.optimizer.is_linear()
-            && (update.state.is_empty() || spec.optimizer.is_adagrad());
-        let overlap = match () {
-            () if !can_merge => Overlap::Alone,
-            () if pushed.read_at == from
-                && training.expects_overlap(&staleness.tuning, from, pushed.samples, open.is_some()) =>
-            {
-                Overlap::Opens
-            }
-            () => Overlap::of(&staleness.tuning, pushed.read_at, update.lr, from, open.map(Into::into)),
-        };
-        match (overlap, open) {
-            (Overlap::Joins, Some(open)) if !follows_own_push => {
-                join_window(
-                    &spec.optimizer,
-                    row.floats,
-                    windows.floats_mut(row.header.window),
-                    update,
-                    open.lr,
-                );
-            }
-            (Overlap::Opens | Overlap::Joins, _) => {
-                let lapses_at = *rows_pushed + u64::from(staleness.window_rows);
-                let header = WindowHeader { opened: from, lapses_at, lr: update.lr };
-                row.header.window = windows.open(row.header.window, slot, header, *rows_pushed);
-                open_window(&spec.optimizer, row.floats, windows.floats_mut(row.header.window), update);
-            }
-            _ => {
-                windows.close(row.header.window, slot);
-                row.header.window = WindowSlot::NONE;
-                spec.optimizer.apply(row.floats, update);
-            }
+    /// Finds or makes the row `id`, which is at `i` in the `probe`, and counts so many `steps` for it. The caller
+    /// takes them.
+    #[inline(always)]
+    fn change(
+        &mut self,
+        at: ApplyContext,
+        (probe, i, id): (&SlotGuesses, usize, RowId),
+        steps: u16,
+        before_change: &mut impl FnMut(Slot, Row<'_>),
+    ) -> RowMut<'_> {
+        self.rows.prefetch_for_change(probe, i);
+        let (slot, is_new) = self.rows.find_or_insert(probe, i, id);
+        if !is_new {
+            before_change(slot, self.rows.row(slot));
         }
+        let row = self.rows.row_mut(slot);
+        if is_new {
+            self.spec.create(id, row.floats);
+        }
+        let from = if is_new { self.push_stats.first_version } else { row.header.version };
+        let to = Version(from.0.saturating_add(steps.into()));
+        (row.header.version, row.header.changed_at) = (to, at.index);
+        self.versions = self.versions.wrapping_add(to.age()).wrapping_sub(from.age());
+        row
     }
 
     /// During a replay, whether each row has the entry `at` in it already. Otherwise empty.
@@ -293,13 +206,6 @@ impl ShardTable {
         slots
             .map(|slot| slot.is_some_and(|slot| at.index <= { self.rows.row(slot).header.changed_at }))
             .collect()
-    }
-
-    fn window(&self, slot: Slot) -> Option<(WindowHeader, &[f32])> {
-        let at = self.rows.row(slot).header.window;
-        self.windows
-            .get(at, slot, self.push_stats.rows_pushed)
-            .map(|header| (header, self.windows.floats(at)))
     }
 }
 

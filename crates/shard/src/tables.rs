@@ -15,7 +15,7 @@ use crate::table::ShardTable;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Footprint {
     pub memory_bytes: u64,
-    /// What the rows take in blocks, without their windows.
+    /// What the rows take in blocks.
     pub rows_bytes: u64,
     /// The same, of the rows that have a copy in any extent.
     pub saved_bytes: u64,

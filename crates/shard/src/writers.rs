@@ -4,15 +4,13 @@
 //! writer leaves a tombstone with its final count, from which a worker that was paused for long still learns
 //! exactly which pushes to send again. Only the oldest tombstones are forgotten.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use embank_planted::planted;
-use embank_rows::TableId;
-use embank_staleness::{Training, Tuning};
-use embank_wire::{Full, LogIndex, Refusal, Sequence, WriterId};
+use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
-/// Ten thousand caches on a hundred tables. All of them still fit in the one frame that begins a copy.
+/// Far more than any job has. All of them still fit in the one frame that begins a copy.
 const MAX_OPEN_WRITERS: usize = 1 << 20;
 
 /// About what a writer takes, here and in its primary.
@@ -39,27 +37,10 @@ pub fn is_repeated_push(sequence: Sequence, last: Sequence) -> Result<bool, Refu
     Ok(sequence <= last)
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct OpenWriter {
-    pub table: TableId,
-    pub applied: Sequence,
-    /// The number of its latest push among all of its table's, or 0.
-    last_push: u64,
-}
-
-/// Counts one table's writers as they come and go, so that nobody has to look through them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct TableWriters {
-    open: u32,
-    /// The `last_push` of each one that has pushed lately.
-    active: BTreeSet<u64>,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Writers {
-    open: BTreeMap<WriterId, OpenWriter>,
-    /// The tables that have open writers.
-    by_table: BTreeMap<TableId, TableWriters>,
+    /// Each with its last applied push, as are the tombstones.
+    open: BTreeMap<WriterId, Sequence>,
     tombstones: BTreeMap<WriterId, Sequence>,
     closing_order: VecDeque<WriterId>,
     /// Writers opened before this entry belong to an older history.
@@ -69,7 +50,7 @@ pub(crate) struct Writers {
 impl Writers {
     pub fn state(&self, id: WriterId) -> WriterState {
         match (self.open.get(&id), self.tombstones.get(&id)) {
-            (Some(writer), _) => WriterState::Open { applied: writer.applied },
+            (Some(&applied), _) => WriterState::Open { applied },
             (None, Some(&applied)) => WriterState::Closed { applied },
             (None, None) => WriterState::Unknown,
         }
@@ -79,18 +60,14 @@ impl Writers {
         self.open.range(first..).map(|(&id, _)| id)
     }
 
-    pub fn get(&self, id: WriterId) -> Option<&OpenWriter> {
-        self.open.get(&id)
-    }
-
-    /// Notes that an open writer's push `sequence` is applied, as its table's push number `table_push`.
-    pub fn record_push(&mut self, id: WriterId, sequence: Sequence, table_push: u64) {
-        let writer = self.open.get_mut(&id).expect("only an open writer's push is applied");
-        writer.applied = writer.applied.max(sequence);
-        if let Some(TableWriters { active, .. }) = self.by_table.get_mut(&writer.table) {
-            active.remove(&std::mem::replace(&mut writer.last_push, table_push));
-            active.insert(table_push);
+    /// Counts `push` as applied if it is the next of an open writer, and says whether it is.
+    pub fn take(&mut self, push: &Push) -> bool {
+        let Some(applied) = self.open.get_mut(&push.writer) else { return false };
+        let is_next = is_repeated_push(push.sequence, *applied) == Ok(false);
+        if is_next {
+            *applied = push.sequence.max(*applied);
         }
+        is_next
     }
 
     /// Why a writer that is neither open nor has a tombstone is refused.
@@ -111,10 +88,9 @@ impl Writers {
     }
 
     /// Opens the writer named by entry `index`, unless there are too many.
-    pub fn open(&mut self, index: LogIndex, table: TableId) {
+    pub fn open(&mut self, index: LogIndex) {
         if self.check_capacity().is_ok() {
-            self.open.insert(WriterId(index.0), OpenWriter { table, applied: Sequence(0), last_push: 0 });
-            self.by_table.entry(table).or_default().open += 1;
+            self.open.insert(WriterId(index.0), Sequence(0));
         }
     }
 
@@ -132,49 +108,21 @@ impl Writers {
             "every tombstone is forgotten in its turn"
         );
         assert!(self.tombstones.len() <= max_tombstones.max(1), "tombstones are bounded");
-        for (&table, TableWriters { open, active }) in &self.by_table {
-            let writers = || self.open.values().filter(|writer| writer.table == table);
-            assert_eq!(writers().count(), *open as usize, "a table's writers are counted");
-            let listed = writers().filter(|writer| active.contains(&writer.last_push));
-            assert_eq!(listed.count(), active.len(), "only open writers are active, each once");
-        }
     }
 
-    /// Closes a writer if it is open, and returns it.
-    pub fn close(&mut self, id: WriterId, max_tombstones: usize) -> Option<OpenWriter> {
-        let writer = self.open.remove(&id)?;
-        if let Some(of_table) = self.by_table.get_mut(&writer.table) {
-            of_table.open = of_table.open.saturating_sub(1);
-            of_table.active.remove(&writer.last_push);
-            if of_table.open == 0 {
-                self.by_table.remove(&writer.table);
-            }
-        }
-        self.tombstones.insert(id, writer.applied);
+    /// Closes a writer if it is open.
+    pub fn close(&mut self, id: WriterId, max_tombstones: usize) {
+        let Some(applied) = self.open.remove(&id) else { return };
+        self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));
         for oldest in self.closing_order.drain(..excess) {
             self.tombstones.remove(&oldest);
         }
-        Some(writer)
     }
 
     /// Forgets every writer, so that no retry crosses into the history that begins at `index`.
     pub fn begin_history(&mut self, index: LogIndex) {
         *self = Self { history_began: index, ..Self::default() };
-    }
-
-    /// Tells `training` how many writers its table has, and how many of them have pushed lately.
-    ///
-    /// A writer that has been idle for some rounds is not counted again until it pushes.
-    pub fn count(&mut self, table: TableId, tuning: &Tuning, training: &mut Training) {
-        let Some(TableWriters { open, active }) = self.by_table.get_mut(&table) else {
-            return (training.writers, training.caches) = (0, 0);
-        };
-        let lately = training.pushes.saturating_sub(u64::from(tuning.idle_rounds) * u64::from(*open));
-        while active.first().is_some_and(|&last_push| last_push < lately) {
-            active.pop_first();
-        }
-        (training.writers, training.caches) = (*open, active.len() as u32);
     }
 }

@@ -1,6 +1,6 @@
 //! Where a shard's rows lie: in memory, and on disk.
 //!
-//! In memory, a table is a [`RowStore`] (slabs behind an index) and its [`Windows`]. On disk, a replica is
+//! In memory, a table is a [`RowStore`] (slabs behind an index). On disk, a replica is
 //! a [`Manifest`], its extents of opaque blocks, and a log of opaque [`Record`]s, kept by a [`Disk`] over an [`Fs`].
 
 mod disk;
@@ -12,6 +12,5 @@ pub use disk::{
 };
 pub use fs::{Fs, RealFs, SimFs};
 pub use memory::{
-    ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, WindowHeader,
-    WindowSlot, Windows, drop_in_background,
+    ExtentId, Row, RowCursor, RowHeader, RowMut, RowStore, Selection, Slot, SlotGuesses, drop_in_background,
 };

@@ -118,6 +118,17 @@ impl PushedRows {
         self.iter(spec).map(|(_, at)| at.steps).max().unwrap_or(0)
     }
 
+    /// Whether any row carries a cache's local steps, which cannot be added to other gradients.
+    pub fn has_local_steps(&self) -> bool {
+        !self.states.is_empty()
+    }
+
+    /// Decodes a row's gradient alone.
+    #[inline]
+    pub fn decode_gradient(&self, at: UpdateAt, gradient: &mut [f32]) {
+        self.block().decode(at.gradient, gradient);
+    }
+
     /// Decodes the update of a row of `dim` values into `scratch`, which is as wide as the row with its state.
     #[inline]
     pub fn decode<'a>(&self, at: UpdateAt, dim: usize, scratch: &'a mut [f32]) -> RowUpdate<'a> {

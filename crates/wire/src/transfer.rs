@@ -8,6 +8,7 @@ use embank_rows::{ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
+use crate::worker::Step;
 
 number! {
     /// Drawn at random by whoever starts a job.
@@ -33,6 +34,8 @@ pub enum TransferRequest {
     Load { table: TableId, rows: Bytes },
     /// Ends a job, finished or not: [`TransferReply::Done`].
     End { job: JobId },
+    /// Sets what tables that are being loaded had besides their rows: [`TransferReply::Done`] once it is committed.
+    Resume(Vec<ResumedTable>),
 }
 
 /// From a shard's primary.
@@ -55,7 +58,7 @@ pub enum TransferReply {
 }
 
 /// Where a snapshot cuts its shard's log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SnapshotInfo {
     /// The last entry that it contains.
     pub position: LogIndex,
@@ -63,6 +66,8 @@ pub struct SnapshotInfo {
     pub tables: Vec<TableStats>,
     /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it.
     pub is_whole: bool,
+    /// What each table remembered of its rounds there.
+    pub histories: Vec<RoundHistory>,
 }
 
 /// Some of a snapshot's rows.
@@ -125,6 +130,34 @@ pub struct RestoredTable {
 pub struct TableStats {
     /// Rows that have been written.
     pub rows: u64,
-    /// The sum of their versions, which is the number of updates applied.
+    /// The sum of their versions, which is the number of optimizer steps that they have taken.
     pub versions: u64,
+    /// The number of updates ever applied, each counted once. A restore carries it over, and an import starts at 0.
+    pub updates: u64,
+}
+
+/// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoundHistory {
+    /// How many rounds have trained the table.
+    pub rounds: u64,
+    /// The step after the latest of them.
+    pub next_step: Step,
+    /// How many hosts that one's job had.
+    pub hosts: u32,
+    /// The highest learning rate of any.
+    pub peak_rate: f32,
+    /// The latest learning rates, each with the step from which it held, oldest first.
+    pub rates: Vec<(Step, f32)>,
+}
+
+/// What a restore gives one table on one shard, besides its rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResumedTable {
+    /// The table that is being loaded.
+    pub table: TableId,
+    /// This shard's part of [`TableStats::updates`].
+    pub updates: u64,
+    /// As it was saved.
+    pub history: RoundHistory,
 }

@@ -52,8 +52,6 @@ bugs! {
     AcknowledgedButDropped = "acknowledged-but-dropped",
     /// A checkpoint leaves some rows out, and a restore does not notice.
     CheckpointMissesRows = "checkpoint-misses-rows",
-    /// A shard lowers its budgets without telling the caches that hold copies.
-    CopyOutlivesBudget = "copy-outlives-budget",
     /// A lookup that has waited for a while returns a row's initial value.
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// A failover empties the workers' caches, so that they all read everything again.
@@ -88,10 +86,16 @@ bugs! {
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
     /// A cache applies its own pending gradients twice to a row that it has read again.
     OwnGradientTwice = "own-gradient-twice",
+    /// A peek sees the last parts that happen to have come already.
+    PeekSeesLastParts = "peek-sees-last-parts",
+    /// A part that has come again as a plain push stays in its open round.
+    PlainPushLeavesTwin = "plain-push-leaves-twin",
     /// A shard saves no tombstones, so a restart brings removed rows back.
     RemovedRowReturns = "removed-row-returns",
     /// A restart applies entries again to rows that were saved after them.
     ReplaysOverNewerRows = "replays-over-newer-rows",
+    /// A round's gradients are added up in the order in which they came.
+    RoundInArrivalOrder = "round-in-arrival-order",
     /// A host hands out rows that it looked up in advance, however long ago that was.
     ServesEarlyRows = "serves-early-rows",
     /// A trainer is given a copy that its cache has dropped since the joint lookup was served.

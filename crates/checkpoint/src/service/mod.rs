@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, RowBlock, Shard, Snapshot, SnapshotError};
-use embank_wire::control::{ServerAnswer, TableStats};
+use embank_wire::control::ServerAnswer;
 use embank_wire::transfer::{JobId, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Cause, History, LogIndex, Refusal};
 use parking_lot::Mutex;
@@ -103,14 +103,18 @@ impl TransferService {
                 let (job, roots) = (self.add(id, Job::new(None))?, self.roots.clone());
                 let outcome = job.in_background(move |on_progress| {
                     let location = roots.open(&url, plan.files.iter().map(|file| file.name.as_str()))?;
-                    let load = |table, rows| load(&*primary, table, rows);
+                    let load = |table, rows| submit(&*primary, LogEntry::Load { table, rows });
                     row_file::restore(&location, &plan, shard, &load, on_progress)
                         .map(|()| TransferReply::Done)
                 });
                 outcome.inspect_err(|_| self.end(id))
             }
             TransferRequest::Load { table, rows } => {
-                load(&*primary, table, RowBlock::from_bytes(rows)).map(|()| TransferReply::Done)
+                let rows = RowBlock::from_bytes(rows);
+                submit(&*primary, LogEntry::Load { table, rows }).map(|()| TransferReply::Done)
+            }
+            TransferRequest::Resume(tables) => {
+                submit(&*primary, LogEntry::Resume(tables)).map(|()| TransferReply::Done)
             }
             TransferRequest::End { job } => {
                 self.end(job);
@@ -175,19 +179,20 @@ fn begin(
             .into());
         }
         let snapshot = shard.snapshot(&tables).map_err(snapshot_error)?;
-        let counts = tables.iter().filter_map(|&(table, _)| shard.table_stats(table));
-        let tables = counts
-            .map(|table_stats| TableStats { rows: table_stats.rows, versions: table_stats.versions })
-            .collect();
-        let info = SnapshotInfo { position: shard.applied(), tables, is_whole: snapshot.is_whole() };
+        let info = SnapshotInfo {
+            position: shard.applied(),
+            tables: tables.iter().filter_map(|&(table, _)| shard.table_stats(table)).collect(),
+            is_whole: snapshot.is_whole(),
+            histories: tables.iter().filter_map(|&(table, _)| shard.round_history(table).cloned()).collect(),
+        };
         Ok((snapshot, info))
     })
 }
 
-fn load(primary: &dyn PrimaryReplica, table: TableId, rows: RowBlock) -> Result<()> {
+fn submit(primary: &dyn PrimaryReplica, entry: LogEntry) -> Result<()> {
     let began = Instant::now();
     loop {
-        match primary.submit(LogEntry::Load { table, rows: rows.clone() }) {
+        match primary.submit(entry.clone()) {
             Err(Refusal::Busy) if began.elapsed() < BUSY_TIMEOUT => {
                 std::thread::sleep(Duration::from_millis(5))
             }
@@ -208,7 +213,7 @@ fn refused(refusal: Refusal) -> Error {
 
 fn snapshot_error(error: SnapshotError) -> Error {
     match error {
-        SnapshotError::Dropped => refused(Refusal::Dropped),
+        SnapshotError::Dropped => Cause::TableDropped { table: None }.into(),
         SnapshotError::Reloaded | SnapshotError::Overrun => Error::unavailable(error.to_string()),
     }
 }

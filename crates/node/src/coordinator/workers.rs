@@ -38,22 +38,13 @@ impl Workers {
         page.gauge("embank_worker_caches", "Their caches: one for each host that shares.", held.caches)?;
         page.gauge("embank_worker_updates_unacknowledged", "Updates not yet saved.", held.unacknowledged)?;
         page.gauge("embank_worker_cache_bytes", "Memory in workers' caches.", held.cache_bytes)?;
-        let cost = held.staleness_cost().unwrap_or(f64::NAN);
-        page.gauge(
-            "embank_worker_staleness_cost_ratio",
-            "Loss added by stale copies; NaN if unknown.",
-            cost,
-        )?;
         page.counter("embank_worker_lookups", "Ids looked up, duplicates included.", done.lookups)?;
         page.counter("embank_worker_rows_pulled", "Rows that came from shards.", done.rows_pulled)?;
         page.counter("embank_worker_updates", "Updates accepted.", done.updates)?;
         page.counter("embank_worker_rows_pushed", "Gradients sent, after merging.", done.rows_pushed)?;
         page.counter("embank_worker_updates_lost", "Refused, or of unknown outcome.", done.updates_lost)?;
         page.counter("embank_worker_retries", "Requests sent again.", done.retries)?;
-        page.counter("embank_worker_costly_steps", "Steps far above max_cost.", done.costly_steps)?;
-        page.counter("embank_worker_oscillating_steps", "Steps that overshoot.", done.oscillating_steps)?;
-        page.histogram("embank_worker_wait_seconds", "A lookup's wait for its rows.", &done.wait_us, 1e6)?;
-        page.histogram("embank_worker_staleness_updates", "What a copy came to lack.", &done.staleness, 1.0)
+        page.histogram("embank_worker_wait_seconds", "A lookup's wait for its rows.", &done.wait_us, 1e6)
     }
 }
 

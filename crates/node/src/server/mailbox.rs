@@ -46,12 +46,7 @@ impl<T> Mailbox<T> {
 
     /// Returns once there is a message.
     pub async fn filled(&self) {
-        self.holds(1).await;
-    }
-
-    /// Returns once there are `count` messages.
-    pub async fn holds(&self, count: usize) {
-        while self.contents.lock().messages.len() < count {
+        while self.contents.lock().messages.is_empty() {
             self.notify.notified().await;
         }
     }

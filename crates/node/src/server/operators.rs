@@ -6,7 +6,7 @@ use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
 use embank_rows::{ShardId, TableId};
 use embank_shard::{LogEntry, Shard};
-use embank_wire::control::{ServerAnswer, ServerCall, TableStats};
+use embank_wire::control::{ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
 use embank_wire::{ClusterId, Refusal};
@@ -45,11 +45,10 @@ async fn table_stats(
         shard.table_stats(table).ok_or(if table > shard.catalog().last_table {
             Refusal::Busy
         } else {
-            Refusal::Dropped
+            Refusal::Dropped(table)
         })
     });
-    let counted = counted.ok_or(Refusal::NotPrimary)??;
-    Ok(ServerAnswer::TableStats(TableStats { rows: counted.rows, versions: counted.versions }))
+    Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
 }
 
 async fn transfer(

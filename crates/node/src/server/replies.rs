@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use embank_replica::ConnectionId;
-use embank_wire::{Feed, Reply, ReplyBody};
+use embank_wire::{Reply, ReplyBody};
 use parking_lot::RwLock;
 
 use super::buffers::{Buffers, SMALL_BYTES};
@@ -76,11 +76,10 @@ impl ReplyQueues {
 
 impl ReplyQueue {
     pub fn post(&self, reply: Reply) {
-        let bytes = match &reply.body {
-            ReplyBody::Rows(rows) => {
-                rows.rows.bytes() + if let Feed::Marked(ids) = &rows.feed { ids.len() } else { 0 }
-            }
-            _ => 0,
+        let bytes = if let ReplyBody::Rows(rows) = &reply.body {
+            rows.row_bytes() + size_of_val(&rows.tables[..])
+        } else {
+            0
         };
         self.count_unsent(Mailbox::<Reply>::bytes_for(bytes));
         self.mailbox.post(reply, bytes);

@@ -5,28 +5,17 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
 use embank_replica::ConnectionId;
-use embank_wire::{
-    IdExpander, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, RequestBody, frame,
-};
-use tokio::time::timeout;
+use embank_wire::{IdExpander, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, frame};
 
 use super::Server;
 use super::buffers::Frame;
 use super::replies::ReplyQueue;
-use crate::planted_bugs::stall_all;
-
-/// Replies wait for each other only with this many workers connected, and only while they are small.
-const MANY_WORKERS: usize = 64;
-const SMALL_FRAME_BYTES: usize = 64 << 10;
-/// They wait for at most this fraction of the worker's step, and not at all if no commit is that quick.
-const STEP_SHARE: u32 = 8;
-const MIN_BATCH_DELAY: Duration = Duration::from_millis(2);
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(20);
+use crate::planted_bugs::{note_request, stall_all};
 
 pub(super) async fn serve_connection(
     server: &Server,
@@ -36,10 +25,11 @@ pub(super) async fn serve_connection(
         server.metrics.count_refused_connection();
         return Err(Error::Closed);
     };
-    let ended = Connection { server, id, sender, replies, last_push: None, owed: None, expander: None }
-        .serve(receiver)
-        .await;
+    let ended = Connection { server, id, sender, replies, expander: None }.serve(receiver).await;
     server.workers.close(id);
+    for hosted in server.all_replicas() {
+        hosted.drive(|replica, _| replica.handle_disconnect(id));
+    }
     ended
 }
 
@@ -48,9 +38,6 @@ struct Connection<'a> {
     id: ConnectionId,
     sender: Sender,
     replies: Arc<ReplyQueue>,
-    last_push: Option<Instant>,
-    /// How many replies the last frame is owed, and how long they may wait for each other.
-    owed: Option<(usize, Duration)>,
     /// Made at the first compact request.
     expander: Option<IdExpander>,
 }
@@ -61,9 +48,7 @@ impl<'a> Connection<'a> {
             let frame = self.next_frame(&mut receiver).await?;
             self.server.metrics.workers.count_received((frame::HEADER_BYTES + frame.body.len()) as u64);
             self.handle_frame(frame).await?;
-            if self.owed.is_none() {
-                send_replies(self.server, &self.replies, &mut self.sender).await?;
-            }
+            send_replies(self.server, &self.replies, &mut self.sender).await?;
         }
     }
 
@@ -71,20 +56,14 @@ impl<'a> Connection<'a> {
     async fn next_frame(&mut self, receiver: &mut Receiver) -> Result<Frame<'a>, Error> {
         let buffers = &self.server.buffers;
         let mut frame = pin!(async {
-            planted!(Bug::WaitsForSlowWorker, stall_all(receiver, self.last_push).await);
+            planted!(Bug::WaitsForSlowWorker, stall_all(receiver, self.id).await);
             buffers.receive(receiver, MAX_REQUEST_FRAME_BYTES).await
         });
         loop {
-            let replies_due = async {
-                match self.owed {
-                    Some((count, delay)) => drop(timeout(delay, self.replies.mailbox.holds(count)).await),
-                    None => self.replies.mailbox.filled().await,
-                }
-            };
             tokio::select! {
                 biased;
                 frame = &mut frame => return frame,
-                () = replies_due => self.owed = None,
+                () = self.replies.mailbox.filled() => {}
             }
             send_replies(self.server, &self.replies, &mut self.sender).await?;
         }
@@ -92,20 +71,17 @@ impl<'a> Connection<'a> {
 
     /// Requests are decoded one at a time, since a tiny one takes twenty times as much in memory.
     async fn handle_frame(&mut self, frame: Frame<'_>) -> Result<(), Error> {
-        let (began, mut count, mut has_push) = (Instant::now(), 0, false);
+        let began = Instant::now();
         for request in frame::read_messages::<Request>(&frame.body)? {
             let mut request = request?;
             self.expand_ids(&mut request)?;
-            count += 1;
-            has_push |= matches!(request.body, RequestBody::Push(_));
+            planted!(Bug::WaitsForSlowWorker, note_request(self.id, &request));
             self.handle(request);
             if self.replies.is_full() {
                 send_replies(self.server, &self.replies, &mut self.sender).await?;
             }
         }
         self.server.metrics.frame_seconds.observe(began.elapsed().as_secs_f64());
-        let step = has_push.then(|| self.last_push.replace(began)).flatten().map(|before| began - before);
-        self.owed = step.and_then(|step| self.batch_delay(step)).map(|delay| (count, delay));
         Ok(())
     }
 
@@ -116,30 +92,18 @@ impl<'a> Connection<'a> {
         }
         let expander = self.expander.get_or_insert_with(|| {
             let size = self.server.buffers.ring_size(self.server.workers.count());
-            self.replies.post(Reply {
-                target: request.target,
-                body: ReplyBody::Remembers { ids: size.ids() as u32 },
-            });
+            self.replies
+                .post(Reply { shard: request.shard, body: ReplyBody::Remembers { ids: size.ids() as u32 } });
             IdExpander::new(size)
         });
         Ok(expander.expand_request(&mut request.body)?)
-    }
-
-    /// How long a step's rows may wait for its acknowledgements, to share a frame with them.
-    ///
-    /// In a large job frames cost more than the few rows in them, and a step lasts many commits.
-    fn batch_delay(&self, step: Duration) -> Option<Duration> {
-        let delay = (step / STEP_SHARE).min(MAX_BATCH_DELAY);
-        let is_worthwhile =
-            self.server.workers.count() >= MANY_WORKERS && self.replies.mailbox.bytes() < SMALL_FRAME_BYTES;
-        (is_worthwhile && delay >= MIN_BATCH_DELAY).then_some(delay)
     }
 
     fn handle(&self, request: Request) {
         let is_ours = request.cluster == self.server.identity.cluster;
         let mut unhandled = Some(request);
         if let Some(hosted) =
-            unhandled.as_ref().filter(|_| is_ours).and_then(|it| self.server.replica(it.target.shard))
+            unhandled.as_ref().filter(|_| is_ours).and_then(|it| self.server.replica(it.shard))
         {
             hosted.drive(|replica, now| unhandled.take().map(|it| replica.handle_request(now, self.id, it)));
         }

@@ -1,14 +1,14 @@
 //! How whole rows enter and leave a table: as blocks for an extent, a peer or a restore, and by removal.
 
 use embank_rows::{RowId, Version};
-use embank_staleness::window_floats;
-use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot, WindowSlot};
+use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot};
 use embank_wire::{LogIndex, Malformed};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::{ApplyContext, PushStats, ShardTable};
+use super::{ApplyContext, ShardTable};
 use crate::block::{BlockRow, RowBlock, RowBlockBuilder};
+use crate::lease::RowUsage;
 
 /// About a millisecond of moving rows.
 const SHRINK_STEP_BYTES: u64 = 512 << 10;
@@ -26,7 +26,7 @@ impl ShardTable {
         RowBlock::row_bytes(self.spec.row_floats()) as u64
     }
 
-    /// Takes rows of `selection`, with their windows, until the block has about `max_bytes`.
+    /// Takes rows of `selection` until the block has about `max_bytes`.
     pub fn copy(
         &self,
         cursor: &mut RowCursor,
@@ -38,10 +38,7 @@ impl ShardTable {
         let mut block =
             RowBlockBuilder::new(most_bytes.min(max_bytes.saturating_add(self.row_bytes() as usize)));
         self.rows.select(cursor, selection, |slot, Row { header, floats }| {
-            match self.window(slot) {
-                Some(window) => block.add_with_window(header, floats.as_bytes(), window),
-                None => block.add(header, floats.as_bytes()),
-            }
+            block.add(header, floats.as_bytes());
             on_row(slot);
             block.bytes() < max_bytes
         });
@@ -52,21 +49,10 @@ impl ShardTable {
     pub fn load_saved(&mut self, block: &RowBlock, extent: ExtentId) -> Result<(), Malformed> {
         let rows = self.rows_of(block)?;
         let probe = self.rows.probe(rows.clone().map(|row| row.header.id));
-        let (mut windows, rows_pushed) =
-            (block.windows(window_floats(&self.spec)), self.push_stats.rows_pushed);
         for (i, given) in rows.enumerate() {
             let (slot, _) = self.rows.find_or_insert(&probe, i, given.header.id);
             self.overwrite(slot, *given.header, given.floats);
             self.rows.mark_saved(slot, extent);
-            if WindowSlot::IN_BLOCK == { given.header.window } {
-                let (header, floats) =
-                    windows.next().ok_or(Malformed::Content("a row's window is missing"))?;
-                if rows_pushed < header.lapses_at {
-                    let window = self.windows.open(WindowSlot::NONE, slot, header, rows_pushed);
-                    self.windows.floats_mut(window).as_mut_bytes().copy_from_slice(floats);
-                    self.rows.row_mut(slot).header.window = window;
-                }
-            }
         }
         Ok(())
     }
@@ -75,19 +61,14 @@ impl ShardTable {
     pub fn load(&mut self, at: ApplyContext, block: &RowBlock) -> Result<(), Malformed> {
         let rows = self.rows_of(block)?;
         let ids = rows.clone().map(|row| row.header.id);
-        // A restored table is not young again: its hottest row had an update in every round. An imported
-        // row is at version 1 without one.
-        let oldest = rows.clone().map(|row| row.header.version.age()).max().unwrap_or(0);
         let versions = rows.clone().map(|row| row.header.version);
         self.push_stats.version_bound = versions.fold(self.push_stats.version_bound, Version::max);
-        self.push_stats.training.rounds =
-            self.push_stats.training.rounds.max(oldest.saturating_sub(1).min(u32::MAX.into()) as u32);
         let probe = self.rows.probe(ids.clone());
         let done = self.already_applied(at, &probe, ids);
         for (i, given) in rows.enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
             let (slot, is_new) = self.rows.find_or_insert(&probe, i, given.header.id);
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
-                let usage = given.header.usage.restored();
+                let usage = RowUsage::of(given.header).checked().into();
                 self.overwrite(
                     slot,
                     RowHeader { changed_at: at.index, usage, ..*given.header },
@@ -101,12 +82,11 @@ impl ShardTable {
     /// Removes rows at the entry `at`, showing each to `before_change` first.
     pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], mut before_change: impl FnMut(Slot, Row<'_>)) {
         let Some(first_version) = self.push_stats.version_bound.next_generation() else { return };
-        self.push_stats = PushStats {
-            first_version,
-            version_bound: first_version,
-            removed_at: at.index,
-            ..self.push_stats
-        };
+        let stats = &mut self.push_stats;
+        (stats.first_version, stats.version_bound, stats.removed_at) =
+            (first_version, first_version, at.index);
+        // So every copy of the table's rows is checked before its next use.
+        stats.clock += u64::from(self.staleness.read_bound) + 1;
         for &id in ids {
             if let Some(slot) = self.find_older(id, at.index) {
                 before_change(slot, self.rows.row(slot));
@@ -114,13 +94,12 @@ impl ShardTable {
                 self.tombstones.push_back(Tombstone { id, removed_at: at.index });
             }
         }
-        self.feed.lapse(at.index);
     }
 
     /// Gives back some of the memory of removed rows. Returns false if it has to wait for a scan to end.
     pub fn shrink(&mut self) -> bool {
         let slots = SHRINK_STEP_BYTES.div_ceil(self.row_bytes());
-        self.rows.shrink(&mut self.windows, slots as u32)
+        self.rows.shrink(slots as u32)
     }
 
     /// Whether any row that was removed by entry `until` has no tombstone in an extent yet.
@@ -150,9 +129,8 @@ impl ShardTable {
     }
 
     fn remove_row(&mut self, slot: Slot) {
-        let RowHeader { version, window, .. } = *self.rows.row(slot).header;
+        let version = self.rows.row(slot).header.version;
         self.versions = self.versions.wrapping_sub(version.age());
-        self.windows.close(window, slot);
         self.rows.remove(slot);
     }
 
@@ -161,8 +139,7 @@ impl ShardTable {
         let row = self.rows.row_mut(slot);
         self.versions =
             self.versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());
-        self.windows.close(row.header.window, slot);
-        *row.header = RowHeader { window: WindowSlot::NONE, ..header };
+        *row.header = header;
         row.floats.as_mut_bytes().copy_from_slice(floats);
     }
 

@@ -15,13 +15,10 @@ mod index;
 mod pages;
 mod shrinking;
 mod slab;
-mod windows;
 
-use std::mem::offset_of;
 use std::sync::Arc;
 
 use embank_rows::{RowId, Version, mix, prefetch_at};
-use embank_staleness::RowUsage;
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -32,7 +29,6 @@ use self::homes::{Home, Homes};
 use self::index::{Index, NO_SLOT, Tag};
 use self::shrinking::FreeSlots;
 use self::slab::Slab;
-pub use self::windows::{WindowHeader, WindowSlot, Windows};
 
 /// The most slots that one call of [`RowStore::select`] looks at, so that it keeps nobody waiting.
 const MAX_SLOTS_SELECTED_FROM: usize = 1 << 18;
@@ -54,14 +50,12 @@ pub struct Slot(u32);
 pub struct RowHeader {
     /// Its key.
     pub id: RowId,
-    /// How many updates it has had.
+    /// How many optimizer steps it has taken.
     pub version: Version,
-    /// How it is used, from which its staleness budget follows.
-    pub usage: RowUsage,
+    /// What the shard remembers of how the row is used. The store only keeps it.
+    pub usage: [u8; 12],
     /// The log entry that last changed it.
     pub changed_at: LogIndex,
-    /// Where its window may be.
-    pub window: WindowSlot,
 }
 
 /// A row where it lies.
@@ -211,9 +205,9 @@ impl RowStore {
 
     /// If a burst begins at `i` in the probed batch, starts loading what a change to its rows needs besides them.
     #[inline(always)]
-    pub fn prefetch_for_change(&self, probe: &SlotGuesses, i: usize, windows: &Windows) {
+    pub fn prefetch_for_change(&self, probe: &SlotGuesses, i: usize) {
         if i.is_multiple_of(BURST) && self.rows.len() > 0 {
-            self.prefetch_burst_for_change(burst_at(&probe.tags, i), burst_at(&probe.slots, i), windows);
+            self.prefetch_burst_for_change(burst_at(&probe.tags, i), burst_at(&probe.slots, i));
         }
     }
 
@@ -296,11 +290,10 @@ impl RowStore {
         self.rows.get(slot.0)
     }
 
-    fn prefetch_burst_for_change(&self, tags: &[Tag], slots: &[u32], windows: &Windows) {
+    fn prefetch_burst_for_change(&self, tags: &[Tag], slots: &[u32]) {
         slots.iter().for_each(|&slot| self.homes.prefetch(or_first(slot)));
         let new = slots.iter().zip(0..).map(|(&slot, i)| (i, slot == NO_SLOT));
         for_each_wanted(new, |i| self.index.prefetch_bucket(tags[i as usize]));
-        windows.prefetch_all(slots.iter().map(|&slot| self.row(Slot(or_first(slot))).header.window));
     }
 
     #[inline(always)]
@@ -324,8 +317,7 @@ impl RowStore {
 /// Asks for one line of each row. The fewer instructions lie between two prefetches, the more of them overlap.
 #[inline(always)]
 fn prefetch_pages(rows: &[*const u8]) {
-    // A push reads the windows of a whole burst before it comes to the rows.
-    rows.iter().for_each(|row| prefetch_at(row.wrapping_add(offset_of!(RowHeader, window)), 1));
+    rows.iter().for_each(|&row| prefetch_at(row, 1));
 }
 
 /// Visits the numbers that are wanted, of up to a burst. They are gathered first, with no branch to mispredict.

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use super::homes::Home;
-use super::{RowStore, Slot, Windows};
+use super::{RowStore, Slot};
 
 /// One slot in this many may stay free. A table that gains rows as fast as it loses them then moves none.
 const FREE_PART: u32 = 32;
@@ -48,7 +48,7 @@ impl RowStore {
     }
 
     /// Gives back up to so many `slots` while it is sparse. Returns false if it cannot, since a walk is under way.
-    pub fn shrink(&mut self, windows: &mut Windows, slots: u32) -> bool {
+    pub fn shrink(&mut self, slots: u32) -> bool {
         if Arc::strong_count(&self.walks) > 1 {
             return false;
         }
@@ -66,7 +66,6 @@ impl RowStore {
                 let header = *self.row(last).header;
                 self.index.remove(self.tag(header.id), last.0);
                 self.index.insert(self.tag(header.id), to.0);
-                windows.follow_row(header.window, last, to);
                 self.homes.set(to.0, self.homes.get(last.0));
                 self.raw(last).clone_into(&mut moved);
                 self.rows.get_mut(to.0).copy_from_slice(&moved);

@@ -1,0 +1,247 @@
+//! One job's round while its parts arrive: which may join it, and when it is complete.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_planted::planted;
+use embank_rows::TableId;
+use embank_shard::{LogEntry, Preview, Round, Shard};
+use embank_wire::{History, MAX_ROUND_BYTES, Part, Push, RoundTag, Sequence, Step, Subject, Time, WriterId};
+
+use crate::caller::Caller;
+use crate::interface::ConnectionId;
+
+/// The rows that hosts may send, and half as much again for what surrounds them. A message to the backup must hold it.
+const MAX_ENTRY_BYTES: usize = MAX_ROUND_BYTES * 3 / 2;
+/// A notice names at most so many of the hosts that a round waits for.
+const MAX_HOSTS_NAMED: usize = 64;
+
+/// A free-running round waits for at most so many of its hosts' usual steps.
+const TIMER_STEPS: f64 = 2.5;
+/// And never for longer than this, since a `flush()` or `close()` may be waiting for it.
+pub(crate) const LONGEST_TIMER: Duration = Duration::from_secs(1);
+
+pub(crate) struct OpenRound {
+    /// `None` if the job runs freely.
+    pub step: Option<Step>,
+    hosts: u32,
+    history: History,
+    pub opened_at: Time,
+    /// In order of arrival.
+    parts: Vec<StagedPart>,
+    members: BTreeMap<u32, Member>,
+    /// In a synchronous job: each table's rate, and the host that named it first.
+    rates: BTreeMap<TableId, (f32, u32)>,
+    pub bytes: usize,
+    /// The most memory that it can come to.
+    pub growth_bytes: u64,
+    /// The sum of its parts'.
+    step_time: Duration,
+    /// What readers have been shown, and how many parts there were by then.
+    preview: Option<(Preview, usize)>,
+}
+
+/// A part that has passed its checks.
+pub(crate) struct StagedPart {
+    pub push: Push,
+    pub connection: ConnectionId,
+    pub growth_bytes: u64,
+    /// How long its host usually takes for a step, if that runs freely.
+    pub step_time: Duration,
+}
+
+/// A host that has parts in the round.
+#[derive(Clone, Copy)]
+pub(crate) struct Member {
+    pub writer: WriterId,
+    /// Its latest part.
+    pub staged: Sequence,
+    /// The newest on which any of its parts has come.
+    pub connection: ConnectionId,
+    pub has_last_part: bool,
+}
+
+impl OpenRound {
+    /// The round that a part with this `tag` opens.
+    pub fn new(tag: &RoundTag, history: History, now: Time) -> Self {
+        Self::empty((tag.part != Part::Free).then_some(tag.step), tag.hosts, history, now)
+    }
+
+    fn empty(step: Option<Step>, hosts: u32, history: History, opened_at: Time) -> Self {
+        let (parts, members, rates) = Default::default();
+        Self {
+            step,
+            hosts,
+            history,
+            opened_at,
+            parts,
+            members,
+            rates,
+            bytes: 0,
+            growth_bytes: 0,
+            step_time: Duration::ZERO,
+            preview: None,
+        }
+    }
+
+    /// Says why `push`, which is its writer's next, can never be part of this round.
+    pub fn disagreement(&self, push: &Push) -> Option<String> {
+        let RoundTag { step, host, hosts, part, ref rates, .. } = *tag_of(push);
+        let &other = self.members.keys().next()?;
+        if (part == Part::Free) != self.step.is_none() {
+            let [free, synchronous] = if part == Part::Free { [host, other] } else { [other, host] };
+            return Some(format!(
+                "host {free} runs freely, but host {synchronous} of its job is synchronous"
+            ));
+        }
+        if hosts != self.hosts {
+            return Some(format!(
+                "host {host} says that its job has {hosts} hosts, but host {other} says {}",
+                self.hosts
+            ));
+        }
+        if self.members.get(&host).is_some_and(|member| member.writer != push.writer) {
+            return Some(format!(
+                "two hosts of one job have the number {host}: give each its own, and each attempt a new name"
+            ));
+        }
+        let open_step = self.step?;
+        if step != open_step {
+            return Some(format!(
+                "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
+                 all must call step() equally often, and each attempt needs a new name"
+            ));
+        }
+        if !self.has_room_for(push) {
+            return Some(format!(
+                "host {host} takes step {step} past {MAX_ROUND_BYTES} bytes on one shard: use more shards"
+            ));
+        }
+        rates.iter().find_map(|&(table, rate)| {
+            let &(named, other) = self.rates.get(&table).filter(|(named, _)| *named != rate)?;
+            Some(format!(
+                "in step {step}, host {host} trains table {table} at a learning rate of {rate}, but host {other} at {named}"
+            ))
+        })
+    }
+
+    pub fn has_room_for(&self, push: &Push) -> bool {
+        self.bytes + LogEntry::push_bytes(push) <= MAX_ENTRY_BYTES
+    }
+
+    pub fn add(&mut self, part: StagedPart) {
+        let (StagedPart { push, connection, growth_bytes, step_time }, tag) = (&part, tag_of(&part.push));
+        let connection = self.members.get(&tag.host).map_or(*connection, |it| it.connection.max(*connection));
+        let (writer, staged, has_last_part) = (push.writer, push.sequence, tag.part == Part::Last);
+        self.members.insert(tag.host, Member { writer, staged, connection, has_last_part });
+        for &(table, rate) in tag.rates.iter().filter(|_| self.step.is_some()) {
+            self.rates.entry(table).or_insert((rate, tag.host));
+        }
+        self.bytes += LogEntry::push_bytes(push);
+        self.growth_bytes += growth_bytes;
+        self.step_time += *step_time;
+        self.parts.push(part);
+    }
+
+    /// Removes a host's parts.
+    pub fn remove(&mut self, host: u32) {
+        let old = std::mem::replace(self, Self::empty(self.step, self.hosts, self.history, self.opened_at));
+        for part in old.parts.into_iter().filter(|part| tag_of(&part.push).host != host) {
+            self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
+        }
+    }
+
+    pub fn members(&self) -> &BTreeMap<u32, Member> {
+        &self.members
+    }
+
+    /// Notes that a member has sent a part again. A frame may still be read from a connection that it has left.
+    pub fn reconnect(&mut self, host: u32, connection: ConnectionId) {
+        self.members.entry(host).and_modify(|it| it.connection = it.connection.max(connection));
+    }
+
+    /// Whom to answer about a member's part `sequence`.
+    pub fn caller(&self, member: &Member, sequence: Sequence) -> Caller {
+        let subject = Subject::Push(member.writer, sequence);
+        Caller::Worker { connection: member.connection, history: self.history, subject }
+    }
+
+    /// Whom to answer about each of the parts.
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.parts.iter().map(|part| self.caller(&self.members[&tag_of(&part.push).host], part.push.sequence))
+    }
+
+    /// Whether a synchronous round can be peeked at.
+    pub fn has_all_first_parts(&self) -> bool {
+        self.step.is_some() && self.members.len() == self.hosts as usize
+    }
+
+    /// Whether it has two parts of every synchronous host, or as many parts as there are free-running hosts.
+    pub fn is_complete(&self) -> bool {
+        self.parts.len() as u64 >= u64::from(self.hosts) * if self.step.is_some() { 2 } else { 1 }
+    }
+
+    /// When a free-running round closes although it is not complete.
+    pub fn deadline(&self) -> Option<Time> {
+        let timer = || self.step_time.mul_f64(TIMER_STEPS / self.parts.len() as f64).min(LONGEST_TIMER);
+        self.step.is_none().then(|| self.opened_at + timer())
+    }
+
+    /// The first few hosts whose first parts are missing, or if it has all of those, whose last parts are.
+    pub fn missing_hosts(&self) -> Vec<u32> {
+        let needs_last_part = self.has_all_first_parts();
+        let is_missing =
+            |host: &u32| self.members.get(host).is_none_or(|it| needs_last_part && !it.has_last_part);
+        (0..self.hosts).filter(is_missing).take(MAX_HOSTS_NAMED).collect()
+    }
+
+    /// What readers may see of it: all first parts of a synchronous round, or what a free-running one has so far.
+    pub fn preview(&mut self, shard: &Shard) -> &Preview {
+        let (preview, seen) = self.preview.get_or_insert_with(|| (Preview::new(self.step, self.hosts), 0));
+        let mut new: Vec<_> = self.parts[*seen..].iter().map(|part| &part.push).collect();
+        *seen = self.parts.len();
+        planted!(
+            Bug::PeekSeesLastParts,
+            new.iter().filter(|it| is_last(it)).for_each(|it| preview.add(shard, it))
+        );
+        // Which last parts have come by now is a matter of timing.
+        new.retain(|push| !is_last(push));
+        new.sort_by_key(|push| tag_of(push).host);
+        new.into_iter().for_each(|push| preview.add(shard, push));
+        preview
+    }
+
+    /// Copies the parts out of the frames that they came in, which they would keep in memory.
+    pub fn release_frames(&mut self) {
+        for part in &mut self.parts {
+            let copy = LogEntry::decode(&LogEntry::Push(part.push.clone()).encode());
+            let Ok(LogEntry::Push(push)) = copy else { unreachable!("it was just encoded") };
+            part.push = push;
+        }
+    }
+
+    /// Its entry in the log.
+    pub fn close(self) -> LogEntry {
+        let mut pushes: Vec<_> = self.parts.into_iter().map(|part| part.push).collect();
+        planted!(Bug::RoundInArrivalOrder, return LogEntry::Round(Round::new(self.step, self.hosts, pushes)));
+        pushes.sort_by_key(|push| (tag_of(push).host, push.sequence));
+        LogEntry::Round(Round::new(self.step, self.hosts, pushes))
+    }
+
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.parts.iter().map(|part| LogEntry::push_bytes(&part.push)).sum::<usize>());
+        assert!(
+            !self.members.is_empty() && self.bytes <= MAX_ENTRY_BYTES,
+            "a round has parts, and fits an entry"
+        );
+        assert!(self.step.is_none() || self.parts.len() <= 2 * self.members.len(), "each host has two parts");
+    }
+}
+
+pub(crate) fn tag_of(part: &Push) -> &RoundTag {
+    part.tag.as_ref().expect("a part has a tag")
+}
+
+fn is_last(part: &Push) -> bool {
+    tag_of(part).part == Part::Last
+}

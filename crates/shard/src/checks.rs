@@ -1,0 +1,115 @@
+//! What may be logged. A bad entry would reach every replica, so this is the last place to stop it.
+
+use embank_rows::{Format, RowId, TableId, Version, check_lr};
+use embank_store::RowStore;
+use embank_wire::transfer::ResumedTable;
+use embank_wire::{Full, History, MAX_ROWS_BYTES, Push, Refusal, TableInfo, TablePush};
+
+use crate::block::RowBlock;
+use crate::entry::LogEntry;
+use crate::rates;
+use crate::shard::Shard;
+use crate::table::ShardTable;
+
+impl Shard {
+    /// Refuses a request that belongs to another history than the shard's.
+    pub fn check_history(&self, history: History) -> Result<(), Refusal> {
+        match history.cmp(&self.catalog.history) {
+            std::cmp::Ordering::Less => Err(Refusal::HistoryChanged),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Refusal::Busy),
+        }
+    }
+
+    /// Says whether `entry` may be logged. Sequence numbers are the caller's to check, since it knows what is not
+    /// yet applied.
+    pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
+        match entry {
+            LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } => Ok(()),
+            LogEntry::Open => self.writers.check_capacity(),
+            LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
+            LogEntry::Push(_) | LogEntry::Round(_) => {
+                entry.pushes().iter().try_for_each(|it| self.check_push(it))
+            }
+            LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
+            LogEntry::Load { table, rows } => self.check_load(*table, rows),
+            LogEntry::Remove { table, .. } => {
+                match self.table(*table)?.1.push_stats.version_bound.next_generation() {
+                    Some(_) => Ok(()),
+                    None => {
+                        Err(invalid("the table has used up its versions, so no more rows can be removed"))
+                    }
+                }
+            }
+        }
+    }
+
+    /// Says whether `push` may be applied, or with a tag, be part of a round.
+    pub fn check_push(&self, push: &Push) -> Result<(), Refusal> {
+        for TablePush { table, rows } in &push.tables {
+            rows.check(&self.table(*table)?.1.spec).map_err(invalid)?;
+            self.check_ids(*table, rows.ids())?;
+        }
+        let Some(tag) = &push.tag else { return Ok(()) };
+        if tag.host >= tag.hosts {
+            return Err(invalid(format_args!(
+                "there is no host {} in a job of {} hosts, which are numbered from 0",
+                tag.host, tag.hosts
+            )));
+        }
+        if push.tables.iter().any(|it| it.rows.has_local_steps()) {
+            return Err(invalid("a round takes only plain gradients"));
+        }
+        tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
+    }
+
+    pub(crate) fn table(&self, id: TableId) -> Result<(&TableInfo, &ShardTable), Refusal> {
+        self.listed(id, false).map(|listed| (listed, &self.tables[&id]))
+    }
+
+    /// The catalog's word on a table that must be `loading`, or must not.
+    pub(crate) fn listed(&self, id: TableId, loading: bool) -> Result<&TableInfo, Refusal> {
+        match self.catalog.table(id) {
+            Some(listed) if listed.loading == loading => Ok(listed),
+            Some(_) if loading => Err(invalid("the table is no longer being loaded")),
+            None if id <= self.catalog.last_table => Err(Refusal::Dropped(id)),
+            _ => Err(Refusal::Busy),
+        }
+    }
+
+    fn check_resumed(&self, resumed: &ResumedTable) -> Result<(), Refusal> {
+        self.listed(resumed.table, true)?;
+        rates::check(&resumed.history).map_err(invalid)
+    }
+
+    fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
+        let floats = self.listed(id, true)?.spec.row_floats();
+        let rows = block.rows(floats).map_err(invalid)?;
+        if block.bytes() > MAX_ROWS_BYTES {
+            return Err(invalid("the block is too large"));
+        }
+        if let Some(row) = rows.clone().find(|row| {
+            Version(0) == { row.header.version } || !Format::F32.is_within(row.floats, floats, f32::MAX)
+        }) {
+            return Err(invalid(format_args!("row {} has no version, or a value that is not finite", {
+                row.header.id
+            })));
+        }
+        self.check_ids(id, rows.map(|row| row.header.id))
+    }
+
+    fn check_ids(&self, id: TableId, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
+        let (table, salt) = (&self.tables[&id], self.catalog.table(id).expect("it is listed").shard_salt());
+        if table.rows.count() >= RowStore::MAX_ROWS {
+            return Err(Refusal::Full(Full::Rows));
+        }
+        match ids.find(|id| id.shard(salt, self.config.shards) != self.config.shard) {
+            Some(id) => Err(invalid(format_args!("row {id} belongs to another shard"))),
+            None => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn invalid(why: impl ToString) -> Refusal {
+    Refusal::Invalid(why.to_string())
+}

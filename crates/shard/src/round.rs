@@ -1,0 +1,158 @@
+//! A round: add up all hosts' gradients of a step, and take one optimizer step for each row.
+//!
+//! The sum of floats depends on their order, so a round's pushes are logged in the order of their hosts, and never in
+//! that of their arrival. A [`Preview`] shows readers the step before it is logged, with the same arithmetic.
+
+use std::collections::BTreeMap;
+
+use embank_rows::{Optimizer, TableId, TableSpec};
+use embank_wire::transfer::RoundHistory;
+use embank_wire::{Push, Staleness, Step, TablePush};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::blocks_by_table;
+use crate::lease::{Calendar, RowUsage};
+use crate::rates::{self, MeanRates};
+use crate::shard::Shard;
+use crate::sums::{RowSum, Sums};
+use crate::table::ApplyContext;
+
+/// What one job's hosts have pushed to a shard in one step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    /// The step of a synchronous job. A free-running job has none, and each table counts its own rounds instead.
+    pub step: Option<Step>,
+    /// How many hosts the job has.
+    pub hosts: u32,
+    /// The learning rates. A table that has none here keeps its last one.
+    pub rates: Vec<(TableId, f32)>,
+    /// In the order in which they are added up, and without their tags.
+    pub pushes: Vec<Push>,
+}
+
+impl Round {
+    /// The round of these tagged `pushes`, at the mean of the rates that they name.
+    pub fn new(step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Self {
+        let mut rates = BTreeMap::<_, Mean>::new();
+        for (table, rate) in pushes.iter_mut().filter_map(|push| push.tag.take()).flat_map(|tag| tag.rates) {
+            rates.entry(table).or_default().add(rate);
+        }
+        let rates = rates.into_iter().filter_map(|(table, rate)| Some((table, rate.get()?))).collect();
+        Self { step, hosts, rates, pushes }
+    }
+}
+
+/// The sums of some of an open round's parts. They depend on no row, so all readers share them whatever else is applied.
+pub struct Preview {
+    step: Option<Step>,
+    hosts: u32,
+    tables: BTreeMap<TableId, (Mean, Sums)>,
+}
+
+impl Preview {
+    /// Of a round that has no parts yet.
+    pub fn new(step: Option<Step>, hosts: u32) -> Self {
+        Self { step, hosts, tables: BTreeMap::new() }
+    }
+
+    /// Adds a part that `shard` has checked.
+    pub fn add(&mut self, shard: &Shard, push: &Push) {
+        let empty = || (Mean::default(), Sums::new(shard.config.hash_seed));
+        for &(table, rate) in push.tag.iter().flat_map(|tag| &tag.rates) {
+            self.tables.entry(table).or_insert_with(empty).0.add(rate);
+        }
+        for TablePush { table: id, rows } in &push.tables {
+            if let Some(table) = shard.tables.get(id) {
+                self.tables.entry(*id).or_insert_with(empty).1.add(&table.spec, rows);
+            }
+        }
+    }
+
+    /// Whether the round has rows or a rate for `table`.
+    pub fn trains(&self, table: TableId) -> bool {
+        self.tables.contains_key(&table)
+    }
+
+    pub(crate) fn of_table(&self, table: TableId) -> Option<(RoundTerms, &Sums)> {
+        let (rate, sums) = self.tables.get(&table)?;
+        Some((RoundTerms { step: self.step, hosts: self.hosts, rate: rate.get() }, sums))
+    }
+}
+
+impl Shard {
+    pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
+        let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
+        let (rates, mut blocks) =
+            (BTreeMap::from_iter(round.rates.iter().copied()), blocks_by_table(&pushes));
+        // A table notes a step's rate even if none of this shard's rows is due.
+        rates.keys().for_each(|&table| _ = blocks.entry(table).or_default());
+        for (id, blocks) in blocks {
+            let Some(table) = self.tables.get_mut(&id) else { continue };
+            blocks.iter().for_each(|block| self.sums.add(&table.spec, block));
+            let terms = RoundTerms { step: round.step, hosts: round.hosts, rate: rates.get(&id).copied() };
+            self.snapshots.guard(id, |guard| {
+                table.take_round(at, terms, &self.sums, |slot, row| guard.before_change(slot, row))
+            });
+            self.sums.clear();
+        }
+    }
+}
+
+/// What a round says to one table, besides gradients.
+#[derive(Clone, Copy)]
+pub(crate) struct RoundTerms {
+    step: Option<Step>,
+    hosts: u32,
+    rate: Option<f32>,
+}
+
+/// Takes one round's steps on one table's rows, or on copies of them.
+pub(crate) struct Stepper {
+    optimizer: Optimizer,
+    step: Step,
+    rates: MeanRates,
+    /// As it is after the round.
+    pub calendar: Calendar,
+}
+
+impl Stepper {
+    /// Adds the round to the table's `history`.
+    pub fn begin(
+        spec: &TableSpec,
+        staleness: &Staleness,
+        history: &mut RoundHistory,
+        terms: RoundTerms,
+    ) -> Self {
+        let (optimizer, step) = (spec.optimizer, terms.step.unwrap_or(history.next_step));
+        let longest_lease = staleness.longest_lease(&optimizer);
+        let rate = terms.rate.or(history.rates.is_empty().then_some(optimizer.lr()));
+        rates::record(history, step, terms.hosts, rate, longest_lease);
+        let rates = MeanRates::new(history, step, longest_lease);
+        Self { optimizer, step, rates, calendar: Calendar::new(spec, staleness, history) }
+    }
+
+    /// Changes a row's `floats`, and returns its new usage.
+    #[inline]
+    pub fn step(&self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
+        let rate = self.rates.over(self.calendar.steps_held(usage, self.step));
+        self.optimizer.step(floats, sum.gradient, rate);
+        self.calendar.after_round(usage, self.step, sum.occurrences)
+    }
+}
+
+/// The mean of equal numbers is exactly that number.
+#[derive(Clone, Copy, Default)]
+struct Mean {
+    sum: f64,
+    count: u32,
+}
+
+impl Mean {
+    fn add(&mut self, term: f32) {
+        (self.sum, self.count) = (self.sum + f64::from(term), self.count + 1);
+    }
+
+    fn get(self) -> Option<f32> {
+        (self.count > 0).then(|| (self.sum / f64::from(self.count)) as f32)
+    }
+}

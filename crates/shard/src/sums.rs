@@ -1,0 +1,114 @@
+//! Adds up one table's gradients, row by row, in the order in which they are given.
+
+use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, accumulate, largest_magnitude, mix};
+use embank_wire::PushedRows;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+
+/// Buffers that one huge round has stretched beyond this are given back.
+const KEPT_BYTES: usize = 4 << 20;
+
+/// The sum of the gradients of each distinct row, in order of first mention.
+pub(crate) struct Sums {
+    /// It changes no result, and keeps anybody from choosing ids that collide.
+    hash_seed: u64,
+    places: HashTable<u32>,
+    /// Each row's id and occurrences.
+    rows: Vec<(RowId, u32)>,
+    dim: usize,
+    /// The rows' sums, and then room for more. It is never cleared, since a new row's first term overwrites its part.
+    floats: Vec<f32>,
+    updates: u64,
+}
+
+/// What a round brings one row.
+#[derive(Clone, Copy)]
+pub(crate) struct RowSum<'a> {
+    pub id: RowId,
+    pub occurrences: u32,
+    pub gradient: &'a [f32],
+}
+
+impl Sums {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { hash_seed, places: HashTable::new(), rows: Vec::new(), dim: 0, floats: Vec::new(), updates: 0 }
+    }
+
+    /// Adds a `block` that has passed its check. All blocks until [`Self::clear`] must be of one table.
+    pub fn add(&mut self, spec: &TableSpec, block: &PushedRows) {
+        let Self { hash_seed, places, rows, floats, .. } = self;
+        let (dim, hash) = (spec.dim, |id: RowId| mix(id.0 ^ *hash_seed));
+        let most_floats = (rows.len() + block.ids().len()) * dim;
+        floats.resize(most_floats.max(floats.len()), 0.0);
+        places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
+        self.dim = dim;
+        for (pushed, at) in block.iter(spec) {
+            self.updates += u64::from(pushed.updates);
+            // It lands where a new row's sum belongs.
+            let (sums, rest) = floats.split_at_mut(rows.len() * dim);
+            let term = &mut rest[..dim];
+            block.decode_gradient(at, term);
+            let id_at = |&place: &u32| rows[place as usize].0;
+            match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
+            {
+                Entry::Vacant(entry) => {
+                    entry.insert(rows.len() as u32);
+                    rows.push((pushed.id, pushed.occurrences));
+                }
+                Entry::Occupied(entry) => {
+                    let place = *entry.get() as usize;
+                    rows[place].1 = rows[place].1.saturating_add(pushed.occurrences);
+                    add_within_limit(&mut sums[place * dim..][..dim], term);
+                }
+            }
+        }
+    }
+
+    pub fn clear(&mut self) {
+        if size_of_val(&self.floats[..]) + size_of_val(&self.rows[..]) > KEPT_BYTES {
+            *self = Self::new(self.hash_seed);
+        }
+        self.places.clear();
+        self.rows.clear();
+        self.updates = 0;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
+    /// How many updates have been added.
+    pub fn updates(&self) -> u64 {
+        self.updates
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = RowId> {
+        self.rows.iter().map(|&(id, _)| id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = RowSum<'_>> {
+        (0..self.rows.len()).map(|place| self.at(place))
+    }
+
+    #[inline]
+    pub fn get(&self, id: RowId) -> Option<RowSum<'_>> {
+        let place =
+            self.places.find(mix(id.0 ^ self.hash_seed), |&place| self.rows[place as usize].0 == id)?;
+        Some(self.at(*place as usize))
+    }
+
+    #[inline]
+    fn at(&self, place: usize) -> RowSum<'_> {
+        let (id, occurrences) = self.rows[place];
+        RowSum { id, occurrences, gradient: &self.floats[place * self.dim..][..self.dim] }
+    }
+}
+
+/// The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
+#[inline]
+fn add_within_limit(sum: &mut [f32], term: &[f32]) {
+    accumulate(sum, term, 1.0);
+    if largest_magnitude(sum) > MAX_PUSHED_GRADIENT {
+        sum.iter_mut().for_each(|x| *x = x.clamp(-MAX_PUSHED_GRADIENT, MAX_PUSHED_GRADIENT));
+    }
+}

@@ -1,0 +1,93 @@
+//! Answers a read of one table's rows, with their leases.
+
+use embank_rows::{PullPrecision, Version, mix};
+use embank_store::Row;
+use embank_wire::{FoundRows, FoundRowsBuilder, ReadKind, RowLease, Step, WantedRow, WantedRows};
+
+use super::ShardTable;
+use crate::lease::{Calendar, RowUsage};
+use crate::round::{RoundTerms, Stepper};
+use crate::sums::Sums;
+
+impl ShardTable {
+    /// Answers a read. Rows that have a sum in the `open` round are sent as its step would leave them, under their
+    /// committed versions. `has_pushed` says whether the reader is in that round.
+    ///
+    /// Nothing but the arguments and the log reaches the bytes, so a retry at any replica gets the same ones.
+    pub fn read(
+        &self,
+        wanted: &WantedRows,
+        kind: ReadKind,
+        open: Option<(RoundTerms, &Sums)>,
+        has_pushed: bool,
+    ) -> FoundRows {
+        let Self { spec, staleness, push_stats, .. } = self;
+        let open = open.map(|(terms, sums)| {
+            (Stepper::begin(spec, staleness, &mut push_stats.history.clone(), terms), sums)
+        });
+        let calendar = match &open {
+            Some((stepper, _)) => stepper.calendar,
+            None => Calendar::new(spec, staleness, &push_stats.history),
+        };
+        let leased_for = self.leased_for(kind, has_pushed);
+        let (precision, probe) = (PullPrecision::new(spec), self.rows.probe(wanted.ids()));
+        let mut found = FoundRowsBuilder::new(wanted.format(), spec, wanted.ids().len());
+        let mut scratch = vec![0.0; if open.is_some() { spec.row_floats() } else { 0 }];
+
+        for (i, WantedRow { id, held, with_state, is_kept }) in wanted.iter().enumerate() {
+            let stored = self.rows.find(&probe, i, id).map(|slot| self.rows.row(slot));
+            let (version, mut usage, mut floats) = match stored {
+                Some(Row { header, floats }) => (header.version, RowUsage::of(header), Some(floats)),
+                None => (Version(0), RowUsage::default(), None),
+            };
+            let mut is_unchanged = held == Some(version);
+            if let Some((stepper, sums)) = &open
+                && let Some(sum) = sums.get(id)
+            {
+                match floats {
+                    Some(floats) => scratch.copy_from_slice(floats),
+                    None => spec.create(id, &mut scratch),
+                }
+                let stepped = stepper.step(&mut scratch, usage, sum);
+                (floats, is_unchanged) = (Some(&scratch[..]), false);
+                // A free-running round has only some of its occurrences yet, which would understate the row's pace.
+                if let ReadKind::Peek { .. } = kind {
+                    usage = stepped;
+                }
+            }
+            let lease = leased_for
+                .map_or(RowLease::default(), |(step, lacked)| calendar.lease(id, usage, step, lacked));
+            match floats {
+                _ if matches!(kind, ReadKind::Ahead { .. }) && lease.is_urgent && !lease.is_lasting => {
+                    found.deferred()
+                }
+                None => found.unwritten(lease),
+                Some(_) if is_unchanged => found.unchanged(lease),
+                Some(floats) => {
+                    let (values, state) = floats.split_at(spec.dim);
+                    let precision = match kind {
+                        ReadKind::Plain if is_kept => precision.kept(),
+                        ReadKind::Plain => precision.serving(1.0),
+                        _ => precision.serving(calendar.samples_served(usage, lease)),
+                    };
+                    let (state, noise) = (if with_state { state } else { &[] }, mix(id.0 ^ mix(version.0)));
+                    found.row((id, version), lease, values, state, precision, noise);
+                }
+            }
+        }
+        found.finish()
+    }
+
+    /// The step that a read's leases begin with, and how many rounds before it the rows may lack.
+    fn leased_for(&self, kind: ReadKind, has_pushed: bool) -> Option<(Step, u32)> {
+        match kind {
+            ReadKind::Plain => None,
+            ReadKind::Current { step } | ReadKind::Peek { step } => Some((step, 0)),
+            ReadKind::Ahead { step } => Some((step, 1)),
+            ReadKind::Free { steps_ahead } => {
+                let lacked = steps_ahead.saturating_add(has_pushed.into());
+                Some((Step(self.push_stats.history.next_step.0.wrapping_add(lacked.into())), lacked))
+            }
+        }
+    }
+}
