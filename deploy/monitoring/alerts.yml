@@ -103,10 +103,3 @@ groups:
         annotations:
           summary: "Workers have reported updates as refused, or as of unknown outcome."
           runbook: docs/runbook.md#a-trainer-got-an-error
-
-      - alert: EmbankStalenessHurts
-        expr: sum(increase(embank_worker_costly_steps_total[15m]) + increase(embank_worker_oscillating_steps_total[15m])) > 0
-        labels: {severity: ticket}
-        annotations:
-          summary: "Stale rows are hurting the model: they cost far more than max_cost, or the hottest ones keep overshooting."
-          runbook: docs/tuning.md#when-embank-warns

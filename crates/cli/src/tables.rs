@@ -57,6 +57,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("dim", spec.dim.to_string()),
                 ("optimizer", format!("{:?}", spec.optimizer)),
                 ("init", format!("{:?}", spec.init)),
+                ("slack", staleness.slack_under(&spec.optimizer).to_string()),
                 ("read bound", staleness.read_bound.to_string()),
                 ("write bound", staleness.write_bound.to_string()),
                 ("adaptive", staleness.adaptive.to_string()),

@@ -159,15 +159,6 @@ impl Screen<'_> {
                 wait_ms(0.99)
             ),
             format!(
-                "stale    mean {:.1} updates, p99 at most {}; {}",
-                done.staleness.mean(),
-                done.staleness.quantile(0.99),
-                held.staleness_cost().map_or("cost unknown".to_owned(), |cost| format!(
-                    "costs {:.3}% of the loss",
-                    100.0 * cost
-                ))
-            ),
-            format!(
                 "network  {}/s from workers, {}/s to them, {} retries",
                 bandwidth(done.bytes_sent),
                 bandwidth(done.bytes_received),
@@ -293,13 +284,12 @@ mod tests {
         };
         let done = Activity { lookups: 156_000_000, rows_moved: (0..120).collect(), ..Activity::default() };
         let trend = VecDeque::from([1.0; TREND_LENGTH]);
-        let held = Holdings { staleness_cost_ppm: Some(310), ..Holdings::default() };
+        let held = Holdings::default();
         let text = Screen { status, done, held, seconds: 2.0, trend: &trend }.draw(24, 80);
 
         let text = console::strip_ansi_codes(&text);
         assert!(text.lines().count() < 24 && text.lines().all(|line| line.chars().count() <= 80), "{text}");
         assert!(text.contains("78.0 M/s") && text.contains("2.00x the mean"), "{text}");
-        assert!(text.contains("costs 0.031% of the loss"), "{text}");
         let mut listed = text.lines().skip_while(|line| !line.starts_with("SHARD")).skip(1);
         assert!(
             listed.next().unwrap().starts_with("77 ") && listed.next().unwrap().starts_with("119 "),

@@ -9,11 +9,11 @@ use embank_placement::{
 };
 use embank_planted::Bug;
 use embank_replica::{ConnectionId, Headroom, Output, Replica, ReplicaConfig};
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{
-    ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, Refusal, ReplyBody, Request, RequestBody,
-    RequestId, Sequence, ServerId, Staleness, TableInfo, Target, Time, WantedRowsBuilder, WriterId,
+    ClusterId, History, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, ReplyBody, Request,
+    RequestBody, RequestId, Sequence, ServerId, Staleness, TableInfo, TablePush, Time, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -51,10 +51,6 @@ impl Pair {
             writer_expiry: EXPIRY,
             ..ReplicaConfig::default()
         };
-        Self::configured(machines, config, reserve_bytes)
-    }
-
-    fn configured(machines: [&str; 2], config: ReplicaConfig, reserve_bytes: u64) -> Self {
         let open = |server| {
             let (disk, found) =
                 Disk::open(SimFs::default(), DiskConfig { log_file_bytes: 1024, reserve_bytes }).unwrap();
@@ -155,8 +151,7 @@ impl Pair {
     }
 
     fn ask(&mut self, ask: RequestBody) -> Option<ReplyBody> {
-        let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
-        let request = Request { target, cluster: ClusterId(1), history: History(0), body: ask };
+        let request = Request { shard: ShardId(0), cluster: ClusterId(1), history: History(0), body: ask };
         self.replicas[0].0.handle_request(self.now, ConnectionId(0), request);
         self.settle();
         self.answers.pop()
@@ -172,30 +167,24 @@ impl Pair {
     fn push(&mut self, writer: WriterId, sequence: u64, gradient: f32) -> Option<ReplyBody> {
         let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 2);
         for id in [0, 1 + sequence % 50] {
-            rows.add(
-                PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(0) },
-                &[gradient],
-                0,
-            );
+            rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[gradient], 0);
         }
         self.ask(RequestBody::Push(Push {
             writer,
             sequence: Sequence(sequence),
-            report: Default::default(),
-            rows: rows.finish(),
+            tag: None,
+            tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
         }))
     }
 
     fn read(&mut self, confirm: bool) -> Option<ReplyBody> {
-        let rows = WantedRowsBuilder::new(0).finish(Format::F32);
         self.ask(RequestBody::Read(Read {
             id: RequestId(0),
-            revision: 1,
             writer: None,
             after: Sequence(0),
-            cursor: None,
             confirm,
-            rows,
+            kind: ReadKind::Plain,
+            tables: Vec::new(),
         }))
     }
 
@@ -210,7 +199,7 @@ impl Pair {
     }
 
     fn updates(&self) -> u64 {
-        self.replicas[0].0.shard().unwrap().table_stats(TABLE).unwrap().versions
+        self.replicas[0].0.shard().unwrap().table_stats(TABLE).unwrap().updates
     }
 }
 
@@ -315,13 +304,20 @@ fn push_in_a_hurry(pair: &mut Pair, writer: WriterId, sequences: std::ops::Range
     for sequence in sequences {
         let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 40);
         for id in (sequence * 40..(sequence + 1) * 40).map(|number| RowId(number * 7919 % 8000)) {
-            rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &[1.0], 0);
+            rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &[1.0], 0);
         }
-        let push =
-            Push { writer, sequence: Sequence(sequence), report: Default::default(), rows: rows.finish() };
-        let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
-        let request =
-            Request { target, cluster: ClusterId(1), history: History(0), body: RequestBody::Push(push) };
+        let push = Push {
+            writer,
+            sequence: Sequence(sequence),
+            tag: None,
+            tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
+        };
+        let request = Request {
+            shard: ShardId(0),
+            cluster: ClusterId(1),
+            history: History(0),
+            body: RequestBody::Push(push),
+        };
         pair.replicas[0].0.handle_request(pair.now, ConnectionId(0), request);
         let _ = (pair.turn(0), pair.turn(1));
         most_bytes = most_bytes.max(pair.replicas[0].1.fs_mut().used_bytes());
@@ -375,10 +371,13 @@ fn writes_wait_for_a_holder_whose_flush_falls_behind_so_that_its_log_stays_short
 fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
     const DEAD: usize = 3000;
     let mut pair = Pair::new();
-    let target = Target { shard: ShardId(0), table: TABLE, handle: 0 };
     for id in (0..DEAD as u64).map(RequestId) {
-        let request =
-            Request { target, cluster: ClusterId(1), history: History(0), body: RequestBody::Open(id) };
+        let request = Request {
+            shard: ShardId(0),
+            cluster: ClusterId(1),
+            history: History(0),
+            body: RequestBody::Open(id),
+        };
         pair.replicas[0].0.handle_request(pair.now, ConnectionId(0), request);
     }
     let live = pair.open();
@@ -396,37 +395,10 @@ fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
 #[test]
 fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_other() {
     let mut pair = Pair::new();
-    let (writer, rows) = (Some(pair.open()), WantedRowsBuilder::new(0).finish(Format::F32));
+    let writer = Some(pair.open());
     let (id, after) = (RequestId(7), Sequence(1));
-    let read = Read { id, revision: 1, writer, after, cursor: None, confirm: true, rows };
+    let read = Read { id, writer, after, confirm: true, kind: ReadKind::Plain, tables: Vec::new() };
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
     assert!(matches!(pair.push(writer.unwrap(), 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
-}
-
-#[test]
-fn a_waiting_read_hurries_a_commit_only_so_far_once_many_caches_push() {
-    let mut pair = Pair::configured(["a", "b"], ReplicaConfig::default(), 0);
-    let writers: Vec<_> = (0..40).map(|_| pair.open()).collect();
-    for sequence in 1..=3 {
-        writers.iter().for_each(|&writer| drop(pair.push(writer, sequence, 1.0)));
-        pair.wait(Duration::from_millis(50));
-    }
-    pair.answers.clear();
-    let (writer, rows) = (Some(writers[0]), WantedRowsBuilder::new(0).finish(Format::F32));
-    let read = Read {
-        id: RequestId(7),
-        revision: 1,
-        writer,
-        after: Sequence(4),
-        cursor: None,
-        confirm: false,
-        rows,
-    };
-    assert_eq!(pair.ask(RequestBody::Read(read)), None);
-    assert!(writers[..5].iter().all(|&writer| pair.push(writer, 4, 1.0).is_none()));
-
-    pair.now = pair.now + Duration::from_millis(1);
-    pair.settle();
-    assert!(matches!(pair.answers[..], [ReplyBody::Acknowledged { .. }, _, _, _, _, ReplyBody::Rows(_)]));
 }

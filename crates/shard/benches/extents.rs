@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, mix};
 use embank_shard::{LogEntry, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
 use embank_store::ExtentId;
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, WriterId};
+use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, TableInfo, TablePush, WriterId};
 
 const TABLE: TableId = TableId(1);
 const ROWS: u64 = 1 << 20;
@@ -85,7 +85,7 @@ impl Run {
         let tables =
             vec![TableInfo { id: TABLE, name: "t".into(), spec, staleness, revision: 1, loading: false }];
         let catalog = Catalog { revision: 1, last_table: TABLE, tables, ..Catalog::default() };
-        for entry in [LogEntry::Catalog(catalog), LogEntry::Open { table: TABLE }] {
+        for entry in [LogEntry::Catalog(catalog), LogEntry::Open] {
             shard.apply(shard.applied().next(), &entry);
         }
         Self { shard, saver, pushes: 0, extents: BTreeMap::new(), totals: Totals::default() }
@@ -94,18 +94,15 @@ impl Run {
     fn push(&mut self, format: Format, ids: impl Iterator<Item = u64>) {
         let mut rows = PushedRowsBuilder::new(format, DIM, 0.01, BATCH as usize);
         for id in ids.collect::<std::collections::BTreeSet<_>>() {
-            rows.add(
-                PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(u64::MAX) },
-                &[0.5; DIM],
-                id,
-            );
+            rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: 1 }, &[0.5; DIM], id);
             self.totals.updates += 1;
         }
         self.pushes += 1;
         let (sequence, rows) = (Sequence(self.pushes), rows.finish());
         self.totals.logged_bytes += rows.bytes() as u64;
-        let push = Push { writer: WriterId(2), sequence, report: Default::default(), rows };
-        self.shard.apply(self.shard.applied().next(), &LogEntry::Push { table: TABLE, push });
+        let push =
+            Push { writer: WriterId(2), sequence, tag: None, tables: vec![TablePush { table: TABLE, rows }] };
+        self.shard.apply(self.shard.applied().next(), &LogEntry::Push(push));
     }
 
     fn flush(&mut self) {

@@ -4,21 +4,23 @@
 //! 100 ns a row is 0.1 CPU-seconds per million rows.
 
 use std::hint::black_box;
+use std::ops::Range;
 use std::time::Instant;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
-use embank_shard::{Loader, LogEntry, Shard, ShardConfig};
-use embank_staleness::HeldCopy;
-use embank_staleness::Staleness;
+use embank_shard::{Loader, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, RequestId, Sequence, TableInfo, WantedRow,
-    WantedRowsBuilder, WriterId,
+    Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, RequestId, Sequence, Staleness,
+    Step, TableInfo, TablePush, TableRead, WantedRow, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
+const WRITER: WriterId = WriterId(2);
 const DIM: usize = 64;
 const BATCH: u64 = 2048;
 const BATCHES: u64 = 500;
+/// A round's rows come in this many parts.
+const HOSTS: u64 = 8;
 
 fn main() {
     let rows = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000) / BATCH * BATCH;
@@ -38,29 +40,44 @@ fn main() {
         LogIndex(1),
         &LogEntry::Catalog(Catalog { revision: 1, tables: vec![table], ..Catalog::default() }),
     );
-    shard.apply(LogIndex(2), &LogEntry::Open { table: TABLE });
+    shard.apply(LogIndex(2), &LogEntry::Open);
 
-    let (fresh, stale) = (Version(u64::MAX), Version(0));
     println!("{:36} {:>6} {:>6} {:>6} {:>6}   ns a row", "push", "check", "encode", "decode", "apply");
-    pushes("new rows, f32", &mut shard, rows / BATCH, Format::F32, |n| (n, fresh));
+    pushes("new rows, f32", &mut shard, rows / BATCH, Format::F32, 1, |n| n);
     let bytes_a_row = shard.memory_bytes() as f64 / rows as f64;
     for format in [Format::F32, Format::Int8, Format::Compact] {
-        pushes(&format!("any row, {format}"), &mut shard, BATCHES, format, |n| (mix(n) % rows, fresh));
-        pushes(&format!("50,000 rows, all in windows, {format}"), &mut shard, BATCHES, format, |n| {
-            (n * 7919 % 50_000, stale)
+        pushes(&format!("any row, {format}"), &mut shard, BATCHES, format, 1, |n| mix(n) % rows);
+        pushes(&format!("round, any row, {format}"), &mut shard, BATCHES, format, HOSTS, |n| mix(n) % rows);
+        pushes(&format!("round, same rows, {format}"), &mut shard, BATCHES, format, HOSTS, |n| {
+            n % (BATCH / HOSTS)
         });
         // The shares are those of `standin` with four caches.
-        pushes(&format!("as in training, {format}"), &mut shard, BATCHES, format, |n| match mix(!n) % 100 {
-            0..18 => (u64::MAX - n, fresh),
-            18..46 => (mix(n) % rows.min(50_000), stale),
-            _ => (mix(n) % rows, fresh),
-        });
+        pushes(
+            &format!("round, as in training, {format}"),
+            &mut shard,
+            BATCHES,
+            format,
+            HOSTS,
+            |n| match mix(!n) % 100 {
+                0..18 => u64::MAX - n,
+                18..46 => mix(n) % rows.min(50_000),
+                _ => mix(n) % rows,
+            },
+        );
     }
+    let (plain, step) = ((ReadKind::Plain, None), Step(1));
     for format in [Format::F32, Format::Int8, Format::Compact] {
-        reads(&format!("read any row, {format}"), &shard, format, None, |n| mix(n) % rows);
+        reads(&format!("read any row, {format}"), &shard, format, plain, None, |n| mix(n) % rows);
+        let leased = (ReadKind::Current { step }, None);
+        reads(&format!("read with leases, {format}"), &shard, format, leased, None, |n| mix(n) % rows);
     }
-    reads("read, still good", &shard, Format::F32, Some(Version(1)), |n| mix(n) % rows);
-    reads("read, never written", &shard, Format::F32, None, |n| rows + n);
+    reads("read, mostly unchanged", &shard, Format::F32, plain, Some(Version(1)), |n| mix(n) % rows);
+    reads("read, never written", &shard, Format::F32, plain, None, |n| rows + n);
+    let mut preview = Preview::new(Some(Step(0)), 1);
+    preview.add(&shard, &push(Format::F32, Sequence(0), 0..BATCH, |n| n));
+    for (name, open) in [("read hot rows, f32", None), ("peek at them", Some(&preview))] {
+        reads(name, &shard, Format::F32, (ReadKind::Peek { step }, open), None, |n| n % BATCH);
+    }
 
     let (mut scan, mut spent) = (shard.scan(), [0.0; 2]);
     let header = shard.next_block(&mut scan, 0).expect("a scan starts with its header");
@@ -72,24 +89,32 @@ fn main() {
     println!("{bytes_a_row:.1} bytes a row at {rows} rows");
 }
 
-fn pushes(
-    name: &str,
-    shard: &mut Shard,
-    batches: u64,
-    format: Format,
-    row_and_read_at: impl Fn(u64) -> (u64, Version),
-) {
+fn push(format: Format, sequence: Sequence, numbers: Range<u64>, row: impl Fn(u64) -> u64) -> Push {
     let gradient: Vec<_> = (0..DIM).map(|lane| (lane as f32).sin()).collect();
+    let mut rows = PushedRowsBuilder::new(format, DIM, 0.05, BATCH as usize);
+    numbers.for_each(|n| {
+        rows.add(PushedRow { id: RowId(mix(row(n))), updates: 1, occurrences: 1 }, &gradient, n)
+    });
+    Push {
+        writer: WRITER,
+        sequence,
+        tag: None,
+        tables: vec![TablePush { table: TABLE, rows: rows.finish() }],
+    }
+}
+
+/// Each batch is a plain push, or a round if it has several `parts`.
+fn pushes(name: &str, shard: &mut Shard, batches: u64, format: Format, parts: u64, row: impl Fn(u64) -> u64) {
     let mut spent = [0.0; 4];
     for _ in 0..batches {
-        let mut rows = PushedRowsBuilder::new(format, DIM, 0.05, BATCH as usize);
-        let sequence = Sequence(shard.applied().0 - 1);
-        for n in (sequence.0 - 1) * BATCH..sequence.0 * BATCH {
-            let (row, read_at) = row_and_read_at(n);
-            rows.add(PushedRow { id: RowId(mix(row)), updates: 1, samples: 1, read_at }, &gradient, n);
-        }
-        let push = Push { writer: WriterId(2), sequence, report: Default::default(), rows: rows.finish() };
-        let entry = LogEntry::Push { table: TABLE, push };
+        let WriterState::Open { applied } = shard.writer(WRITER) else { unreachable!("it is never closed") };
+        let start_of = |part| (shard.applied().0 - 2) * BATCH + part * BATCH / parts;
+        let part =
+            |part| push(format, Sequence(applied.0 + 1 + part), start_of(part)..start_of(part + 1), &row);
+        let entry = match parts {
+            1 => LogEntry::Push(part(0)),
+            _ => LogEntry::Round(Round::new(None, parts as u32, (0..parts).map(part).collect())),
+        };
         timed(&mut spent[0], || shard.check(&entry)).expect("the push is sound");
         let payload = timed(&mut spent[1], || entry.encode());
         let entry = timed(&mut spent[2], || LogEntry::decode(&payload)).expect("the payload is sound");
@@ -98,17 +123,24 @@ fn pushes(
     println!("{name:36}{}", spent.map(|ns| format!(" {:6.1}", ns / (batches * BATCH) as f64)).concat());
 }
 
-fn reads(name: &str, shard: &Shard, format: Format, held: Option<Version>, row: impl Fn(u64) -> u64) {
+fn reads(
+    name: &str,
+    shard: &Shard,
+    format: Format,
+    (kind, open): (ReadKind, Option<&Preview>),
+    held: Option<Version>,
+    row: impl Fn(u64) -> u64,
+) {
     let mut spent = 0.0;
     for batch in 0..BATCHES {
         let mut rows = WantedRowsBuilder::new(BATCH as usize);
-        let held = held.map(|version| HeldCopy { version, own_updates: 0 });
         (batch * BATCH..(batch + 1) * BATCH).for_each(|n| {
-            rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false, is_used_once: true })
+            rows.add(WantedRow { id: RowId(mix(row(n))), held, with_state: false, is_kept: false })
         });
-        let (id, after, rows) = (RequestId(batch), Sequence(0), rows.finish(format));
-        let read = Read { id, revision: 1, writer: None, after, cursor: None, confirm: false, rows };
-        timed(&mut spent, || shard.read(TABLE, &read)).expect("the read is sound");
+        let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
+        let read =
+            Read { id: RequestId(batch), writer: None, after: Sequence(0), confirm: false, kind, tables };
+        timed(&mut spent, || shard.read(&read, open)).expect("the read is sound");
     }
     println!("{name:36} {:6.1}", spent / (BATCHES * BATCH) as f64);
 }

@@ -56,9 +56,10 @@ impl LogEntry {
         ENVELOPE_BYTES + loaded + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
     }
 
-    /// The most that `push` adds to an entry, without its tag.
+    /// The most that `push` adds to an entry, and about the memory that it takes until then.
     pub fn push_bytes(push: &Push) -> usize {
-        push.row_bytes() + (1 + push.tables.len()) * ENVELOPE_BYTES
+        let rates = push.tag.as_ref().map_or(0, |tag| size_of_val(&tag.rates[..]));
+        push.row_bytes() + rates + (1 + push.tables.len()) * ENVELOPE_BYTES
     }
 
     /// The payload of its log record.

@@ -1,6 +1,10 @@
 //! The columns that rows travel in: ids of eight bytes, and counts of as few as they need.
 
+use std::fmt;
+use std::marker::PhantomData;
+
 use embank_rows::RowId;
+use serde::de::{Deserialize, Deserializer, Error, SeqAccess, Visitor};
 
 use crate::malformed::Malformed;
 
@@ -8,6 +12,36 @@ use crate::malformed::Malformed;
 pub const MAX_ROWS_BYTES: usize = 16 << 20;
 /// The largest frame that a server takes from a worker: that many bytes of rows, and their envelopes.
 pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_ROWS_BYTES + (1 << 20);
+/// The most tables that one request may name, repeats included.
+pub const MAX_TABLES_NAMED: usize = 1 << 15;
+
+/// Reads a request's list of tables. An empty item takes two bytes in a frame and a hundred times that in memory.
+pub(crate) fn short_list<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    struct ShortList<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for ShortList<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(f, "at most {MAX_TABLES_NAMED} tables")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::new();
+            while let Some(item) = items.next_element()? {
+                if list.len() == MAX_TABLES_NAMED {
+                    return Err(A::Error::invalid_length(list.len() + 1, &self));
+                }
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+
+    from.deserialize_seq(ShortList(PhantomData))
+}
 
 #[inline]
 pub(crate) fn put(column: &mut Vec<u8>, mut number: u64) {

@@ -237,9 +237,12 @@ impl IdExpander {
 
     /// Undoes [`IdShortener::shorten_request`]. It must see all of a connection's requests, in order.
     pub fn expand_request(&mut self, request: &mut RequestBody) -> Result<(), Malformed> {
+        let mut bytes = 0;
         for (ids, short_ids, remember) in id_columns(request).filter(|(_, short, _)| !short.is_empty()) {
             let mut column = Vec::new();
             self.expand(&std::mem::take(short_ids), remember, &mut column)?;
+            bytes += column.len();
+            ensure(bytes <= MAX_ROWS_BYTES, "a request names too many ids")?;
             *ids = Bytes::from(column);
         }
         Ok(())

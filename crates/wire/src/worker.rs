@@ -7,6 +7,7 @@ use embank_rows::{Format, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, History, LogIndex};
+use crate::columns;
 use crate::error::{Cause, Error, Full};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
@@ -76,6 +77,7 @@ pub struct Push {
     /// The round that it is part of. A push without one is *plain*, and is applied on arrival.
     pub tag: Option<RoundTag>,
     /// The rows and their updates. A table may be named more than once.
+    #[serde(deserialize_with = "columns::short_list")]
     pub tables: Vec<TablePush>,
 }
 
@@ -94,6 +96,7 @@ pub struct RoundTag {
     pub part: Part,
     /// The step's learning rate for each table for which the host had gradients. The rates inside the pushed rows
     /// do not count in a round, since a host also pushes rows that fall due in a step in which it had none.
+    #[serde(deserialize_with = "columns::short_list")]
     pub rates: Vec<(TableId, f32)>,
 }
 
@@ -142,6 +145,7 @@ pub struct Read {
     /// What the rows are for.
     pub kind: ReadKind,
     /// The rows. Their answers together must fit in [`crate::MAX_ROWS_BYTES`].
+    #[serde(deserialize_with = "columns::short_list")]
     pub tables: Vec<TableRead>,
 }
 

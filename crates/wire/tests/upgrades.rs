@@ -7,8 +7,8 @@ use bytes::Bytes;
 use embank_rows::{Format, RowId, ShardId, TableId};
 use embank_wire::control::Call;
 use embank_wire::{
-    Catalog, ClusterId, History, LogIndex, Malformed, Read, Request, RequestBody, RequestId, Sequence,
-    Target, WantedRowsBuilder, frame,
+    Catalog, ClusterId, History, MAX_TABLES_NAMED, Malformed, Read, ReadKind, Request, RequestBody,
+    RequestId, Sequence, TableRead, WantedRowsBuilder, frame,
 };
 use proptest::prelude::*;
 use serde::de::DeserializeOwned;
@@ -50,16 +50,14 @@ fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a
     rows.add_id(RowId(7));
     let read = Read {
         id: RequestId(5),
-        revision: 1,
         writer: None,
         after: Sequence(0),
-        cursor: Some(LogIndex(0)),
         confirm: true,
-        rows: rows.finish(Format::Int8),
+        kind: ReadKind::Free { steps_ahead: 0 },
+        tables: vec![TableRead { table: TableId(1), revision: 1, rows: rows.finish(Format::Int8) }],
     };
-    let target = Target { shard: ShardId(3), table: TableId(1), handle: 0 };
     let requests = [RequestBody::Read(read), RequestBody::Open(RequestId(0))]
-        .map(|body| Request { target, cluster: ClusterId(9), history: History(0), body })
+        .map(|body| Request { shard: ShardId(3), cluster: ClusterId(9), history: History(0), body })
         .to_vec();
     let newer = with_unknown_fields(&encoded(&requests));
     assert_eq!(frame::read_message(&newer), Ok(requests.clone()));
@@ -68,6 +66,17 @@ fn a_newer_workers_requests_are_understood_but_nothing_that_is_stored_may_lose_a
 
     let call = Call::ReplaceCatalog(Catalog { revision: 1, ..Catalog::default() });
     assert_eq!(frame::read_message::<Call>(&with_unknown_fields(&encoded(&call))), Err(Malformed::Newer));
+}
+
+#[test]
+fn a_request_that_names_tables_without_end_is_refused_while_it_is_read() {
+    let decoded = |tables| {
+        let tables = vec![TableRead { table: TableId(0), revision: 0, rows: Default::default() }; tables];
+        let (id, after, kind) = (RequestId(0), Sequence(0), ReadKind::Plain);
+        frame::read_message::<Read>(&encoded(&Read { id, writer: None, after, confirm: false, kind, tables }))
+    };
+    assert_eq!(decoded(MAX_TABLES_NAMED).unwrap().tables.len(), MAX_TABLES_NAMED);
+    assert!(decoded(MAX_TABLES_NAMED + 1).is_err());
 }
 
 #[test]

@@ -5,11 +5,12 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use embank_link::{Link, Security};
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableSpec};
 use embank_wire::control::{Answer, Call};
 use embank_wire::{
-    Push, PushedRow, PushedRowsBuilder, Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
-    Role, Routes, Sequence, Staleness, TableInfo, Target, WantedRowsBuilder, WriterId,
+    Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody,
+    RequestId, Role, Routes, Sequence, Staleness, TableInfo, TablePush, TableRead, WantedRowsBuilder,
+    WriterId,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -117,8 +118,7 @@ impl Table {
     }
 
     pub fn request(&self, body: RequestBody) -> Request {
-        let target = Target { shard: ShardId(0), table: self.info.id, handle: 0 };
-        Request { target, cluster: self.routes.cluster, history: self.routes.history, body }
+        Request { shard: ShardId(0), cluster: self.routes.cluster, history: self.routes.history, body }
     }
 
     pub async fn open_writer(&self, link: &mut Link) -> WriterId {
@@ -146,13 +146,13 @@ impl Table {
         let dim = self.info.spec.dim;
         let (mut rows, gradient) = (PushedRowsBuilder::new(format, dim, 1.0, 0), vec![1.0; dim]);
         for id in ids.map(RowId) {
-            rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &gradient, 0);
+            rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0);
         }
         self.request(RequestBody::Push(Push {
             writer,
             sequence: Sequence(sequence),
-            report: Default::default(),
-            rows: rows.finish(),
+            tag: None,
+            tables: vec![TablePush { table: self.info.id, rows: rows.finish() }],
         }))
     }
 
@@ -162,12 +162,15 @@ impl Table {
         (0..times).for_each(|_| rows.add_id(RowId(0)));
         self.request(RequestBody::Read(Read {
             id: RequestId(0),
-            revision: self.info.revision,
             writer: Some(writer),
             after: Sequence(after),
-            cursor: None,
             confirm: false,
-            rows: rows.finish(Format::F32),
+            kind: ReadKind::Plain,
+            tables: vec![TableRead {
+                table: self.info.id,
+                revision: self.info.revision,
+                rows: rows.finish(Format::F32),
+            }],
         }))
     }
 }

@@ -100,7 +100,7 @@ async fn a_frame_of_millions_of_tiny_requests_is_not_decoded_all_at_once() {
     let (table, _, writer) = wide_table(&cluster).await;
     let mut tiny = table.request(RequestBody::Close(writer));
     // Zeroes take no room, which lets two million fit in a frame.
-    (tiny.cluster.0, tiny.target.table.0, tiny.target.shard.0, tiny.target.handle) = (0, 0, 0, 0);
+    (tiny.cluster.0, tiny.shard.0) = (0, 0);
     let mut links = Vec::new();
     for _ in 0..2 {
         let mut link = connect(table.primary()).await;

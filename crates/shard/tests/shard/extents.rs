@@ -3,9 +3,8 @@
 use embank_planted::Bug;
 use embank_rows::RowId;
 use embank_shard::{Loader, LogEntry, SaveConfig, SaveStep, Saver, Shard, ShardConfig};
-use embank_staleness::Staleness;
 use embank_store::{Command, Completion, Damaged, Disk, DiskConfig, Fs, Record, Save, SimFs};
-use embank_wire::{Epoch, LogIndex, WriterId};
+use embank_wire::{Epoch, LogIndex, Staleness, WriterId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -89,7 +88,7 @@ impl Saved {
     }
 
     fn update(&mut self, writer: WriterId, sequence: u64, ids: impl Iterator<Item = u64>) {
-        self.logged.apply(push(TABLE, writer, sequence, &Vec::from_iter(ids.map(|id| (id, u64::MAX, 1.0)))));
+        self.logged.apply(push(TABLE, writer, sequence, &Vec::from_iter(ids.map(|id| (id, 1.0)))));
     }
 }
 
@@ -139,7 +138,7 @@ const ROWS: u64 = 50_000;
 fn filled() -> (Saved, WriterId) {
     let save_config = SaveConfig { block_bytes: 4096, min_extent_bytes: 0, ..SaveConfig::default() };
     let mut saved = Saved::new(Logged::new(config(), SGD, Staleness::default()), save_config);
-    let writer = saved.logged.open(TABLE);
+    let writer = saved.logged.open();
     saved.update(writer, 1, 0..ROWS);
     saved.flush(false);
     saved.bytes_written = 0;
@@ -216,7 +215,7 @@ fn any_damaged_extent_is_replaced_from_memory_even_one_of_tombstones() {
     let save_config = SaveConfig { block_bytes: 200, min_extent_bytes: 500, garbage_share: 5.0 };
     for victim in 0.. {
         let mut saved = Saved::new(Logged::new(config(), SGD, Staleness::default()), save_config);
-        let writer = saved.logged.open(TABLE);
+        let writer = saved.logged.open();
         saved.update(writer, 1, 0..600);
         saved.flush(false);
         saved.logged.apply(LogEntry::Remove { table: TABLE, ids: [3, 100].map(RowId).into() });

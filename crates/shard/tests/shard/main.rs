@@ -1,15 +1,18 @@
 //! A shard, driven through its log as a replica would drive it.
 
 mod extents;
+mod formats;
+mod leases;
 mod pushes;
+mod rounds;
 mod scans;
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{LogEntry, Shard, ShardConfig};
-use embank_staleness::Staleness;
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_shard::{LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, History, Push, PushedRow, PushedRowsBuilder, Refusal, ReplyBody, RequestId, Sequence, Subject,
-    TableInfo, WriterId,
+    Catalog, Found, History, JobId, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal,
+    ReplyBody, RequestId, RoundTag, RowLease, Sequence, Staleness, Step, Subject, TableInfo, TablePush,
+    TableRead, TableRows, WantedRow, WantedRowsBuilder, WriterId,
 };
 
 const TABLE: TableId = TableId(1);
@@ -46,8 +49,8 @@ impl Logged {
     /// Applies the entry of a worker of the first history, and returns what that worker is told.
     fn request(&mut self, entry: LogEntry) -> Result<ReplyBody, Refusal> {
         let subject = match &entry {
-            LogEntry::Open { .. } => Subject::Open(RequestId(0)),
-            LogEntry::Push { push, .. } => Subject::Push(push.writer, push.sequence),
+            LogEntry::Open => Subject::Open(RequestId(0)),
+            LogEntry::Push(push) => Subject::Push(push.writer, push.sequence),
             LogEntry::Close { writer } => Subject::Close(*writer),
             other => panic!("no worker asks for {other:?}"),
         };
@@ -65,28 +68,100 @@ impl Logged {
         self.apply(LogEntry::Catalog(catalog));
     }
 
-    fn open(&mut self, table: TableId) -> WriterId {
-        match self.request(LogEntry::Open { table }) {
+    fn open(&mut self) -> WriterId {
+        match self.request(LogEntry::Open) {
             Ok(ReplyBody::Opened { writer, .. }) => writer,
             other => panic!("{other:?}"),
         }
     }
+
+    fn applied(&self, writer: WriterId) -> u64 {
+        let WriterState::Open { applied } = self.shard.writer(writer) else { panic!("it is not open") };
+        applied.0
+    }
+
+    /// The next push of `writer`, as the one part of a host at `rate`.
+    fn part(&self, writer: WriterId, rate: Option<f32>, tables: Vec<TablePush>) -> Push {
+        let rates = rate.into_iter().map(|rate| (TABLE, rate)).collect();
+        let tag = RoundTag { job: JobId(1), step: Step(0), host: 0, hosts: 1, part: Part::First, rates };
+        Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
+    }
+
+    /// Applies a round of a job of so many `hosts`, of which one brings these rows.
+    fn round(&mut self, writer: WriterId, (step, hosts): (u64, u32), rate: Option<f32>, rows: TablePush) {
+        let part = self.part(writer, rate, vec![rows]);
+        self.apply(LogEntry::Round(Round::new(Some(Step(step)), hosts, vec![part])));
+    }
+
+    /// What a reader that holds some version is told of one row of [`TABLE`].
+    fn ask(&self, kind: ReadKind, id: u64, held: Option<u64>, open: Option<&Preview>) -> Answer {
+        let mut wanted = WantedRowsBuilder::default();
+        let held = held.map(embank_rows::Version);
+        wanted.add(WantedRow { id: RowId(id), held, with_state: false, is_kept: false });
+        let rows = self.shard.read(&read(kind, wanted, Format::F32), open).unwrap();
+        let [TableRows::Found { rows, .. }] = &rows.tables[..] else { panic!("{rows:?}") };
+        let spec = self.shard.catalog().tables[0].spec;
+        match rows.iter(Format::F32, &spec).next().unwrap() {
+            Found::Deferred => Answer::Deferred,
+            Found::Unwritten { lease } => Answer::Unwritten(lease),
+            Found::Unchanged { lease } => Answer::Unchanged(lease),
+            Found::Row { version, lease, values, .. } => {
+                let mut floats = [0.0; 2];
+                values.decode(&spec.init, RowId(id), &mut floats);
+                Answer::Row(version.0, floats, lease)
+            }
+        }
+    }
+
+    /// A row's version and first value.
+    fn row(&self, id: u64) -> (u64, f32) {
+        match self.ask(ReadKind::Plain, id, None, None) {
+            Answer::Row(version, floats, _) => (version, floats[0]),
+            _ => (0, 0.0),
+        }
+    }
+
+    fn clock(&self) -> u64 {
+        let rows = self.shard.read(&read(ReadKind::Plain, Default::default(), Format::F32), None).unwrap();
+        let [TableRows::Found { clock, .. }] = rows.tables[..] else { panic!("{rows:?}") };
+        clock
+    }
 }
 
-/// A push at rate 1 of one update to each `(id, version read, gradient)`.
-fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, u64, f32)]) -> LogEntry {
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Answer {
+    Deferred,
+    Unwritten(RowLease),
+    Unchanged(RowLease),
+    /// With its version.
+    Row(u64, [f32; 2], RowLease),
+}
+
+impl Answer {
+    fn lease(self) -> RowLease {
+        match self {
+            Self::Unwritten(lease) | Self::Unchanged(lease) | Self::Row(.., lease) => lease,
+            Self::Deferred => panic!("it has none"),
+        }
+    }
+}
+
+fn read(kind: ReadKind, wanted: WantedRowsBuilder, format: Format) -> Read {
+    let tables = vec![TableRead { table: TABLE, revision: 1, rows: wanted.finish(format) }];
+    Read { id: RequestId(1), writer: None, after: Sequence(0), confirm: false, kind, tables }
+}
+
+/// One update at rate 1 for each `(id, gradient)`, from so many `occurrences`.
+fn block(table: TableId, occurrences: u32, rows: &[(u64, f32)]) -> TablePush {
     let mut builder = PushedRowsBuilder::new(Format::F32, 2, 1.0, rows.len());
-    for &(id, read_at, gradient) in rows {
-        let row = PushedRow { id: RowId(id), updates: 1, samples: 1, read_at: Version(read_at) };
-        builder.add(row, &[gradient, 1.0], 0);
+    for &(id, gradient) in rows {
+        builder.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[gradient, 1.0], 0);
     }
-    LogEntry::Push {
-        table,
-        push: Push {
-            writer,
-            sequence: Sequence(sequence),
-            report: Default::default(),
-            rows: builder.finish(),
-        },
-    }
+    TablePush { table, rows: builder.finish() }
+}
+
+/// A plain push of one such block.
+fn push(table: TableId, writer: WriterId, sequence: u64, rows: &[(u64, f32)]) -> LogEntry {
+    let tables = vec![block(table, 1, rows)];
+    LogEntry::Push(Push { writer, sequence: Sequence(sequence), tag: None, tables })
 }

@@ -3,32 +3,38 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{RowId, TableId, Version};
-use embank_shard::{Loader, LogEntry, Shard, ShardConfig, Snapshot, SnapshotError, WriterState};
-use embank_staleness::Staleness;
-use embank_wire::{LogIndex, Refusal};
+use embank_shard::{Loader, LogEntry, Round, Shard, ShardConfig, Snapshot, SnapshotError};
+use embank_wire::{LogIndex, Push, Refusal, Sequence, Staleness, Step};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::{ADAGRAD, Logged, TABLE, config, push, table};
+use crate::{ADAGRAD, Logged, TABLE, block, config, push, table};
 
-/// Windows that lapse all the time.
+/// Leases that rows earn within a few rounds.
 pub fn staleness() -> Staleness {
-    Staleness { window_rows: 60, ..Staleness::default() }
+    Staleness { slack: Some(50.0), write_bound: 8, ..Staleness::default() }
 }
 
-/// Applies one entry of any kind, mostly contended pushes to ids below `ids`, some of them repeated.
+/// Applies one entry of any kind, mostly rounds and pushes that contend for the ids below `ids`, some of them repeated.
 pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
     logged.shard.shrink();
     let tables: Vec<_> = logged.shard.catalog().tables.iter().map(|table| table.id).collect();
     let chosen = *tables.choose(rng).unwrap();
-    let opened_here = |writer: &embank_wire::WriterId| {
-        logged.log[writer.0 as usize - 1] == LogEntry::Open { table: chosen }
+    // Two blocks, which may be of one table and may share rows.
+    let next_push = |logged: &Logged, rng: &mut SmallRng, writer| {
+        let blocks = [chosen, *tables.choose(rng).unwrap()].map(|table| {
+            let count = rng.random_range(0..ids / 8 + 1);
+            let rows: Vec<_> = (0..count).map(|_| (rng.random_range(0..ids), rng.random())).collect();
+            block(table, rng.random_range(1..9), &rows)
+        });
+        let part = logged.part(writer, rng.random_bool(0.7).then(|| rng.random()), blocks.into());
+        Push { sequence: Sequence(part.sequence.0 - u64::from(rng.random_bool(0.1))), ..part }
     };
-    match (rng.random_range(0..40), logged.shard.writers().filter(opened_here).choose(rng)) {
+    match (rng.random_range(0..40), logged.shard.writers().choose(rng)) {
         (0, _) => logged.change_catalog(|catalog| {
             catalog.tables.truncate(1);
-            catalog.tables[0].staleness.window_rows = rng.random_range(0..200);
+            catalog.tables[0].staleness.write_bound = rng.random_range(1..20);
             catalog.tables.push(table(catalog.last_table.next(), ADAGRAD, staleness()));
         }),
         (1, Some(writer)) => logged.apply(LogEntry::Close { writer }),
@@ -36,14 +42,15 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
             let ids = (0..rng.random_range(0..ids / 4)).map(|_| RowId(rng.random_range(0..ids))).collect();
             logged.apply(LogEntry::Remove { table: chosen, ids });
         }
-        (2, _) | (_, None) => drop(logged.open(chosen)),
-        (_, Some(writer)) => {
-            let WriterState::Open { applied } = logged.shard.writer(writer) else { unreachable!() };
-            let count = rng.random_range(0..ids / 4);
-            let rows: Vec<_> = (0..count)
-                .map(|_| (rng.random_range(0..ids), rng.random_range(0..9), rng.random()))
-                .collect();
-            logged.apply(push(chosen, writer, applied.0 + u64::from(rng.random_bool(0.9)), &rows));
+        (2, _) | (_, None) => drop(logged.open()),
+        (6..20, Some(writer)) => {
+            logged.apply(LogEntry::Push(Push { tag: None, ..next_push(logged, rng, writer) }))
+        }
+        (kind, Some(_)) => {
+            let writers = logged.shard.writers().choose_multiple(rng, 2);
+            let parts = writers.into_iter().map(|writer| next_push(logged, rng, writer)).collect();
+            let step = (kind < 35).then_some(Step(logged.shard.applied().0 % 50));
+            logged.apply(LogEntry::Round(Round::new(step, 2, parts)));
         }
     }
 }
@@ -76,27 +83,28 @@ fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
             }
             assert!(copy.is_consistent());
             assert_eq!(copy.digest(), logged.shard.digest(), "seed {seed}");
-            assert_eq!(
-                copy.table_stats(TABLE).unwrap().versions,
-                logged.shard.table_stats(TABLE).unwrap().versions
-            );
+            assert_eq!(copy.table_stats(TABLE), logged.shard.table_stats(TABLE));
         }
     }
 }
 
 #[test]
 fn replicas_that_differ_in_one_gradient_soon_differ_in_a_digest() {
-    let digests = |first_gradient| {
+    let digests = |first_gradient, in_rounds| {
         let mut logged = Logged::new(config(), ADAGRAD, staleness());
-        let writer = logged.open(TABLE);
-        logged.apply(push(TABLE, writer, 1, &[(7, 0, first_gradient)]));
+        let writer = logged.open();
+        logged.apply(push(TABLE, writer, 1, &[(7, first_gradient)]));
         let apply = |sequence| {
-            logged.shard.apply(LogIndex(sequence + 2), &push(TABLE, writer, sequence, &[(7, 0, 1.0)]))
+            let plain = push(TABLE, writer, sequence, &[(7, 1.0)]);
+            let round = LogEntry::Round(Round::new(None, 1, plain.pushes().into()));
+            logged.shard.apply(LogIndex(sequence + 2), if in_rounds { &round } else { &plain })
         };
         (2..300).filter_map(apply).collect::<Vec<_>>()
     };
-    assert_eq!(digests(1.0), digests(1.0));
-    assert_ne!(digests(1.0), digests(2.0));
+    for in_rounds in [false, true] {
+        assert_eq!(digests(1.0, in_rounds), digests(1.0, in_rounds));
+        assert_ne!(digests(1.0, in_rounds), digests(2.0, in_rounds));
+    }
 }
 
 type Rows = BTreeMap<u64, (u64, Vec<u8>)>;
@@ -143,12 +151,12 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
 #[test]
 fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_their_slots() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
-    let writer = logged.open(TABLE);
-    logged.apply(push(TABLE, writer, 1, &[(1, 0, 1.0), (2, 0, 2.0), (3, 0, 3.0)]));
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 2.0), (3, 3.0)]));
     let expected = all_rows(&mut logged.shard);
     let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
     logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1), RowId(2)] });
-    logged.apply(push(TABLE, writer, 2, &[(2, 0, 5.0), (9, 0, 9.0)]));
+    logged.apply(push(TABLE, writer, 2, &[(2, 5.0), (9, 9.0)]));
     while take(&logged.shard, &snapshot, &mut rows) {}
     assert_eq!(rows, expected);
 }
@@ -156,9 +164,9 @@ fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_th
 #[test]
 fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
     let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
-    let writer = logged.open(TABLE);
+    let writer = logged.open();
     let touch = |sequence, ids: std::ops::Range<u64>| {
-        push(TABLE, writer, sequence, &ids.map(|id| (id, u64::MAX, 1.0)).collect::<Vec<_>>())
+        push(TABLE, writer, sequence, &ids.map(|id| (id, 1.0)).collect::<Vec<_>>())
     };
     logged.apply(touch(1, 0..100_000));
     let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
@@ -175,8 +183,8 @@ fn a_slow_snapshot_holds_pushes_at_its_bound_and_fails_at_twice_that() {
 #[test]
 fn a_snapshot_fails_rather_than_mix_states() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
-    let writer = logged.open(TABLE);
-    logged.apply(push(TABLE, writer, 1, &[(7, 0, 1.0)]));
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &[(7, 1.0)]));
     assert!(logged.shard.snapshot(&[(TableId(9), LogIndex(0))]).is_err());
     let snapshot = logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
     assert_eq!(Shard::new(config()).next_rows(&snapshot), Err(SnapshotError::Reloaded));
@@ -187,10 +195,9 @@ fn a_snapshot_fails_rather_than_mix_states() {
 #[test]
 fn many_snapshots_together_hold_no_more_than_a_few_may() {
     let mut logged = Logged::new(ShardConfig { snapshot_bytes: 0, ..config() }, ADAGRAD, staleness());
-    let writer = logged.open(TABLE);
-    let touch = |sequence, rows| {
-        push(TABLE, writer, sequence, &Vec::from_iter((0..rows).map(|id| (id, u64::MAX, 1.0))))
-    };
+    let writer = logged.open();
+    let touch =
+        |sequence, rows| push(TABLE, writer, sequence, &Vec::from_iter((0..rows).map(|id| (id, 1.0))));
     logged.apply(touch(1, 100_000));
     let snapshots: Vec<_> =
         (0..20).map(|_| logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap()).collect();
@@ -201,12 +208,12 @@ fn many_snapshots_together_hold_no_more_than_a_few_may() {
 #[test]
 fn a_snapshot_of_changes_is_whole_only_if_rows_were_removed_since_the_last() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
-    let writer = logged.open(TABLE);
-    logged.apply(push(TABLE, writer, 1, &[(1, 0, 1.0), (2, 0, 2.0), (3, 0, 3.0)]));
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 2.0), (3, 3.0)]));
     let before = logged.shard.applied();
     logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1)] });
     let after = logged.shard.applied();
-    logged.apply(push(TABLE, writer, 2, &[(2, 0, 5.0)]));
+    logged.apply(push(TABLE, writer, 2, &[(2, 5.0)]));
     for (since, is_whole, ids) in [(before, true, vec![2, 3]), (after, false, vec![2])] {
         let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
         while take(&logged.shard, &snapshot, &mut rows) {}
@@ -217,9 +224,9 @@ fn a_snapshot_of_changes_is_whole_only_if_rows_were_removed_since_the_last() {
 #[test]
 fn a_row_that_returns_starts_above_any_version_that_it_had_but_is_young() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
-    let (writer, mut highest) = (logged.open(TABLE), 0);
+    let (writer, mut highest) = (logged.open(), 0);
     for life in 0..3 {
-        (1..=5).for_each(|step| logged.apply(push(TABLE, writer, 5 * life + step, &[(7, 0, 1.0)])));
+        (1..=5).for_each(|step| logged.apply(push(TABLE, writer, 5 * life + step, &[(7, 1.0)])));
         let version = Version(all_rows(&mut logged.shard)[&7].0);
         assert!(version.0 - 5 >= highest && version.age() == 5);
         assert_eq!(logged.shard.table_stats(TABLE).unwrap().versions, 5);

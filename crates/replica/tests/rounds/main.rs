@@ -1,0 +1,262 @@
+//! Rounds on a primary and its backup, with hosts that are played by hand.
+
+mod faults;
+mod free;
+mod synchronous;
+
+use std::time::Duration;
+
+use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member, ServerEntry, ServerState};
+use embank_replica::{ConnectionId, Output, PeerExpander, PeerShortener, Replica, ReplicaConfig};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_shard::{Shard, ShardConfig};
+use embank_store::{Disk, DiskConfig, SimFs};
+use embank_wire::{
+    Catalog, ClusterId, Found, History, JobId, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind,
+    Refusal, ReplyBody, Request, RequestBody, RequestId, RoundTag, Sequence, ServerId, Staleness, Step,
+    TableInfo, TablePush, TableRead, TableRows, Time, WantedRowsBuilder, WriterId, frame,
+};
+
+const TABLE: TableId = TableId(1);
+/// A gradient of 1 moves a row by -1.
+const SPEC: TableSpec = TableSpec { dim: 1, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+const EXPIRY: Duration = Duration::from_secs(8);
+
+/// One shard on two servers.
+struct Cluster {
+    replicas: [(Replica, Disk<SimFs>); 2],
+    links: [(PeerShortener, PeerExpander); 2],
+    map: ClusterMap,
+    primary: usize,
+    now: Time,
+    replies: Vec<(ConnectionId, ReplyBody)>,
+    /// Whether the two cannot reach each other.
+    is_cut: bool,
+}
+
+fn member(server: usize) -> Member {
+    Member { server: ServerId(server as u32), incarnation: Incarnation(1) }
+}
+
+fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
+    TableInfo { id, name: format!("table-{id}"), spec, staleness, revision: 1, loading: false }
+}
+
+impl Cluster {
+    fn new() -> Self {
+        Self::with(SPEC, Staleness::default(), ReplicaConfig::default())
+    }
+
+    fn with(spec: TableSpec, staleness: Staleness, config: ReplicaConfig) -> Self {
+        let open = |server| {
+            let disk_config = DiskConfig { log_file_bytes: 1 << 20, reserve_bytes: 0 };
+            let (disk, found) = Disk::open(SimFs::default(), disk_config).unwrap();
+            let (shard, config) = (ShardConfig::new(ShardId(0), 1, server as u64), config.clone());
+            let config = ReplicaConfig { writer_expiry: EXPIRY, ..config };
+            (Replica::new(shard, member(server), config, found, Time(0)), disk)
+        };
+        let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
+        for Member { server, incarnation } in [0, 1].map(member) {
+            let contact = Contact { machine: server.to_string(), ..Contact::default() };
+            let (state, drained, forgotten) = (ServerState::Up, false, false);
+            map.servers.insert(server, ServerEntry { incarnation, contact, state, drained, forgotten });
+        }
+        let (links, now, replies, is_cut) = Default::default();
+        let mut cluster = Self { replicas: [0, 1].map(open), links, map, primary: 1, now, replies, is_cut };
+        cluster.fail_over();
+        cluster.change_catalog(|catalog| catalog.tables.push(table(TABLE, spec, staleness)));
+        cluster
+    }
+
+    /// The primary and the backup change places.
+    fn fail_over(&mut self) {
+        self.primary = 1 - self.primary;
+        self.form_epoch();
+        self.activate();
+    }
+
+    fn form_epoch(&mut self) {
+        self.map.shards[0].form(member(self.primary), Some(member(1 - self.primary)));
+        self.obey();
+    }
+
+    fn activate(&mut self) {
+        self.wait(Duration::from_millis(100));
+        self.map.shards[0].activate();
+        self.obey();
+    }
+
+    fn change_catalog(&mut self, change: impl FnOnce(&mut Catalog)) {
+        let catalog = &mut self.map.catalog;
+        change(catalog);
+        catalog.revision += 1;
+        catalog.last_table = catalog.tables.iter().map(|it| it.id).fold(catalog.last_table, TableId::max);
+        self.obey();
+    }
+
+    fn obey(&mut self) {
+        self.replicas.iter_mut().for_each(|(replica, _)| replica.handle_map(self.now, &self.map));
+        self.settle();
+    }
+
+    /// Runs until nothing more happens at this moment.
+    fn settle(&mut self) {
+        while self.turn(0) | self.turn(1) {}
+    }
+
+    fn turn(&mut self, at: usize) -> bool {
+        self.replicas[at].0.advance(self.now, &mut |_, _| true);
+        let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
+        let was_busy = !outputs.is_empty();
+        if was_busy {
+            self.replicas[at].0.check_invariants();
+        }
+        for output in outputs {
+            match output {
+                Output::Reply(to, reply) => self.replies.push((to, reply.body)),
+                Output::Peer(..) if self.is_cut => {}
+                Output::Peer(_, mut message) => {
+                    self.links[at].0.shorten(&mut message);
+                    frame::encode(&message, &mut Vec::new()).expect("it fits in a frame");
+                    self.links[at].1.expand(&mut message).unwrap();
+                    self.replicas[1 - at].0.handle_peer(self.now, member(at).server, message)
+                }
+                Output::Disk(command) => {
+                    let (replica, disk) = &mut self.replicas[at];
+                    disk.run(command)
+                        .unwrap()
+                        .into_iter()
+                        .for_each(|done| replica.handle_disk(self.now, done));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+        was_busy
+    }
+
+    /// Lets time pass, and wakes the replicas only when they have asked for it.
+    fn wait(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            let wake = self.replicas[0].0.next_wake().min(self.replicas[1].0.next_wake());
+            self.now = wake.max(self.now + Duration::from_micros(100)).min(end);
+            self.settle();
+        }
+    }
+
+    fn replica(&mut self) -> &mut Replica {
+        &mut self.replicas[self.primary].0
+    }
+
+    fn shard(&self) -> &Shard {
+        self.replicas[self.primary].0.shard().unwrap()
+    }
+
+    fn updates(&self) -> u64 {
+        self.shard().table_stats(TABLE).unwrap().updates
+    }
+
+    fn deliver(&mut self, from: ConnectionId, body: RequestBody) {
+        let request = Request { shard: ShardId(0), cluster: ClusterId(1), history: History(0), body };
+        self.replicas[self.primary].0.handle_request(self.now, from, request);
+        self.settle();
+    }
+
+    /// Takes what a host has been told so far.
+    fn told(&mut self, host: Host) -> Vec<ReplyBody> {
+        self.replies.extract_if(.., |(to, _)| *to == host.connection).map(|(_, reply)| reply).collect()
+    }
+
+    /// Sends a push, and takes what its host has been told by then.
+    fn push(&mut self, host: Host, push: Push) -> Vec<ReplyBody> {
+        self.deliver(host.connection, RequestBody::Push(push));
+        self.told(host)
+    }
+
+    /// The same for a read of row 7, which waits for the push `after`.
+    fn read(&mut self, host: Host, kind: ReadKind, after: u64) -> Vec<ReplyBody> {
+        self.deliver(host.connection, RequestBody::Read(host.read(kind, after, Format::F32, [7])));
+        self.told(host)
+    }
+
+    /// The committed version and value of row 7.
+    fn row(&mut self) -> (u64, f32) {
+        let reader = self.open(JobId(0), 0, 1);
+        row_in(&self.read(reader, ReadKind::Plain, 0))
+    }
+
+    fn open(&mut self, job: JobId, number: u32, hosts: u32) -> Host {
+        let connection = ConnectionId(1000 * self.shard().applied().0);
+        self.deliver(connection, RequestBody::Open(RequestId(0)));
+        let Some((_, ReplyBody::Opened { writer, .. })) = self.replies.pop() else { panic!("not opened") };
+        Host { connection, writer, job, number, hosts }
+    }
+
+    fn job<const HOSTS: usize>(&mut self, job: u64) -> [Host; HOSTS] {
+        std::array::from_fn(|number| self.open(JobId(job), number as u32, HOSTS as u32))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Host {
+    connection: ConnectionId,
+    writer: WriterId,
+    job: JobId,
+    number: u32,
+    hosts: u32,
+}
+
+impl Host {
+    /// A part with a `gradient` for row 7, at rate 1.
+    fn part(self, sequence: u64, step: u64, part: Part, gradient: f32) -> Push {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 1);
+        rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[gradient], 0);
+        let Self { writer, job, number: host, hosts, .. } = self;
+        let tag = RoundTag { job, step: Step(step), host, hosts, part, rates: vec![(TABLE, 1.0)] };
+        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+        Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }
+    }
+
+    fn read(self, kind: ReadKind, after: u64, format: Format, ids: impl IntoIterator<Item = u64>) -> Read {
+        let mut rows = WantedRowsBuilder::default();
+        ids.into_iter().for_each(|id| rows.add_id(RowId(id)));
+        let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
+        Read {
+            id: RequestId(after),
+            writer: Some(self.writer),
+            after: Sequence(after),
+            confirm: false,
+            kind,
+            tables,
+        }
+    }
+
+    fn reconnected(self) -> Self {
+        Self { connection: ConnectionId(self.connection.0 + 1), ..self }
+    }
+
+    fn acknowledged(self, applied: u64) -> ReplyBody {
+        ReplyBody::Acknowledged { writer: self.writer, applied: Sequence(applied) }
+    }
+
+    fn waiting(self, staged: u64, hosts: &[u32]) -> ReplyBody {
+        ReplyBody::Waiting { writer: self.writer, staged: Sequence(staged), hosts: hosts.into() }
+    }
+}
+
+/// The version and value of the one row in the last of the `replies`.
+#[track_caller]
+fn row_in(replies: &[ReplyBody]) -> (u64, f32) {
+    let [.., ReplyBody::Rows(rows)] = replies else { panic!("{replies:?}") };
+    let TableRows::Found { rows, .. } = &rows.tables[0] else { panic!("{rows:?}") };
+    let (found, mut value) = (rows.iter(Format::F32, &SPEC).next().unwrap(), [0.0]);
+    let Found::Row { version, values, .. } = found else { return (0, 0.0) };
+    values.decode(&SPEC.init, RowId(7), &mut value);
+    (version.0, value[0])
+}
+
+/// The refusals among the `replies`.
+fn refusals(replies: Vec<ReplyBody>) -> Vec<Refusal> {
+    let refusal = |reply| if let ReplyBody::Refused { refusal, .. } = reply { Some(refusal) } else { None };
+    replies.into_iter().filter_map(refusal).collect()
+}

@@ -1,0 +1,71 @@
+//! The bytes of the log. Fields are numbered by their order, so moving one would make old logs mean something else.
+
+use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Version};
+use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
+use embank_wire::transfer::{ResumedTable, RoundHistory};
+use embank_wire::{
+    Catalog, History, JobId, LogIndex, Part, Push, PushedRow, PushedRowsBuilder, RoundTag, Sequence,
+    Staleness, Step, TableInfo, TablePush, WriterId,
+};
+
+/// One entry of each kind, in which no two neighbouring fields are equal.
+fn entries() -> Vec<LogEntry> {
+    let optimizer = Optimizer::Adam { lr: 0.5, beta1: 0.25, beta2: 0.125, eps: 1.0 };
+    let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
+    let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
+    let tables =
+        vec![TableInfo { id: TableId(6), name: "t".into(), spec, staleness, revision: 7, loading: true }];
+    let catalog = Catalog { revision: 8, history: History(9), last_table: TableId(10), tables };
+
+    let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 1);
+    let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0] };
+    rows.add_update(PushedRow { id: RowId(12), updates: 13, occurrences: 14 }, update, Precision::FINEST, 0);
+    let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
+    let push = Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables };
+    let rates = vec![(TableId(18), 2.0)];
+    let tag = RoundTag { job: JobId(19), step: Step(20), host: 21, hosts: 22, part: Part::Last, rates };
+    let part = Push { tag: Some(tag), ..push.clone() };
+
+    let mut block = RowBlockBuilder::default();
+    let header = RowHeader { id: RowId(23), version: Version(24), usage: [25; 12], changed_at: LogIndex(26) };
+    block.add(&header, &1f32.to_le_bytes());
+    let history = RoundHistory {
+        rounds: 27,
+        next_step: Step(28),
+        hosts: 29,
+        peak_rate: 4.0,
+        rates: vec![(Step(30), 2.0)],
+    };
+    vec![
+        LogEntry::Epoch,
+        LogEntry::Catalog(catalog),
+        LogEntry::Open,
+        LogEntry::Push(push),
+        // No log holds a tag, but a server must read those of an older host.
+        LogEntry::Push(Push { tables: Vec::new(), ..part.clone() }),
+        LogEntry::Close { writer: WriterId(31) },
+        LogEntry::Load { table: TableId(32), rows: block.finish() },
+        LogEntry::Remove { table: TableId(33), ids: vec![RowId(34), RowId(35)] },
+        LogEntry::Round(Round::new(Some(Step(20)), 22, vec![part])),
+        LogEntry::Resume(vec![ResumedTable { table: TableId(36), updates: 37, history }]),
+    ]
+}
+
+#[test]
+fn each_kind_of_entry_keeps_its_bytes() {
+    let hex = |entry: &LogEntry| entry.encode().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let written: Vec<_> = entries().iter().map(hex).collect();
+    assert_eq!(written, Vec::from_iter(include_str!("entries.hex").lines()));
+    entries().iter().for_each(|entry| assert_eq!(LogEntry::decode(&entry.encode()).as_ref(), Ok(entry)));
+}
+
+#[test]
+fn no_push_adds_more_to_an_entry_than_is_counted_for_it() {
+    let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 0);
+    (0..300_000)
+        .for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences: u32::MAX }, &[1.0], 0));
+    let tables = vec![TablePush { table: TableId(u32::MAX), rows: rows.finish() }; 3];
+    let push = Push { writer: WriterId(u64::MAX), sequence: Sequence(u64::MAX), tag: None, tables };
+    let entry = LogEntry::Round(Round::new(Some(Step(u64::MAX)), u32::MAX, vec![push; 2]));
+    assert!(entry.encode().len() <= entry.bytes());
+}

@@ -1,0 +1,282 @@
+//! Rounds: one step on the sum, at the right rate; and previews of that step.
+
+use embank_rows::{
+    Format, Init, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer, Precision, RowId, RowUpdate, TableId,
+};
+use embank_shard::{LogEntry, Preview, Round, RowBlock, ShardConfig};
+use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
+use embank_wire::{
+    LogIndex, PushedRow, PushedRowsBuilder, ReadKind, Refusal, RequestId, Staleness, Step, TablePush,
+    WantedRowsBuilder,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, read, table};
+
+const EXACT: Staleness = Staleness { slack: Some(0.0), read_bound: 128, write_bound: 64, adaptive: true };
+/// Every row is due once in four steps.
+const EVERY_FOURTH: Staleness = Staleness { slack: None, read_bound: 4, write_bound: 64, adaptive: false };
+/// Rows earn leases within a few steps.
+const LOOSE: Staleness = Staleness { slack: Some(5.0), ..EXACT };
+
+#[test]
+fn an_exact_round_is_one_optimizer_step_on_the_sum_in_host_order_at_its_own_rate() {
+    for optimizer in [SGD, ADAGRAD, Optimizer::adagrad(0.1), Optimizer::adam(0.1)] {
+        let (mut logged, mut rng) = (Logged::new(config(), optimizer, EXACT), SmallRng::seed_from_u64(0));
+        let writers = [(); 5].map(|()| logged.open());
+        let mut expected = vec![0.0; 2 + optimizer.state_floats(2)];
+        for step in 0..20 {
+            let (gradients, rate) = (writers.map(|_| rng.random_range(-9.0..9.0f32).powi(5)), rng.random());
+            let parts = writers.iter().zip(gradients);
+            let parts =
+                parts.map(|(&writer, it)| logged.part(writer, Some(rate), vec![block(TABLE, 1, &[(7, it)])]));
+            logged.apply(LogEntry::Round(Round::new(Some(Step(step)), 5, parts.collect())));
+            optimizer.step(&mut expected, &[gradients.iter().sum(), 5.0], rate);
+            assert_eq!((logged.row(7), logged.clock()), ((step + 1, expected[0]), step + 1), "{optimizer:?}");
+        }
+        assert_eq!(logged.shard.table_stats(TABLE), Some(TableStats { rows: 1, versions: 20, updates: 100 }));
+        assert_eq!(writers.map(|writer| logged.applied(writer)), [20; 5]);
+    }
+}
+
+#[test]
+fn tables_are_summed_apart_and_one_without_rows_keeps_its_clock() {
+    let mut logged = Logged::new(config(), SGD, EXACT);
+    let (writers, other) = ([(); 2].map(|()| logged.open()), TableId(2));
+    logged.change_catalog(|catalog| catalog.tables.push(table(other, SGD, EXACT)));
+    let blocks =
+        || vec![block(TABLE, 1, &[(7, 1.0)]), block(other, 1, &[(7, 8.0)]), block(TABLE, 1, &[(7, 2.0)])];
+    let parts = writers.map(|writer| logged.part(writer, Some(1.0), blocks()));
+    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 2, parts.into())));
+    logged.round(writers[0], (1, 2), Some(1.0), block(other, 1, &[(7, 1.0)]));
+    logged.round(writers[0], (2, 2), Some(1.0), block(TABLE, 1, &[]));
+    assert_eq!((logged.row(7), logged.clock()), ((1, -6.0), 1));
+    assert_eq!(logged.shard.table_stats(other), Some(TableStats { rows: 1, versions: 2, updates: 3 }));
+}
+
+#[test]
+fn a_part_that_has_counted_or_whose_writer_is_closed_adds_nothing() {
+    let mut logged = Logged::new(config(), SGD, EXACT);
+    let writers @ [left, closed, _] = [(); 3].map(|()| logged.open());
+    let parts = writers.map(|writer| logged.part(writer, Some(1.0), vec![block(TABLE, 1, &[(7, 1.0)])]));
+    logged.apply(push(TABLE, left, 1, &[(7, 1.0)]));
+    logged.apply(LogEntry::Close { writer: closed });
+    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 3, parts.into())));
+    assert_eq!((logged.row(7), logged.shard.table_stats(TABLE).unwrap().updates), ((2, -2.0), 2));
+}
+
+#[test]
+fn a_sum_is_cut_to_the_largest_gradient_that_an_optimizer_may_get() {
+    let mut logged = Logged::new(config(), SGD, EXACT);
+    let writer = logged.open();
+    logged.round(writer, (0, 2), Some(MAX_LR), block(TABLE, 1, &[(7, MAX_PUSHED_GRADIENT); 1000]));
+    assert_eq!(logged.row(7), (1, -MAX_LR * MAX_PUSHED_GRADIENT));
+}
+
+#[test]
+fn a_row_steps_at_the_mean_rate_of_the_steps_that_it_was_held_for() {
+    let mut logged = Logged::new(config(), SGD, EVERY_FOURTH);
+    let writer = logged.open();
+    // How far a gradient of 1 moves row 7, if it is pushed.
+    let mut moved = |step, rate, is_pushed: bool| {
+        let before = logged.row(7).1;
+        logged.round(writer, (step, 2), rate, block(TABLE, 1, &[(7, 1.0)][..is_pushed.into()]));
+        before - logged.row(7).1
+    };
+    assert_eq!(moved(100, None, true), SGD.lr(), "the table's own rate holds until one is named");
+    for (step, rate) in (101..).zip([64.0, 32.0, 16.0, 8.0, 4.0]) {
+        moved(step, Some(rate), false);
+    }
+    assert_eq!(moved(106, Some(2.0), true), (16.0 + 8.0 + 4.0 + 2.0) / 4.0);
+    moved(107, None, false);
+    assert_eq!(moved(108, Some(1.0), true), (2.0 + 1.0) / 2.0, "it was pushed early");
+    assert_eq!(moved(109, None, true), 1.0);
+    assert_eq!(moved(0, Some(0.5), true), 0.5, "a new job owes nothing to the old one's rates");
+    let history = logged.shard.round_history(TABLE).unwrap();
+    assert_eq!((history.peak_rate, history.rounds), (64.0, 11));
+}
+
+#[test]
+fn an_unchanged_rate_is_used_to_the_bit_and_a_schedule_is_remembered_only_for_one_lease() {
+    let mut logged = Logged::new(config(), SGD, Staleness { read_bound: 61, ..EVERY_FOURTH });
+    let writer = logged.open();
+    (0..500).for_each(|step| {
+        logged.round(writer, (step, 2), Some(1.0 / (step + 1) as f32), block(TABLE, 1, &[]))
+    });
+    assert_eq!(logged.shard.round_history(TABLE).unwrap().rates.len(), 62);
+    for steps in 1..100 {
+        let (id, first) = (steps, 100 * (5 + steps));
+        logged.round(writer, (first, 2), Some(0.7), block(TABLE, 1, &[(id, 0.0)]));
+        logged.round(writer, (first + 1, 2), Some(0.1), block(TABLE, 1, &[]));
+        logged.round(writer, (first + steps, 2), Some(0.1), block(TABLE, 1, &[(id, 1.0)]));
+        assert_eq!(logged.row(id).1, -0.1, "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_free_running_round_takes_the_mean_of_the_rates_that_are_named() {
+    let mut logged = Logged::new(config(), SGD, EXACT);
+    let parts = [Some(1.0), None, Some(0.5)].map(|rate| {
+        let writer = logged.open();
+        logged.part(writer, rate, vec![block(TABLE, 1, &[(7, 1.0)])])
+    });
+    logged.apply(LogEntry::Round(Round::new(None, 3, parts.into())));
+    assert_eq!(logged.row(7), (1, -3.0 * 0.75));
+}
+
+#[test]
+fn parts_that_no_round_could_take_are_refused() {
+    let mut logged = Logged::new(config(), ADAGRAD, EXACT);
+    let writer = logged.open();
+    let why = |part| match logged.shard.check_push(&part) {
+        Err(Refusal::Invalid(why)) => why,
+        other => panic!("{other:?}"),
+    };
+    assert!(why(logged.part(writer, Some(f32::NAN), Vec::new())).contains("lr must be"));
+    let mut stranger = logged.part(writer, None, Vec::new());
+    stranger.tag.as_mut().unwrap().host = 1;
+    assert!(why(stranger).contains("no host 1 in a job of 1 hosts"));
+    let mut rows = PushedRowsBuilder::new(Format::F32, 2, 1.0, 1);
+    let local_steps = RowUpdate { lr: 1.0, steps: 2, gradient: &[1.0; 2], state: &[1.0] };
+    rows.add_update(
+        PushedRow { id: RowId(7), updates: 2, occurrences: 2 },
+        local_steps,
+        Precision::FINEST,
+        0,
+    );
+    let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+    assert!(why(logged.part(writer, None, tables)).contains("plain gradients"));
+}
+
+#[test]
+fn a_peek_shows_the_values_and_the_lease_that_the_round_will_leave_and_changes_nothing() {
+    for optimizer in [ADAGRAD, Optimizer::adam(0.1)] {
+        let (mut logged, mut rng) = (Logged::new(config(), optimizer, LOOSE), SmallRng::seed_from_u64(0));
+        let (writers, mut longest) = ([(); 3].map(|()| logged.open()), 0);
+        for step in 0..100 {
+            let rate = Some(rng.random());
+            let parts = writers.map(|writer| {
+                let rows: Vec<_> = (0..4).map(|_| (rng.random_range(0..40), rng.random())).collect();
+                logged.part(writer, rate, vec![block(TABLE, rng.random_range(1..5), &rows)])
+            });
+            let (mut preview, digest) = (Preview::new(Some(Step(step)), 3), logged.shard.digest());
+            parts.iter().for_each(|part| preview.add(&logged.shard, part));
+            let (step, next) = (Step(step), Step(step + 1));
+            let peek =
+                |id| (logged.row(id).0, logged.ask(ReadKind::Peek { step: next }, id, None, Some(&preview)));
+            let peeked: Vec<_> = (0..40).map(peek).collect();
+            assert_eq!(logged.shard.digest(), digest);
+
+            logged.apply(LogEntry::Round(Round::new(Some(step), 3, parts.into())));
+            for (id, (committed, peeked)) in (0..).zip(peeked) {
+                let expected = match logged.ask(ReadKind::Current { step: next }, id, None, None) {
+                    Answer::Row(_, values, lease) => Answer::Row(committed, values, lease),
+                    other => other,
+                };
+                assert_eq!(peeked, expected);
+                longest = longest.max(peeked.lease().due_in);
+            }
+        }
+        assert!(longest > 8, "the rows have earned leases");
+    }
+}
+
+#[test]
+fn a_peek_says_that_a_copy_is_unchanged_only_if_no_first_part_has_the_row() {
+    let mut logged = Logged::new(config(), SGD, EXACT);
+    let (writer, none) = (logged.open(), Default::default());
+    logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 1.0)]));
+    let mut preview = Preview::new(Some(Step(0)), 1);
+    preview.add(&logged.shard, &logged.part(writer, Some(1.0), vec![block(TABLE, 1, &[(2, 1.0), (3, 1.0)])]));
+    let peek = |(id, held)| logged.ask(ReadKind::Peek { step: Step(1) }, id, Some(held), Some(&preview));
+    assert_eq!(
+        [(1, 1), (2, 1), (3, 0), (4, 0)].map(peek),
+        [
+            Answer::Unchanged(none),
+            Answer::Row(1, [-2.0; 2], none),
+            Answer::Row(0, [-1.0; 2], none),
+            Answer::Unwritten(none)
+        ]
+    );
+}
+
+/// A shard whose table has rows of 64 floats, and is `loading` or not.
+fn wide(hash_seed: u64, loading: bool) -> Logged {
+    let mut logged = Logged::new(ShardConfig { hash_seed, ..config() }, ADAGRAD, LOOSE);
+    logged.change_catalog(|catalog| catalog.tables.clear());
+    let mut wide = table(TABLE, ADAGRAD, LOOSE);
+    (wide.spec.dim, wide.spec.init, wide.loading) =
+        (64, Init::Normal { mean: 0.0, std: 1.0, seed: 0 }, loading);
+    logged.change_catalog(|catalog| catalog.tables.push(wide));
+    logged
+}
+
+/// Trains under a falling rate, and returns what a compact read for each next step is told.
+fn train(logged: &mut Logged, steps: std::ops::Range<u64>) -> Vec<embank_wire::FoundRows> {
+    let writer = logged.open();
+    let answer = |step| {
+        let (mut rng, mut rows) =
+            (SmallRng::seed_from_u64(step), PushedRowsBuilder::new(Format::F32, 64, 1.0, 0));
+        for id in (0..60).filter(|id| step % (1 + id / 8) == 0).map(RowId) {
+            rows.add(PushedRow { id, updates: 1, occurrences: 3 }, &[(); 64].map(|()| rng.random()), 0);
+        }
+        logged.round(
+            writer,
+            (step, 4),
+            Some(1.0 / (step + 1) as f32),
+            TablePush { table: TABLE, rows: rows.finish() },
+        );
+        let mut wanted = WantedRowsBuilder::default();
+        (0..60).for_each(|id| wanted.add_id(RowId(id)));
+        let mut read = read(ReadKind::Ahead { step: Step(step + 2) }, wanted, Format::Compact);
+        read.id = RequestId(logged.shard.applied().0);
+        match logged.shard.read(&read, None).unwrap().tables.pop() {
+            Some(embank_wire::TableRows::Found { rows, .. }) => rows,
+            other => panic!("{other:?}"),
+        }
+    };
+    steps.map(answer).collect()
+}
+
+#[test]
+fn a_restored_table_gives_its_job_the_same_bytes_as_the_one_that_was_saved() {
+    let mut saved = wide(1, false);
+    train(&mut saved, 0..50);
+    let snapshot = saved.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap();
+    let blocks: Vec<(_, RowBlock)> =
+        std::iter::from_fn(|| saved.shard.next_rows(&snapshot).unwrap()).collect();
+    let (stats, history) =
+        (saved.shard.table_stats(TABLE).unwrap(), saved.shard.round_history(TABLE).unwrap().clone());
+    let restored = |history| {
+        let mut restored = wide(2, true);
+        let resume = LogEntry::Resume(vec![ResumedTable { table: TABLE, updates: stats.updates, history }]);
+        assert_eq!(restored.shard.check(&resume), Ok(()));
+        let loads = blocks.iter().cloned().map(|(table, rows)| LogEntry::Load { table, rows });
+        loads.chain([resume.clone(), resume]).for_each(|entry| restored.apply(entry));
+        restored.change_catalog(|catalog| catalog.tables[0].loading = false);
+        assert_eq!(restored.shard.table_stats(TABLE), Some(stats));
+        train(&mut restored, 50..80)
+    };
+    let went_on = train(&mut saved, 50..80);
+    assert!(restored(history) == went_on);
+    assert!(restored(RoundHistory::default()) != went_on, "the rows alone are not enough");
+}
+
+#[test]
+fn a_damaged_history_is_refused_and_none_is_set_on_a_table_in_use() {
+    let resume = |rates: &[(u64, f32)]| {
+        let history =
+            RoundHistory { rates: rates.iter().map(|it| (Step(it.0), it.1)).collect(), ..Default::default() };
+        LogEntry::Resume(vec![ResumedTable { table: TABLE, updates: 5, history }])
+    };
+    let (loading, mut in_use) = (wide(0, true), wide(0, false));
+    assert!(
+        [&[(1, f32::NAN)][..], &[(2, 1.0), (1, 1.0)]]
+            .iter()
+            .all(|it| loading.shard.check(&resume(it)).is_err())
+    );
+    assert!(in_use.shard.check(&resume(&[])).is_err());
+    in_use.apply(resume(&[]));
+    assert_eq!(in_use.shard.table_stats(TABLE).unwrap().updates, 0);
+}
