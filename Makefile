@@ -11,6 +11,12 @@ export VIRTUAL_ENV := $(CURDIR)/.venv
 export PATH := $(CURDIR)/.tools/bin:$(VIRTUAL_ENV)/bin:$(PATH)
 PY := $(VIRTUAL_ENV)/bin/python
 
+# rustup would download the pinned compiler even where it is already installed under the name `stable`.
+RUST := $(shell sed -n 's/^channel = "\(.*\)"/\1/p' rust-toolchain.toml)
+ifeq ($(RUST),$(word 2,$(shell rustup run $(RUST) true 2>/dev/null || rustup run stable rustc --version 2>/dev/null)))
+export RUSTUP_TOOLCHAIN ?= stable
+endif
+
 .PHONY: sim twin model help setup demo test test-rust test-python lint format planted chaos chaos-planted wheel clean
 
 help:
@@ -90,24 +96,48 @@ docs: setup ## Write docs/api.md from the docstrings, and the stub of Python's c
 	$(PY) scripts/write-counters-stub > python/embank/_counters.pyi
 	$(PY) scripts/write-api-reference > docs/api.md
 
-wheel: .venv/setup.installed ## Build the wheel into dist/
-	$(PY) -m maturin build --release --out dist
+.PHONY: site test-wheel publish image deny lint-workflows hooks
+site: .venv/site.installed ## Build the documents as a searchable site, in target/site
+	$(PY) scripts/build-site
+	@echo "To read it, run: $(PYTHON) -m http.server --bind 127.0.0.1 --directory target/site"
 
-.PHONY: torch-quality torch-step test-cuda
-torch-quality: setup ## Compare the example on 8 workers with plain PyTorch in one process
-	$(PY) examples/compare.py $(ARGS)
+# PyTorch's wheels ask for the same glibc. auditwheel writes nothing if the wheel needs a later one.
+MANYLINUX := manylinux_2_28
+# Asked to strip debug information, Zig strips the functions' names too, which a backtrace needs.
+wheel: export CARGO_PROFILE_RELEASE_STRIP := none
+wheel: .venv/wheel.installed ## Build into dist/ a wheel for any Linux with glibc 2.28 or later
+	rm -rf target/unaudited-wheel dist/embank-*.whl
+	$(PY) -m maturin build --release --locked --zig --compatibility $(MANYLINUX) --out target/unaudited-wheel
+	$(PY) -m auditwheel repair --plat $(MANYLINUX)_$$(uname -m) --only-plat --wheel-dir dist target/unaudited-wheel/*.whl
 
-torch-step: setup ## Show where a PyTorch step's time goes, such as with ARGS="--model dlrm --dim 64"
-	$(PY) examples/step_time.py $(ARGS)
+test-wheel: wheel .venv/test.installed ## Install that wheel where there is no Rust, and train with it
+	TEST_WHEEL=$$(echo $(CURDIR)/dist/embank-*.whl) $(PY) -m pytest tests/test_wheel.py
 
-.PHONY: bench-pytorch
-bench-pytorch: setup ## Time the example under DDP on capped links, against free rows (24 cores)
-	$(PY) benchmarks/pytorch_job.py $(ARGS)
+# If the tag is not the version in Cargo.toml, no file matches and nothing is uploaded.
+publish: .venv/wheel.installed ## Upload the wheel in dist/ to PyPI, given its tag, such as TAG=v0.2.0
+	$(PY) -m twine upload --non-interactive dist/embank-$(TAG:v%=%)-*.whl
 
-.PHONY: torch-convert
-torch-convert: setup ## Time a converted DLRM of 26 tables against the original, such as with ARGS="--batch 128"
-	$(PY) benchmarks/converted_step.py $(ARGS)
+DOCKER ?= docker
+IMAGE ?= embank
+image: ## Build the image of servers and coordinators, named IMAGE
+	$(DOCKER) build --file deploy/Dockerfile --tag $(IMAGE) .
 
+# The check of advisories fetches RustSec's database. Without a network: make deny DENY="bans licenses sources"
+deny: .tools/bin/cargo-deny ## Check the Rust dependencies' advisories, licences and sources
+	.tools/bin/cargo-deny --locked check $(DENY)
+
+.tools/bin/cargo-deny:
+	cargo install --quiet --locked --root .tools --version '^0.22' cargo-deny
+
+lint-workflows: .venv/hooks.installed ## Check GitHub's workflows against their schema, and for unsafe patterns
+	$(PY) -m check_jsonschema --builtin-schema github-workflows .github/workflows/*.yml
+	$(PY) -m check_jsonschema --builtin-schema github-actions .github/actions/*/action.yml
+	$(VIRTUAL_ENV)/bin/zizmor --quiet --offline .github
+
+hooks: .venv/test.installed .venv/hooks.installed ## Have git run the quick checks before each commit
+	$(PY) -m pre_commit install
+
+.PHONY: test-cuda
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
 	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer))
 
@@ -123,43 +153,6 @@ test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real R
 	$(PY) -m pip install --quiet --upgrade --target .tools/ray ray
 	PYTHONPATH=$(CURDIR)/.tools/ray $(PY) -m pytest tests/shared_cache/with_ray.py
 
-.PHONY: bench-failover bench-restart bench-storage bench-checkpoint
-bench-storage: ## Measure a row's memory, the index against hashbrown, a shard's hot path and the log
-	cargo bench -p embank-store --bench index
-	cargo bench -p embank-shard --bench hot_path
-	cargo bench -p embank-shard --bench extents
-	cargo bench -p embank-store --bench log
-
-bench-restart: setup ## Measure peak disk, disk writes and a restart (16 cores, 16 GB, 25 GB of disk)
-	$(PY) benchmarks/storage.py $(ARGS)
-
-.PHONY: bench-rebuild
-bench-rebuild: setup .tools/bin/etcd .tools/bin/nft ## Measure a rebuild, and what it costs training (8 cores, 10 GB, 15 GB of disk)
-	$(PY) benchmarks/rebuild.py $(ARGS)
-
-.PHONY: bench-late-reads
-bench-late-reads: setup ## Measure how long a late read takes on idle, busy and full links
-	$(PY) benchmarks/late_reads.py $(ARGS)
-
-.PHONY: bench-wire
-bench-wire: setup ## Compare the compact wire with int8: bytes, loss, speed with no cap, and disk writes
-	cargo bench -p embank-rows
-	$(PY) benchmarks/wire.py $(ARGS)
-
-.PHONY: bench-tls
-bench-tls: setup ## Measure what TLS costs
-	$(PY) benchmarks/tls.py $(ARGS)
-
-.PHONY: bench-failure-detection
-bench-failure-detection: setup .tools/bin/etcd .tools/bin/nft ## Measure the stall from each kind of failure, and false alarms on bad links
-	$(PY) benchmarks/failure_detection.py $(ARGS)
-
-bench-failover: setup .tools/bin/etcd ## Measure the longest stall when a primary is killed, paused or restarted
-	$(PY) benchmarks/failover.py $(ARGS)
-
-bench-checkpoint: setup ## Measure checkpoints of 20 million rows, idle and under load (needs 20 GB of memory, 60 of disk)
-	cargo bench -p embank-bench --bench checkpoint -- $(ARGS)
-
 # No sanitizer, since no decoder has unsafe code; so a stable compiler will do. libFuzzer needs a C++ one.
 .PHONY: fuzz
 FUZZ_SECONDS ?= 60
@@ -174,28 +167,21 @@ fuzz-%: .tools/bin/cargo-fuzz
 .tools/bin/cargo-fuzz:
 	cargo install --quiet --locked --root .tools cargo-fuzz
 
-.PHONY: bench bench-labels bench-uncapped bench-scale
-bench: setup ## Measure, print and draw the scoreboard: speed beside loss (32 cores, 80 GB, an hour)
-	$(PY) benchmarks/scoreboard.py run $(ARGS)
-
-bench-labels: setup ## See that each workload's loss exposes an unbounded cache and dropped updates
-	$(PY) benchmarks/labels.py $(ARGS)
-
-bench-uncapped: setup ## Compare speed with PyTorch RPC and with no cache, where the network is no limit
-	$(PY) benchmarks/uncapped.py $(ARGS)
+# For example: make bench, make bench CASE=quality ARGS="shop --seeds 12", or make bench CASE=help.
+.PHONY: bench
+CASE ?= scoreboard
+NEEDS_failover := .tools/bin/etcd
+NEEDS_detection := .tools/bin/etcd .tools/bin/nft
+NEEDS_rebuild := $(NEEDS_detection)
+NEEDS_scale := planted-bench
+bench: setup $(NEEDS_$(CASE)) ## Measure the scoreboard (32 cores), or another CASE; CASE=help lists them
+	$(PY) benchmarks $(CASE) $(ARGS)
 
 # The benchmark's workers need the deliberate bugs too.
 .PHONY: planted-bench
 planted-bench: planted
 	cd benchmarks/python && $(PY) -m maturin build --quiet --profile dev --features planted --compatibility linux --out $(CURDIR)/target/planted-wheel
 	$(PY) -m zipfile -e target/planted-wheel/embank_bench-*.whl target/planted
-
-bench-scale: setup planted-bench ## Provoke hot-row storms, waves of flushes and dead workers at 500 workers
-	$(PY) benchmarks/scale_failures.py
-
-.PHONY: quality
-quality: setup .venv/test.installed ## Hold model quality against synchronous training; DATA=DIR adds real data
-	$(PY) benchmarks/quality.py run $(if $(DATA),--data $(DATA)) $(ARGS)
 
 clean: ## Remove everything built or installed
 	rm -rf .venv .tools dist target python/embank/_native*.so benchmarks/python/embank_bench/_native*.so

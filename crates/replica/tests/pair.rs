@@ -395,10 +395,11 @@ fn the_writers_of_a_dead_job_expire_a_few_at_a_time_and_a_live_one_is_spared() {
 #[test]
 fn a_read_that_waits_for_a_push_is_answered_once_that_is_applied_and_delays_no_other() {
     let mut pair = Pair::new();
-    let writer = Some(pair.open());
+    let writer = pair.open();
     let (id, after) = (RequestId(7), Sequence(1));
-    let read = Read { id, writer, after, confirm: true, kind: ReadKind::Plain, tables: Vec::new() };
+    let read =
+        Read { id, writer: Some(writer), after, confirm: true, kind: ReadKind::Plain, tables: Vec::new() };
     assert_eq!(pair.ask(RequestBody::Read(read)), None);
     assert!([false, true].iter().all(|&confirm| matches!(pair.read(confirm), Some(ReplyBody::Rows(_)))));
-    assert!(matches!(pair.push(writer.unwrap(), 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
+    assert!(matches!(pair.push(writer, 1, 1.0), Some(ReplyBody::Rows(rows)) if rows.id == id));
 }

@@ -8,7 +8,7 @@ use embank_link::Link;
 use embank_rows::{Format, MAX_DIM, Optimizer};
 use embank_wire::activity::{Activity, WorkerReport};
 use embank_wire::control::Call;
-use embank_wire::{Full, Refusal, Reply, ReplyBody, RequestBody, WriterId};
+use embank_wire::{Full, JobId, Part, Refusal, Reply, ReplyBody, RequestBody, RoundTag, Step, WriterId};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -129,6 +129,35 @@ async fn a_waiting_push_does_not_keep_its_whole_frame_in_memory() {
         link.sender.send(&frame).await.unwrap();
     }
     assert_unharmed(&cluster, &wide, wide_writer).await;
+}
+
+#[tokio::test]
+async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, _, writer) = wide_table(&cluster).await;
+    let mut links = [connect(table.primary()).await, connect(table.primary()).await];
+    let mut parts = Vec::new();
+    for job in (0..80).map(JobId) {
+        let mut request = table.push(table.open_writer(&mut links[0]).await, 1, Format::F32, 0..16);
+        let RequestBody::Push(push) = &mut request.body else { unreachable!() };
+        push.tag =
+            Some(RoundTag { job, step: Step(0), host: 0, hosts: 2, part: Part::First, rates: Vec::new() });
+        parts.push([request]);
+    }
+    for part in &parts {
+        links[0].sender.send(&part[..]).await.unwrap();
+    }
+    sleep(A_WHILE).await;
+    assert_unharmed(&cluster, &table, writer).await;
+
+    let [first, mut second] = links;
+    let mut is_kept =
+        async || matches!(exchange(&mut second, &parts[79]).await[0], ReplyBody::Waiting { .. });
+    assert!(!is_kept().await);
+    drop(first);
+    timeout(Duration::from_secs(120), async { while !is_kept().await {} })
+        .await
+        .expect("there is room again");
 }
 
 #[tokio::test]
