@@ -37,6 +37,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [memory-budget](memory-budget.md): the ways in which a request could exhaust a server, and sums that stopped growing.
 - [many-writers](many-writers.md): a hundred tables and thousands of workers on one shard, and which shard has a row.
 - [shard-hot-path](shard-hot-path.md): what a row costs a server, and why prefetching it made the processor wait.
+- [rounds-on-the-server](rounds-on-the-server.md): where parts wait, when hosts may be blamed, what a checkpoint needs for the same bits, and what a round costs.
 
 **Using it and running it**
 

@@ -196,7 +196,7 @@ impl OpenRound {
     }
 
     /// What readers may see of it: all first parts of a synchronous round, or what a free-running one has so far.
-    pub fn preview(&mut self, shard: &Shard) -> &Preview {
+    pub fn preview(&mut self, shard: &Shard) -> &mut Preview {
         let (preview, seen) = self.preview.get_or_insert_with(|| (Preview::new(self.step, self.hosts), 0));
         let mut new: Vec<_> = self.parts[*seen..].iter().map(|part| &part.push).collect();
         *seen = self.parts.len();

@@ -59,7 +59,7 @@ enum Readiness<'a> {
     /// Its writer was closed without the pushes that it waits for.
     Never,
     /// It can be answered, with this open round's step on top.
-    Now(Option<&'a Preview>),
+    Now(Option<&'a mut Preview>),
 }
 
 impl Reads {
@@ -212,7 +212,7 @@ fn readiness<'a>(
         let is_staged = rounds.staged(writer) >= Some(read.after);
         let preview = rounds.free_round(writer).map(|round| round.preview(shard));
         let is_young = |&TableRead { table, .. }: &TableRead| {
-            preview.is_some_and(|preview| preview.trains(table))
+            preview.as_ref().is_some_and(|preview| preview.trains(table))
                 && shard.round_history(table).is_some_and(|history| history.rounds < ROUNDS_IN_STEP)
         };
         let is_ready = is_applied || (is_staged && preview.is_some() && !read.tables.iter().any(is_young));

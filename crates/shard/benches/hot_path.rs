@@ -65,18 +65,18 @@ fn main() {
             },
         );
     }
-    let (plain, step) = ((ReadKind::Plain, None), Step(1));
+    let (plain, step) = (ReadKind::Plain, Step(1));
     for format in [Format::F32, Format::Int8, Format::Compact] {
-        reads(&format!("read any row, {format}"), &shard, format, plain, None, |n| mix(n) % rows);
-        let leased = (ReadKind::Current { step }, None);
-        reads(&format!("read with leases, {format}"), &shard, format, leased, None, |n| mix(n) % rows);
+        reads(&format!("read any row, {format}"), &shard, format, plain, None, None, |n| mix(n) % rows);
+        let leased = ReadKind::Current { step };
+        reads(&format!("read with leases, {format}"), &shard, format, leased, None, None, |n| mix(n) % rows);
     }
-    reads("read, mostly unchanged", &shard, Format::F32, plain, Some(Version(1)), |n| mix(n) % rows);
-    reads("read, never written", &shard, Format::F32, plain, None, |n| rows + n);
+    reads("read, mostly unchanged", &shard, Format::F32, plain, None, Some(Version(1)), |n| mix(n) % rows);
+    reads("read, never written", &shard, Format::F32, plain, None, None, |n| rows + n);
     let mut preview = Preview::new(Some(Step(0)), 1);
     preview.add(&shard, &push(Format::F32, Sequence(0), 0..BATCH, |n| n));
-    for (name, open) in [("read hot rows, f32", None), ("peek at them", Some(&preview))] {
-        reads(name, &shard, Format::F32, (ReadKind::Peek { step }, open), None, |n| n % BATCH);
+    for (name, open) in [("read hot rows, f32", None), ("peek at them", Some(&mut preview))] {
+        reads(name, &shard, Format::F32, ReadKind::Peek { step }, open, None, |n| n % BATCH);
     }
 
     let (mut scan, mut spent) = (shard.scan(), [0.0; 2]);
@@ -127,7 +127,8 @@ fn reads(
     name: &str,
     shard: &Shard,
     format: Format,
-    (kind, open): (ReadKind, Option<&Preview>),
+    kind: ReadKind,
+    mut open: Option<&mut Preview>,
     held: Option<Version>,
     row: impl Fn(u64) -> u64,
 ) {
@@ -140,7 +141,7 @@ fn reads(
         let tables = vec![TableRead { table: TABLE, revision: 1, rows: rows.finish(format) }];
         let read =
             Read { id: RequestId(batch), writer: None, after: Sequence(0), confirm: false, kind, tables };
-        timed(&mut spent, || shard.read(&read, open)).expect("the read is sound");
+        timed(&mut spent, || shard.read(&read, open.as_deref_mut())).expect("the read is sound");
     }
     println!("{name:36} {:6.1}", spent / (BATCHES * BATCH) as f64);
 }

@@ -1,20 +1,20 @@
 //! A round: add up all hosts' gradients of a step, and take one optimizer step for each row.
 //!
 //! The sum of floats depends on their order, so a round's pushes are logged in the order of their hosts, and never in
-//! that of their arrival. A [`Preview`] shows readers the step before it is logged, with the same arithmetic.
+//! that of their arrival. A [`crate::Preview`] shows readers the step before it is logged, with the same arithmetic.
 
 use std::collections::BTreeMap;
 
 use embank_rows::{Optimizer, TableId, TableSpec};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Push, Staleness, Step, TablePush};
+use embank_wire::{Push, Staleness, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::blocks_by_table;
 use crate::lease::{Calendar, RowUsage};
 use crate::rates::{self, MeanRates};
 use crate::shard::Shard;
-use crate::sums::{RowSum, Sums};
+use crate::sums::RowSum;
 use crate::table::ApplyContext;
 
 /// What one job's hosts have pushed to a shard in one step.
@@ -42,43 +42,6 @@ impl Round {
     }
 }
 
-/// The sums of some of an open round's parts. They depend on no row, so all readers share them whatever else is applied.
-pub struct Preview {
-    step: Option<Step>,
-    hosts: u32,
-    tables: BTreeMap<TableId, (Mean, Sums)>,
-}
-
-impl Preview {
-    /// Of a round that has no parts yet.
-    pub fn new(step: Option<Step>, hosts: u32) -> Self {
-        Self { step, hosts, tables: BTreeMap::new() }
-    }
-
-    /// Adds a part that `shard` has checked.
-    pub fn add(&mut self, shard: &Shard, push: &Push) {
-        let empty = || (Mean::default(), Sums::new(shard.config.hash_seed));
-        for &(table, rate) in push.tag.iter().flat_map(|tag| &tag.rates) {
-            self.tables.entry(table).or_insert_with(empty).0.add(rate);
-        }
-        for TablePush { table: id, rows } in &push.tables {
-            if let Some(table) = shard.tables.get(id) {
-                self.tables.entry(*id).or_insert_with(empty).1.add(&table.spec, rows);
-            }
-        }
-    }
-
-    /// Whether the round has rows or a rate for `table`.
-    pub fn trains(&self, table: TableId) -> bool {
-        self.tables.contains_key(&table)
-    }
-
-    pub(crate) fn of_table(&self, table: TableId) -> Option<(RoundTerms, &Sums)> {
-        let (rate, sums) = self.tables.get(&table)?;
-        Some((RoundTerms { step: self.step, hosts: self.hosts, rate: rate.get() }, sums))
-    }
-}
-
 impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
@@ -101,9 +64,9 @@ impl Shard {
 /// What a round says to one table, besides gradients.
 #[derive(Clone, Copy)]
 pub(crate) struct RoundTerms {
-    step: Option<Step>,
-    hosts: u32,
-    rate: Option<f32>,
+    pub step: Option<Step>,
+    pub hosts: u32,
+    pub rate: Option<f32>,
 }
 
 /// Takes one round's steps on one table's rows, or on copies of them.
@@ -142,17 +105,17 @@ impl Stepper {
 
 /// The mean of equal numbers is exactly that number.
 #[derive(Clone, Copy, Default)]
-struct Mean {
+pub(crate) struct Mean {
     sum: f64,
     count: u32,
 }
 
 impl Mean {
-    fn add(&mut self, term: f32) {
+    pub fn add(&mut self, term: f32) {
         (self.sum, self.count) = (self.sum + f64::from(term), self.count + 1);
     }
 
-    fn get(self) -> Option<f32> {
+    pub fn get(self) -> Option<f32> {
         (self.count > 0).then(|| (self.sum / f64::from(self.count)) as f32)
     }
 }

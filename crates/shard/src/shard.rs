@@ -12,7 +12,7 @@ use crate::checks::invalid;
 use crate::config::ShardConfig;
 use crate::copy_on_write::Snapshots;
 use crate::entry::{LogEntry, blocks_by_table};
-use crate::round::Preview;
+use crate::preview::Preview;
 use crate::sums::Sums;
 use crate::table::{ApplyContext, ShardTable};
 use crate::tables::Tables;
@@ -157,7 +157,7 @@ impl Shard {
 
     /// Answers a read at the last entry applied, with the step of an `open` round on top for the rows that it has.
     /// Holding the read for `after` and `confirm` is the caller's job.
-    pub fn read(&self, read: &Read, open: Option<&Preview>) -> Result<Rows, Refusal> {
+    pub fn read(&self, read: &Read, mut open: Option<&mut Preview>) -> Result<Rows, Refusal> {
         assert!(self.is_consistent(), "a shard serves nothing while it replays over a fuzzy scan");
         if self.max_reply_bytes(read) > MAX_ROWS_BYTES {
             return Err(invalid("the read is too large"));
@@ -173,7 +173,7 @@ impl Shard {
             Ok((listed, _)) if wanted.revision < listed.revision => Ok(TableRows::BoundsChanged),
             Ok((listed, _)) if wanted.revision > listed.revision => Err(Refusal::Busy),
             Ok((_, table)) => {
-                let open = open.and_then(|preview| preview.of_table(wanted.table));
+                let open = open.as_mut().and_then(|preview| preview.of_table(wanted.table, self.applied));
                 let rows = table.read(&wanted.rows, read.kind, open, read.after > applied);
                 Ok(TableRows::Found { clock: table.push_stats.clock, rows })
             }

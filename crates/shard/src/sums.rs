@@ -73,6 +73,10 @@ impl Sums {
         self.updates = 0;
     }
 
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty()
     }
@@ -90,11 +94,12 @@ impl Sums {
         (0..self.rows.len()).map(|place| self.at(place))
     }
 
+    /// A row's sum, and its place among all of them.
     #[inline]
-    pub fn get(&self, id: RowId) -> Option<RowSum<'_>> {
+    pub fn find(&self, id: RowId) -> Option<(usize, RowSum<'_>)> {
         let place =
             self.places.find(mix(id.0 ^ self.hash_seed), |&place| self.rows[place as usize].0 == id)?;
-        Some(self.at(*place as usize))
+        Some((*place as usize, self.at(*place as usize)))
     }
 
     #[inline]

@@ -6,8 +6,8 @@ use embank_wire::{FoundRows, FoundRowsBuilder, ReadKind, RowLease, Step, WantedR
 
 use super::ShardTable;
 use crate::lease::{Calendar, RowUsage};
+use crate::preview::TablePreview;
 use crate::round::{RoundTerms, Stepper};
-use crate::sums::Sums;
 
 impl ShardTable {
     /// Answers a read. Rows that have a sum in the `open` round are sent as its step would leave them, under their
@@ -18,12 +18,12 @@ impl ShardTable {
         &self,
         wanted: &WantedRows,
         kind: ReadKind,
-        open: Option<(RoundTerms, &Sums)>,
+        open: Option<(RoundTerms, &mut TablePreview)>,
         has_pushed: bool,
     ) -> FoundRows {
         let Self { spec, staleness, push_stats, .. } = self;
-        let open = open.map(|(terms, sums)| {
-            (Stepper::begin(spec, staleness, &mut push_stats.history.clone(), terms), sums)
+        let mut open = open.map(|(terms, preview)| {
+            (Stepper::begin(spec, staleness, &mut push_stats.history.clone(), terms), preview)
         });
         let calendar = match &open {
             Some((stepper, _)) => stepper.calendar,
@@ -32,7 +32,6 @@ impl ShardTable {
         let leased_for = self.leased_for(kind, has_pushed);
         let (precision, probe) = (PullPrecision::new(spec), self.rows.probe(wanted.ids()));
         let mut found = FoundRowsBuilder::new(wanted.format(), spec, wanted.ids().len());
-        let mut scratch = vec![0.0; if open.is_some() { spec.row_floats() } else { 0 }];
 
         for (i, WantedRow { id, held, with_state, is_kept }) in wanted.iter().enumerate() {
             let stored = self.rows.find(&probe, i, id).map(|slot| self.rows.row(slot));
@@ -41,18 +40,13 @@ impl ShardTable {
                 None => (Version(0), RowUsage::default(), None),
             };
             let mut is_unchanged = held == Some(version);
-            if let Some((stepper, sums)) = &open
-                && let Some(sum) = sums.get(id)
+            if let Some((stepper, preview)) = &mut open
+                && let Some((stepped_floats, stepped_usage)) = preview.row((spec, stepper), id, stored)
             {
-                match floats {
-                    Some(floats) => scratch.copy_from_slice(floats),
-                    None => spec.create(id, &mut scratch),
-                }
-                let stepped = stepper.step(&mut scratch, usage, sum);
-                (floats, is_unchanged) = (Some(&scratch[..]), false);
+                (floats, is_unchanged) = (Some(stepped_floats), false);
                 // A free-running round has only some of its occurrences yet, which would understate the row's pace.
                 if let ReadKind::Peek { .. } = kind {
-                    usage = stepped;
+                    usage = stepped_usage;
                 }
             }
             let lease = leased_for

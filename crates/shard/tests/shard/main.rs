@@ -94,7 +94,7 @@ impl Logged {
     }
 
     /// What a reader that holds some version is told of one row of [`TABLE`].
-    fn ask(&self, kind: ReadKind, id: u64, held: Option<u64>, open: Option<&Preview>) -> Answer {
+    fn ask(&self, kind: ReadKind, id: u64, held: Option<u64>, open: Option<&mut Preview>) -> Answer {
         let mut wanted = WantedRowsBuilder::default();
         let held = held.map(embank_rows::Version);
         wanted.add(WantedRow { id: RowId(id), held, with_state: false, is_kept: false });

@@ -163,13 +163,14 @@ fn a_peek_shows_the_values_and_the_lease_that_the_round_will_leave_and_changes_n
             let (mut preview, digest) = (Preview::new(Some(Step(step)), 3), logged.shard.digest());
             parts.iter().for_each(|part| preview.add(&logged.shard, part));
             let (step, next) = (Step(step), Step(step + 1));
-            let peek =
-                |id| (logged.row(id).0, logged.ask(ReadKind::Peek { step: next }, id, None, Some(&preview)));
-            let peeked: Vec<_> = (0..40).map(peek).collect();
+            let peek = |id| {
+                (logged.row(id).0, logged.ask(ReadKind::Peek { step: next }, id, None, Some(&mut preview)))
+            };
+            let peeked: Vec<_> = (0..40).chain(0..40).map(peek).collect();
             assert_eq!(logged.shard.digest(), digest);
 
             logged.apply(LogEntry::Round(Round::new(Some(step), 3, parts.into())));
-            for (id, (committed, peeked)) in (0..).zip(peeked) {
+            for (id, (committed, peeked)) in (0..40).cycle().zip(peeked) {
                 let expected = match logged.ask(ReadKind::Current { step: next }, id, None, None) {
                     Answer::Row(_, values, lease) => Answer::Row(committed, values, lease),
                     other => other,
@@ -189,7 +190,7 @@ fn a_peek_says_that_a_copy_is_unchanged_only_if_no_first_part_has_the_row() {
     logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 1.0)]));
     let mut preview = Preview::new(Some(Step(0)), 1);
     preview.add(&logged.shard, &logged.part(writer, Some(1.0), vec![block(TABLE, 1, &[(2, 1.0), (3, 1.0)])]));
-    let peek = |(id, held)| logged.ask(ReadKind::Peek { step: Step(1) }, id, Some(held), Some(&preview));
+    let peek = |(id, held)| logged.ask(ReadKind::Peek { step: Step(1) }, id, Some(held), Some(&mut preview));
     assert_eq!(
         [(1, 1), (2, 1), (3, 0), (4, 0)].map(peek),
         [
@@ -199,6 +200,19 @@ fn a_peek_says_that_a_copy_is_unchanged_only_if_no_first_part_has_the_row() {
             Answer::Unwritten(none)
         ]
     );
+}
+
+#[test]
+fn a_peek_builds_on_what_another_writer_has_pushed_since_the_last_peek() {
+    let mut logged = Logged::new(config(), SGD, EXACT);
+    let ([host, stranger], none) = ([(); 2].map(|()| logged.open()), Default::default());
+    let mut preview = Preview::new(Some(Step(0)), 1);
+    preview.add(&logged.shard, &logged.part(host, Some(1.0), vec![block(TABLE, 1, &[(7, 1.0)])]));
+    let mut peek =
+        |logged: &Logged| logged.ask(ReadKind::Peek { step: Step(1) }, 7, None, Some(&mut preview));
+    assert_eq!(peek(&logged), Answer::Row(0, [-1.0; 2], none));
+    logged.apply(push(TABLE, stranger, 1, &[(7, 1.0)]));
+    assert_eq!(peek(&logged), Answer::Row(1, [-2.0; 2], none));
 }
 
 /// A shard whose table has rows of 64 floats, and is `loading` or not.
