@@ -200,12 +200,10 @@ impl OpenRound {
         let (preview, seen) = self.preview.get_or_insert_with(|| (Preview::new(self.step, self.hosts), 0));
         let mut new: Vec<_> = self.parts[*seen..].iter().map(|part| &part.push).collect();
         *seen = self.parts.len();
-        planted!(
-            Bug::PeekSeesLastParts,
-            new.iter().filter(|it| is_last(it)).for_each(|it| preview.add(shard, it))
-        );
         // Which last parts have come by now is a matter of timing.
-        new.retain(|push| !is_last(push));
+        let hidden = Some(Part::Last);
+        planted!(Bug::PeekSeesLastParts, let hidden = None);
+        new.retain(|push| Some(tag_of(push).part) != hidden);
         new.sort_by_key(|push| tag_of(push).host);
         new.into_iter().for_each(|push| preview.add(shard, push));
         preview
@@ -240,8 +238,4 @@ impl OpenRound {
 
 pub(crate) fn tag_of(part: &Push) -> &RoundTag {
     part.tag.as_ref().expect("a part has a tag")
-}
-
-fn is_last(part: &Push) -> bool {
-    tag_of(part).part == Part::Last
 }

@@ -96,7 +96,7 @@ impl Optimizer {
         lr
     }
 
-    /// Whether two steps equal one step on their sum. If so, windows are moot.
+    /// Whether two steps equal one step on their sum.
     pub fn is_linear(&self) -> bool {
         matches!(self, Self::Sgd { .. })
     }
