@@ -15,6 +15,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [max-age](max-age.md): how long a gradient may wait.
 - [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
 - [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
+- [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
 - [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
 - [worker-speed](worker-speed.md): what a step costs the worker.
 - [client](client.md): one lock, one thread, one frame a step.
@@ -30,6 +31,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [replication](replication.md): why two copies and a coordinator, and what the simulator found.
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.
 - [failure-detection](failure-detection.md): a crash, a hang and a bad link told apart, and what "healthy" means.
+- [half-failures](half-failures.md): a bad sector, a slow disk, a partition under a large push, and why the tests had missed them.
 - [server](server.md): the server's threads, and what a row and a frame cost it.
 - [checkpoints](checkpoints.md): exact while training runs, and loadable at any size.
 - [lost-map](lost-map.md): when the map's store is empty or restored from a backup; one writer for a checkpoint URL.
