@@ -13,9 +13,12 @@ them on the model's device; ``backward`` leaves their gradients with the module;
         optimizer.step(loss=loss)
 """
 
+from embank.torch._anchor import WeightError
 from embank.torch._checkpoint import resume, save
 from embank.torch._collection import EmbeddingBagCollection, KeyedTensor
 from embank.torch._convert import convert
+from embank.torch._converted import revert
+from embank.torch._dense import dense_parameters
 from embank.torch._fingerprint import RowsMismatch, accept_current_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._optimizer import Optimizer, clip_grad_norm_
@@ -29,12 +32,15 @@ __all__ = [
     "KeyedTensor",
     "Optimizer",
     "RowsMismatch",
+    "WeightError",
     "accept_current_rows",
     "clip_grad_norm_",
     "convert",
+    "dense_parameters",
     "prefetch",
     "restore_tables",
     "resume",
+    "revert",
     "save",
     "save_tables",
 ]

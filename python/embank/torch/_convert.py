@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import re
 import time
 import warnings
@@ -19,13 +20,14 @@ from torch import nn
 import embank
 from embank import Client, Staleness, Table, _native
 from embank._config import Init, Optimizer
+from embank.torch._converted import Converted, Plain, convert_in_place
+from embank.torch._fingerprint import current_check
 from embank.torch._guess import FetchTogether
-from embank.torch._modules import Embedding, EmbeddingBag, check_options
+from embank.torch._modules import check_options
 from embank.torch._ranks import Ranks
-from embank.torch._table_module import TableModule
+from embank.torch._table_module import TableModule, identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
-Plain = nn.Embedding | nn.EmbeddingBag
 
 _ROWS_COMPARED = 256
 _FIRST_WAIT_S = 30.0
@@ -41,6 +43,7 @@ def convert(
     staleness: Staleness | None = None,
     prefix: str = "",
     if_exists: Literal["warn", "keep", "replace"] = "warn",
+    small_table_bytes: int = 256 << 20,
     group: dist.ProcessGroup | None = None,
 ) -> M:
     """Moves every ``nn.Embedding`` and ``nn.EmbeddingBag`` of ``model`` to the cluster, with its weights.
@@ -49,6 +52,9 @@ def convert(
     Each table is named after its module, such as ``emb_l.3``. Padding, tied weights, frozen weights, the
     device and the dtype are kept. From its second call on, the model fetches the rows of all its tables in
     one exchange with each server.
+
+    The modules and their weights stay the objects that they were, so whatever has kept one follows along.
+    Anything that is later done to a weight either works as in PyTorch or raises :class:`WeightError`.
 
     Call it on every rank, before wrapping the model and before making its optimizers. Of the ranks that
     have a table, the first gives its weights. Moving weights needs the operator's token.
@@ -65,11 +71,13 @@ def convert(
         staleness: For all the tables.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
-            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``.
+            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. In each case a
+            model that was converted to that table earlier, on this client, raises from then on.
+        small_table_bytes: The ``weight`` of a table up to this size can be read, as for evaluation.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
-        ``model``, or its replacement if it is an embedding module itself.
+        ``model``.
 
     Raises:
         ValueError: A module cannot be moved without changing what the model computes. Nothing has changed.
@@ -84,6 +92,11 @@ def convert(
     ranks, weights = Ranks(group), list[_Weight]()
     ranks.on_all(lambda: weights.extend(_find_weights(model, include, prefix)))
     ours = _names_to_create(ranks, weights)
+    if isinstance(optimizer, embank.Adam):
+        _warn_of_lazy_adam(weights)
+    earlier = _earlier_users(client, weights, if_exists) if current_check() else []
+    if if_exists == "replace":
+        ranks.on_all(lambda: _flush_existing(client, weights))
 
     def create() -> None:
         for weight in weights:
@@ -92,16 +105,14 @@ def convert(
 
     ranks.on_all(create)
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
-    replacements: dict[nn.Module, TableModule] = {}
-    for weight in weights:
-        table = client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, staleness=staleness)
-        replacements |= {plain: _replacement(plain, weight, table, device) for plain in weight.modules}
-    if model in replacements:
-        return replacements[model]  # type: ignore[return-value]
-    for parent in list(model.modules()):
-        for name, child in parent._modules.items():
-            if child in replacements:
-                parent._modules[name] = replacements[child]
+    tables = [
+        client.table(it.name, it.parameter.shape[1], optimizer=optimizer, staleness=staleness)
+        for it in weights
+    ]
+    for module in earlier:
+        module._is_superseded = True
+    for weight, table in zip(weights, tables, strict=True):
+        convert_in_place(weight.modules, table, device, is_small=weight.parameter.nbytes <= small_table_bytes)
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
         inside = [it for it in parent.modules() if isinstance(it, TableModule)]
@@ -124,9 +135,10 @@ def _find_weights(model: nn.Module, include: Callable[[str, Any], bool] | None, 
     weights: dict[int, _Weight] = {}
     inits, users = _torchrec_inits(model), defaultdict(list)
     for name, module in model.named_modules():
-        for parameter in module.parameters(recurse=False):
-            users[id(parameter)].append((name, module))
-        if isinstance(module, Plain) and (include is None or include(name, module)):
+        for tensor in *module.parameters(recurse=False), *module.buffers(recurse=False):
+            users[_memory_of(tensor)].append((name, module, tensor))
+        is_plain = isinstance(module, Plain) and not isinstance(module, TableModule)
+        if is_plain and (include is None or include(name, module)):
             _check_movable(name, module)
             table_name = prefix + (re.sub(r"[^\w.-]", "_", name) or "embedding")
             weight = _Weight(table_name, module.weight, inits.get(module))
@@ -135,14 +147,26 @@ def _find_weights(model: nn.Module, include: Callable[[str, Any], bool] | None, 
         raise ValueError(f"{type(model).__name__} has no nn.Embedding or nn.EmbeddingBag to convert")
     if len({weight.name for weight in weights.values()}) < len(weights):
         raise ValueError("two modules' names differ only in characters that a table's name cannot have")
-    for key, weight in weights.items():
-        for name, module in users[key]:
-            if module not in weight.modules:
+    for weight in weights.values():
+        for name, module, tensor in users[_memory_of(weight.parameter)]:
+            if tensor is not weight.parameter and (tensor.requires_grad or weight.parameter.requires_grad):
+                raise ValueError(
+                    f"the weight of {weight.name!r} shares its memory with another tensor of {name!r}, which "
+                    "would stay behind. Clone that tensor, tie two embeddings with `a.weight = b.weight`, or "
+                    "leave this one out with `include`."
+                )
+            if tensor is weight.parameter and module not in weight.modules:
                 raise ValueError(
                     f"the weight of {weight.name!r} is tied to {name!r}, which would stay behind. "
                     "Convert both or, with `include`, neither."
                 )
     return list(weights.values())
+
+
+def _memory_of(tensor: torch.Tensor) -> tuple[object, int]:
+    """Equal for tensors that start at the same address, as ``nn.Parameter(weight)`` and ``weight.T`` do."""
+    has_memory = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
+    return (tensor.device, tensor.data_ptr()) if has_memory and tensor.data_ptr() else (None, id(tensor))
 
 
 def _check_movable(name: str, module: Plain) -> None:
@@ -152,6 +176,8 @@ def _check_movable(name: str, module: Plain) -> None:
         problem = "has a forward of its own"
     elif module._forward_hooks or module._forward_pre_hooks or module._backward_hooks:
         problem = "has hooks"
+    elif module.weight._backward_hooks or module.weight._post_accumulate_grad_hooks:
+        problem = "has hooks on its weight, which would never see a gradient"
     elif type(module.weight) is not nn.Parameter or list(module.state_dict()) != ["weight"]:
         problem = "has more than a plain weight"
     try:
@@ -191,6 +217,47 @@ def _names_to_create(ranks: Ranks, weights: list[_Weight]) -> set[str]:
                     "give each its own `prefix`."
                 )
     return {name for name, (rank, _) in first.items() if rank == ranks.rank}
+
+
+def _warn_of_lazy_adam(weights: list[_Weight]) -> None:
+    """A module without ``sparse=True`` cannot have been trained by ``SparseAdam``."""
+    dense = [it.name for it in weights if it.parameter.requires_grad and not it.modules[0].sparse]
+    if dense:
+        warnings.warn(
+            f"embank.Adam is lazy, like torch.optim.SparseAdam: it moves only the rows in the batch, so {dense} "
+            "will not train as under torch.optim.Adam. One model ended with 5% to 7% more log loss. Compare the "
+            "two, or use Adagrad, which matches PyTorch's. If lazy Adam is what you want, make the embeddings "
+            "with sparse=True.",
+            RuntimeWarning,
+            stacklevel=3,
+        )
+
+
+def _earlier_users(client: Client, weights: list[_Weight], if_exists: str) -> list[Converted]:
+    """The modules that were converted to these tables before. Two models must not train one by accident."""
+    wanted = {(client, it.name) for it in weights}
+
+    def find() -> list[Converted]:
+        converted = (it for it in live_modules() if isinstance(it, Converted) and not it._is_superseded)
+        return [it for it in converted if identity(it.tables[0]) in wanted]
+
+    if if_exists == "warn" and find():
+        gc.collect()  # A model that nobody can use any more deserves no warning.
+        if names := sorted({it.tables[0].name for it in find()}):
+            warnings.warn(
+                f"another model was converted to the tables {names} on this client, and will raise from now on. "
+                "To use both, give each its own `prefix`. To drop the other, pass if_exists.",
+                RuntimeWarning,
+                stacklevel=3,
+            )
+    return find()
+
+
+def _flush_existing(client: Client, weights: list[_Weight]) -> None:
+    """Updates that are still buffered when their table is replaced would later be reported as lost."""
+    names = {it.name for it in weights} & {it.name for it in client.tables()}
+    with suppress(embank.TableDropped):  # Another worker is replacing it too.
+        client.flush([client.table(name) for name in names])
 
 
 def _create(
@@ -243,24 +310,3 @@ def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
         ids = np.linspace(0, rows - 1, _ROWS_COMPARED).astype(np.int64)
         return np.array_equal(table.read(ids)[0], weight.detach()[ids].float().cpu().numpy())
     return False
-
-
-def _replacement(plain: Plain, weight: _Weight, table: Table, device: torch.device) -> TableModule:
-    parameter = weight.parameter
-    options: dict[str, Any] = {
-        "padding_idx": plain.padding_idx,
-        "device": device if parameter.is_meta else parameter.device,
-        "dtype": parameter.dtype,
-    }
-    module: Embedding | EmbeddingBag
-    if isinstance(plain, nn.EmbeddingBag):
-        module = EmbeddingBag(
-            table, mode=plain.mode, include_last_offset=plain.include_last_offset, **options
-        )
-    else:
-        module = Embedding(table, **options)
-        # PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
-        if plain.padding_idx is not None and not parameter.is_meta:
-            module._pads_with_zeros = len(weight.modules) == 1 and not parameter[plain.padding_idx].any()
-    module.num_embeddings = plain.num_embeddings
-    return module.requires_grad_(parameter.requires_grad).train(plain.training)

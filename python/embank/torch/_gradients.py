@@ -1,91 +1,80 @@
 """Where the rows' gradient waits between ``backward()`` and ``Optimizer.step()``.
 
-The rows are not among ``model.parameters()``, so a module's ``anchor`` parameter stands in for them:
-their gradient accumulates when the anchor's does, and is dropped when the anchor's is cleared. That is
-how ``zero_grad()`` and ``autograd.grad`` come to treat the rows as they treat a parameter. What cannot
-be passed on in this way, such as clipping, gets a warning.
+The rows are not among ``model.parameters()``, so a module's anchor stands in for them: their gradient
+accumulates when the anchor's does, and is dropped when the anchor's is cleared. That is how ``zero_grad()``
+and ``autograd.grad`` come to treat the rows as they treat a parameter. ``_anchor.py`` passes on the rest.
 """
 
 from __future__ import annotations
 
-import math
 import warnings
 from collections.abc import Sequence
-from functools import cache
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 import numpy as np
 import torch
 from torch import Tensor
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.hooks import RemovableHandle
 
 from embank import Batch
 from embank.torch import _steps
+from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, is_foreign, is_in_backward
+from embank.torch._sharded import is_sharded
 
 # Optimizers that do not hold a module's anchor may well step more often than its rows do.
 _UNRELATED_STEPS_BEFORE_WARNING = 32
 
-# The anchor's gradient is minus this: too small to matter, but unlike zero it shows a later `zero_()`.
-_ANCHOR_GRADIENT = 2.0**-60
-
-_NOTHING = torch.empty(0, device="cpu")
+WAITING: WeakSet[PendingGradients] = WeakSet()
+"""The modules' gradients that no step has taken yet."""
 
 
 class RowGradient:
-    """One module's gradient for one table, with a vector for each of ``batch.distinct``.
-
-    It is kept as ``holder.grad``, on a tensor that is listed in the optimizer's parameter groups,
-    so that ``GradScaler`` and clipping treat it as they treat any other gradient.
-    """
+    """One module's gradient for one table, with a vector for each of ``batch.distinct``."""
 
     def __init__(self) -> None:
-        self.holder = torch.empty(0, requires_grad=True)
-        self.batch: Batch | None = None
+        self._parts: list[tuple[Batch, Tensor]] = []
 
     def get(self) -> list[tuple[Batch, Tensor]]:
         """The gradient, as a list of one part or none."""
-        return [] if self.batch is None or self.holder.grad is None else [(self.batch, self.holder.grad)]
+        return self._parts
 
     def add(self, batch: Batch, gradient: Tensor) -> None:
-        if self.batch is not None:
-            batch, gradient = merge([*self.get(), (batch, gradient)])
-            self.holder.grad = None
-        # Only the holder's shape and device matter, so it borrows the gradient's memory.
-        self.holder.data = gradient
-        self.holder.grad = gradient
-        self.batch = batch
+        self._parts = [merge([*self._parts, (batch, gradient)])]
 
     def clear(self) -> None:
-        if self.batch is not None:
-            self.holder.grad = None
-            self.holder.data = _NOTHING
-            self.batch = None
+        self._parts = []
 
 
 class PendingGradients:
-    """One module's gradients since the last step, and what has happened to its anchor's meanwhile."""
+    """One anchor's rows' gradients since the last step, and what has happened to its own meanwhile."""
 
     def __init__(self, names: Sequence[str]) -> None:
         self.names = list(names)
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
-        self.is_clipped_jointly = False
+        self.has_had_gradient = False
+        self.other_parts: str | None = None
+        """Who else has a part of these tables' gradients, if anyone does."""
         self.early_push: RemovableHandle | None = None
         """The hook by which an optimizer pushes these gradients during the backward pass."""
+        self.dense: ref[torch.optim.Optimizer] | None = None
+        """The optimizer of the other weights that last stepped the anchor."""
+        self.is_due = False
+        """Whether that optimizer has stepped since the last backward pass."""
+        self.is_unscaled = False
+        self.was_returned = False
+        """Whether ``autograd.grad`` has handed out the anchor's gradient since the last step."""
         self._running_passes: set[int] = set()
-        self._anchor: _AnchorGradient | None = None
-        self._versions: list[int] = []  # Of the gradients' tensors, when the last backward pass ended.
-        self._is_due = False  # An optimizer that holds the anchor has stepped since then.
-        self._was_rescaled = False  # The anchor's gradient had been rescaled by that step.
-        self._is_new = False  # No optimizer at all has stepped since then.
+        self._anchor: _AsLeft | None = None
+        self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
+        self._is_new = False  # No optimizer at all has stepped since the last backward pass.
         self._steps_missed = 0
 
     def clear(self) -> None:
         """Forgets the gradients, which were pushed or were dropped on purpose."""
         self._drop()
-        self._steps_missed, self.is_clipped_jointly = 0, False
+        self._steps_missed = 0
 
     def before_forward(self) -> None:
         """Drops what a backward pass left behind that failed halfway, as when memory ran out."""
@@ -98,13 +87,13 @@ class PendingGradients:
         if backward_pass not in self._running_passes:
             if self._anchor and self._anchor.was_cleared():
                 self._drop()
-            self._anchor, self._is_due = None, False
+            self._anchor, self.is_due, self._dtype = None, False, module.anchor.dtype
             self._running_passes.add(backward_pass)
             # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
             _after_backward(lambda: _after_backward(lambda: self._finish(module, backward_pass)))
         self.by_table[index].add(batch, gradient)
-        self._is_new = True
-        _WAITING.add(self)
+        self._is_new = self.has_had_gradient = True
+        WAITING.add(self)
 
     def before_use(self) -> None:
         """Drops the gradients if ``zero_grad()`` has cleared the anchor's.
@@ -113,112 +102,148 @@ class PendingGradients:
         step and clear one optimizer before they come to the next.
         """
         self.before_forward()
-        if self._anchor and not self._is_due and self._anchor.was_cleared():
+        if self._anchor and not self.is_due and self._anchor.was_cleared():
             self.clear()
 
-    def warn_if_left_unscaled(self) -> None:
-        """Warns if the anchor's gradient was clipped or rescaled, and the rows' was not."""
-        if self._anchor is None or self._versions != self._holder_versions():
-            return
-        if self._was_rescaled if self._is_due else self._anchor.was_rescaled():
-            _warn(
-                f"the gradients of model.parameters() were clipped or rescaled, but not those of the rows "
-                f"of {self.names}, which are not among them. Use embank.torch.clip_grad_norm_, or "
-                "rescale the parameters in the param_groups of embank.torch.Optimizer too."
+    def tensors(self, action: str, *, whole: bool) -> list[Tensor]:
+        """The gradients, for an ``action`` on them. A norm or a clamp needs each table's ``whole`` gradient."""
+        if self.early_push:
+            raise WeightError(
+                f"`{action}` comes too late for the rows of {self.names}: in_backward=True pushes their "
+                f"gradient before it can be clipped, or unscaled by a GradScaler. Turn it off. {LEAVE_IT_OUT}"
             )
-
-    def warn_if_clipped_by_rank(self) -> None:
-        """Warns of clipping by a norm that counts only this rank's rows, and so differs among the ranks."""
-        if self._anchor is None or self.is_clipped_jointly or self._versions == self._holder_versions():
-            return
-        # A GradScaler rescales by a power of two.
-        if abs(math.frexp(self._anchor.factor())[0] - 0.5) > 1e-3:
-            _warn(
-                "the gradients seem to have been clipped by a norm over the optimizer's param_groups. Each "
-                "rank has its own rows there, so the ranks' dense weights will drift apart. Use "
-                "embank.torch.clip_grad_norm_; in Lightning, call it from configure_gradient_clipping."
+        if whole and self.other_parts:
+            raise WeightError(
+                f"`{action}` needs the whole gradient of the rows of {self.names}, but {self.other_parts} have "
+                "parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
+                f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
-
-    def note_step(self, parameters: set[int]) -> None:
-        """Hears that an optimizer with these parameters (by ``id``) is about to step."""
-        if id(self.by_table[0].holder) in parameters:
-            return
         self.before_use()
-        holds_anchor = self._anchor is not None and id(self._anchor.parameter) in parameters
-        if self._anchor and holds_anchor and not self._is_due:
-            self._is_due, self._was_rescaled = True, self._anchor.was_rescaled()
+        return [gradient for it in self.by_table for _, gradient in it.get()]
+
+    def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None:
+        """Only once, though a ``GradScaler`` finds the anchor both in the dense optimizer and in ours."""
+        gradients = self.tensors("unscale_", whole=False)
+        if gradients and not self.is_unscaled:
+            torch._amp_foreach_non_finite_check_and_unscale_(gradients, found_inf, inverse_scale)
+            self.is_unscaled = bool(inverse_scale != 1)  # With 1, it was only looking for an overflow.
+
+    def refuse_foreign_gradient(self, anchor: Tensor, value: float) -> None:
+        """Raises if the anchor's gradient, which has this ``value``, is not as the lookups left it."""
+        was_returned, self.was_returned = self.was_returned, False
+        if is_foreign(value, self._dtype or anchor.dtype):
+            raise WeightError(
+                f"the loss depends on the parameter that stands in for the rows of {self.names}, probably "
+                "through a penalty over model.parameters(), which cannot reach them. Put the penalty on the "
+                "module's output, which decays the rows in use, or leave the table dense with convert's "
+                f"`include`. {LEAVE_IT_OUT}"
+            )
+        if self._anchor.was_replaced() if self._anchor else was_returned and type(anchor.grad) is Tensor:
+            raise WeightError(
+                f"the gradient of the parameter that stands in for the rows of {self.names} was assigned, as "
+                "from autograd.grad, and the rows' gradient cannot follow it. Give them theirs with "
+                "loss.backward(inputs=list(module.parameters())). Under DDP, turn off gradient_as_bucket_view "
+                f"if a step's last backward pass may skip the table. {LEAVE_IT_OUT}"
+            )
+        if self._anchor and self._anchor.was_written_unseen():
+            raise WeightError(
+                f"under FSDP, changing the gradients of model.parameters() in place cannot reach the rows of "
+                f"{self.names}. Use embank.torch.clip_grad_norm_, and leave zero_grad's set_to_none at its "
+                f"default. {LEAVE_IT_OUT}"
+            )
+
+    def note_step(self, holds_anchor: bool) -> None:
+        """Hears that an optimizer which does not push these gradients is about to step."""
+        self.before_use()
+        self.is_due |= holds_anchor and self._anchor is not None
         if self._is_new:
             self._is_new = False
             self._steps_missed += 1
             limit = _UNRELATED_STEPS_BEFORE_WARNING if self.has_optimizer and not holds_anchor else 2
             if self._steps_missed == limit:
-                _warn(
+                warnings.warn(
                     f"the rows of {self.names} get gradients but are not being trained: call step() on an "
                     "embank.torch.Optimizer of this model in every step. To leave the rows as they are, "
-                    "call requires_grad_(False) on their module."
+                    "call requires_grad_(False) on their module.",
+                    RuntimeWarning,
+                    stacklevel=2,
                 )
 
     def __getstate__(self) -> dict[str, Any]:
         """Like a parameter's, the gradient is not copied along."""
-        return vars(PendingGradients(self.names))
+        return vars(PendingGradients(self.names)) | {"has_had_gradient": self.has_had_gradient}
 
     def _drop(self) -> None:
         for gradient in self.by_table:
             gradient.clear()
         self._running_passes.clear()
-        self._anchor, self._is_new, self._is_due = None, False, False
-        _WAITING.discard(self)
+        self._anchor, self._is_new, self.is_due, self.is_unscaled = None, False, False, False
+        WAITING.discard(self)
 
     def _finish(self, module: Any, backward_pass: int) -> None:
-        if backward_pass not in self._running_passes:
-            return  # Its gradients have been pushed already.
-        self._running_passes.remove(backward_pass)
-        _steps.after_backward(module.tables[0].client, self._is_dropped)
         anchor = module.anchor
-        # It has no gradient while FSDP accumulates without synchronising.
-        if not self._running_passes and anchor.grad is not None:
-            self._anchor, self._versions = _AnchorGradient(anchor, anchor.grad), self._holder_versions()
+        gradient = anchor.grad  # It has none while FSDP accumulates without synchronising.
+        if backward_pass in self._running_passes:  # If not, its gradients have been pushed already.
+            self._running_passes.remove(backward_pass)
+            _steps.after_backward(module.tables[0].client, self._is_dropped)
+            if not self._running_passes and gradient is not None:
+                self._anchor = _AsLeft(anchor, gradient)
+        if type(gradient) is Tensor:
+            AnchorGradient.watch(gradient, self)
 
     def _is_dropped(self) -> bool:
-        return self._anchor.was_cleared() if self._anchor else self not in _WAITING
-
-    def _holder_versions(self) -> list[int]:
-        return [gradient._version for it in self.by_table for _, gradient in it.get()]
+        return self._anchor.was_cleared() if self._anchor else self not in WAITING
 
 
-class _AnchorGradient:
+class _AsLeft:
     """The anchor's gradient as a backward pass left it.
 
     On a GPU its value is read only if something has written to it since, because that has to wait.
     """
 
     def __init__(self, parameter: Tensor, gradient: Tensor) -> None:
-        self.parameter = parameter
-        self._tensor, self._version = gradient, gradient._version
-        self._value = (
-            gradient.item() if type(gradient) is Tensor and gradient.is_cpu else gradient.detach().clone()
-        )
+        self._parameter, self._tensor, self._is_sharded = parameter, gradient, is_sharded(gradient)
+        with torch._C.DisableTorchFunctionSubclass():
+            self._version = gradient._version
+            is_at_hand = gradient.is_cpu and not self._is_sharded
+            self._value = gradient.item() if is_at_hand else gradient.detach().clone()
 
     def was_cleared(self) -> bool:
-        if self.parameter.grad is None:
+        now = self._parameter.grad
+        if now is None:
             return True
-        before, now = self._change()
-        return _is_plus_zero(now) and not _is_plus_zero(before)
+        with torch._C.DisableTorchFunctionSubclass():
+            # FSDP shards the anchor, so only one rank could see a change, and the ranks must not disagree.
+            if self._is_sharded or (now is self._tensor and now._version == self._version):
+                return False
+            return _is_plus_zero(now.item()) and not _is_plus_zero(float(self._value))
 
-    def was_rescaled(self) -> bool:
-        return abs(self.factor() - 1) > 1e-3
+    def was_replaced(self) -> bool:
+        return not self._is_sharded and self._parameter.grad is not self._tensor
 
-    def factor(self) -> float:
-        before, now = self._change()
-        return now / before if before else 1.0
+    def was_written_unseen(self) -> bool:
+        """A sharded gradient has a class of its own, and so cannot be an :class:`AnchorGradient`."""
+        return self._is_sharded and self._tensor._version != self._version
 
-    def _change(self) -> tuple[float, float]:
-        now = self.parameter.grad
-        is_untouched = now is self._tensor and self._tensor._version == self._version
-        # FSDP shards the anchor, so only one rank could see a change, and the ranks must not disagree.
-        if now is None or is_untouched or type(now) is not Tensor:
-            return 1.0, 1.0
-        return float(self._value), now.item()
+
+def refuse_foreign_gradients(modules: Sequence[Any]) -> None:
+    """Before a step: drops the gradients that were cleared, and raises unless the others are the lookups'."""
+    found = []
+    with torch._C.DisableTorchFunctionSubclass():
+        for module in modules:
+            pending, anchor = module._gradients, module.anchor
+            pending.before_use()
+            if not pending.is_due and (gradient := anchor.grad) is not None:
+                if is_sharded(gradient):  # One rank has its number.
+                    gradient = gradient.to_local().sum().view(1, 1)
+                found.append((pending, anchor, gradient))
+        if not found:
+            return
+        device = found[0][2].device  # All are read at once, so that a GPU is waited for only once.
+        gradients = [it if it.device == device else it.to(device) for _, _, it in found]
+        values = torch.cat(gradients).flatten().tolist()
+    for (pending, anchor, _), value in zip(found, values, strict=True):
+        pending.refuse_foreign_gradient(anchor, value)
 
 
 def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
@@ -235,34 +260,12 @@ def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
     return merged, total.index_add_(0, indices.to(device), gradients)
 
 
-def is_in_backward() -> bool:
-    return bool(torch._C._current_graph_task_id() != -1)
-
-
-def anchor_gradient(of_rows: Tensor, dtype: torch.dtype) -> Tensor:
-    """Next to nothing, or NaN after an overflow.
-
-    DDP averages it with the dense gradients, so every rank's ``GradScaler`` sees an overflow that only
-    this rank's rows had. Otherwise the ranks' scales would part, and their dense weights with them.
-    """
-    return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).reshape(1)
-
-
-def finite_anchor_gradient(dtype: torch.dtype) -> Tensor:
-    """:func:`anchor_gradient` on the CPU, if there was no overflow."""
-    return torch.from_numpy(np.array([-_next_to_nothing(dtype)], np.float32))
-
-
-@cache
-def _next_to_nothing(dtype: torch.dtype) -> float:
-    return max(_ANCHOR_GRADIENT, torch.finfo(dtype).tiny)
-
-
-def will_accumulate(anchor_node: Any) -> bool:
+def will_accumulate(module: Any, anchor_node: Any) -> bool:
     """False under ``autograd.grad``, which returns gradients and stores none."""
     try:
         return bool(torch._C._will_engine_execute_node(anchor_node))
     except RuntimeError:  # This is how PyTorch answers for a leaf whose gradient is to be returned.
+        module._gradients.was_returned = True
         return False
 
 
@@ -272,22 +275,3 @@ def _after_backward(callback: Any) -> None:
 
 def _is_plus_zero(value: float) -> bool:
     return value == 0 and not np.signbit(value)
-
-
-def _warn(message: str) -> None:
-    warnings.warn(message, RuntimeWarning, stacklevel=2)
-
-
-# The modules' gradients that no step has taken yet.
-_WAITING: WeakSet[PendingGradients] = WeakSet()
-
-
-@torch.compiler.disable  # type: ignore[untyped-decorator]
-def _before_any_step(optimizer: torch.optim.Optimizer, _args: Any, _kwargs: Any) -> None:
-    if _WAITING:
-        parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
-        for gradients in list(_WAITING):
-            gradients.note_step(parameters)
-
-
-register_optimizer_step_pre_hook(_before_any_step)

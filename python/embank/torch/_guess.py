@@ -10,13 +10,14 @@ from __future__ import annotations
 import dataclasses
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from threading import get_ident
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from embank.torch._gradients import is_in_backward
+from embank.torch._anchor import is_in_backward
 from embank.torch._lookup import ID_TYPES, Ids, fetch, ids_of, key_of
 from embank.torch._pooling import expand_ahead
 from embank.torch._table_module import Request, TableModule, begin_calls
@@ -57,7 +58,6 @@ class Guesser:
     def __init__(self, modules: Sequence[TableModule]) -> None:
         self._modules = list(modules)
         self._recipes: list[_Recipe] = []
-        self._seen: list[Request] = []
         self._misses = 0
 
     def guess(self, batch: Any) -> list[tuple[TableModule, list[Ids]]]:
@@ -65,15 +65,16 @@ class Guesser:
         return [(it.module, ids) for it in self._recipes if (ids := it.ids(parts)) is not None]
 
     def start_watching(self) -> None:
-        self._seen = []
+        """Notes the calls that this thread makes from now on."""
+        seen: list[Request] = []
         for module in self._modules:
-            module._calls.watchers[id(self)] = self._seen
+            module._calls.watchers[id(self)] = seen
 
     def stop_watching(self, batch: Any, guessed: list[Request]) -> None:
         """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
+        seen: list[Request] = []
         for module in self._modules:
-            module._calls.watchers.pop(id(self), None)
-        seen, self._seen = self._seen, []
+            seen = module._calls.watchers.pop(id(self), seen)
         if not seen or seen == guessed:
             return
         self._misses += 1
@@ -110,11 +111,18 @@ class FetchTogether:
 
     def __init__(self, modules: Sequence[TableModule]) -> None:
         self._modules, self._guesser = list(modules), Guesser(modules)
-        self._guessed: list[Request] | None = None
+        self._guessed: dict[int, list[Request]] = {}  # By thread, while it is in `forward`.
 
     def attach(self, model: nn.Module) -> None:
         model.register_forward_pre_hook(self._before, with_kwargs=True)
         model.register_forward_hook(self._after, with_kwargs=True, always_call=True)
+
+    @staticmethod
+    def detach(model: nn.Module) -> None:
+        for hooks in model._forward_pre_hooks, model._forward_hooks:
+            for key, hook in list(hooks.items()):
+                if isinstance(getattr(hook, "__self__", None), FetchTogether):
+                    del hooks[key]
 
     def _before(self, _model: nn.Module, args: Any, kwargs: Any) -> None:
         if not torch.compiler.is_compiling():  # This would break the graph, so there each table asks alone.
@@ -129,13 +137,12 @@ class FetchTogether:
         # Modules that repeat a call have its rows, and so have those that an outer model's hook has served.
         if is_in_backward() or all(module._calls.ready for module in self._modules):
             return
-        self._guessed = [(module, key_of(ids)) for module, ids in self._guesser.guess((args, kwargs))]
+        guessed = [(module, key_of(ids)) for module, ids in self._guesser.guess((args, kwargs))]
+        self._guessed[get_ident()] = guessed
         self._guesser.start_watching()
         served = {module for module in self._modules if module._calls.ready}
         for training in True, False:
-            wanted = [
-                it for it in self._guessed if it[0] not in served and it[0]._is_training_call() == training
-            ]
+            wanted = [it for it in guessed if it[0] not in served and it[0]._is_training_call() == training]
             if wanted:
                 self._fetch(wanted, training)
 
@@ -170,7 +177,7 @@ class FetchTogether:
                     if owner == id(self):
                         call.output = call.wait = None  # Each of them refers back to the call.
                 module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
-        guessed, self._guessed = self._guessed, None
+        guessed = self._guessed.pop(get_ident(), None)
         if guessed is not None:
             self._guesser.stop_watching((args, kwargs), guessed)
 

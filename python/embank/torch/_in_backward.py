@@ -24,7 +24,7 @@ class EarlyPush:
         self._error: Exception | None = None
         # The cache only averages the losses, so it gets each one with the next step's gradients.
         self._last_loss: float | None = None
-        anchors = [module.anchor for module in modules]
+        anchors = list({id(module.anchor): module.anchor for module in modules}.values())
         # A frozen module may be trained later, and only a tensor that requires a gradient takes a hook.
         frozen = [anchor.requires_grad_() for anchor in anchors if not anchor.requires_grad]
         hook = torch.autograd.graph.register_multi_grad_hook(anchors, self._on_computed)

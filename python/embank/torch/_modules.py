@@ -31,8 +31,6 @@ def check_options(options: dict[str, Any]) -> None:
 
 class _OneTable(TableModule):
     _takes_tensor = True
-    num_embeddings: int
-    """Only a converted module has it, for code that reads it. It limits nothing."""
 
     def __init__(
         self,

@@ -6,12 +6,14 @@ inputs' shapes. So the operator returns a vector for every id, and the graph poo
 
 from __future__ import annotations
 
+from itertools import count
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from embank.torch._gradients import anchor_gradient, will_accumulate
+from embank.torch._anchor import anchor_gradient
+from embank.torch._gradients import will_accumulate
 from embank.torch._lookup import host_ids, key_of, to_device
 from embank.torch._pooling import bag_lengths
 from embank.torch._table_module import MODULES, TableModule, new_calls
@@ -20,6 +22,8 @@ from embank.torch._table_module import MODULES, TableModule, new_calls
 _OPTIONS: dict[str, Any] = (
     {"tags": [torch.Tag.cudagraph_unsafe]} if hasattr(torch.Tag, "cudagraph_unsafe") else {}
 )
+
+_BACKWARD_CALLS = count()
 
 
 def traceable_lookup(
@@ -59,20 +63,25 @@ def _lookup(
 
 @_lookup.register_fake
 def _(anchor: Tensor, ids: Tensor, _offsets: Any, _last: Any, _key: int, dim: int, _training: bool) -> Any:
-    count = ids.numel()
+    size = ids.numel()
     rows, is_padding = (
-        anchor.new_empty(count, dim, dtype=torch.float32),
-        anchor.new_empty(count, dtype=torch.bool),
+        anchor.new_empty(size, dim, dtype=torch.float32),
+        anchor.new_empty(size, dtype=torch.bool),
     )
-    return rows, is_padding, torch.empty(count, dtype=torch.int64, device="cpu")
+    return rows, is_padding, torch.empty(size, dtype=torch.int64, device="cpu")
 
 
 @torch.library.custom_op("embank::lookup_backward", mutates_args=(), **_OPTIONS)
-def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype) -> Tensor:
-    """Returns the anchor's gradient, which is also what keeps the compiler from dropping the call."""
+def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype, number: int) -> Tensor:
+    """Returns the anchor's gradient, which is also what keeps the compiler from dropping the call.
+
+    The compiler takes the operator for a pure function, and would merge two calls with equal arguments,
+    though each adds to the rows' gradient. So every call has a ``number`` of its own.
+    """
     module, flat = MODULES[key], key_of([host_ids(ids)])
     inputs = (node for node, _ in torch._C._current_autograd_node().next_functions)
-    if all(will_accumulate(node) for node in inputs if getattr(node, "variable", None) is module.anchor):
+    anchors = (node for node in inputs if getattr(node, "variable", None) is module.anchor)
+    if all(will_accumulate(module, node) for node in anchors):
         [lookup] = (module._calls.find_earlier(flat) or new_calls([(module, flat)])[0]).lookups
         indices = to_device(torch.from_numpy(lookup.indices), gradient.device)
         of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
@@ -83,8 +92,8 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype
 
 
 @_lookup_backward.register_fake
-def _(gradient: Tensor, _ids: Tensor, _key: int, dtype: torch.dtype) -> Tensor:
-    return gradient.new_empty(1, dtype=dtype)
+def _(gradient: Tensor, _ids: Tensor, _key: int, dtype: torch.dtype, _number: int) -> Tensor:
+    return gradient.new_empty(1, 1, dtype=dtype)
 
 
 def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, ...]) -> None:
@@ -93,7 +102,8 @@ def _save_for_backward(ctx: Any, inputs: tuple[Any, ...], output: tuple[Tensor, 
 
 
 def _backward(ctx: Any, gradient: Tensor, *_unused: Any) -> tuple[Tensor | None, ...]:
-    return _lookup_backward(gradient, ctx.saved_tensors[0], ctx.key, ctx.dtype), *[None] * 6
+    ids, number = ctx.saved_tensors[0], next(_BACKWARD_CALLS)
+    return _lookup_backward(gradient, ids, ctx.key, ctx.dtype, number), *[None] * 6
 
 
 _lookup.register_autograd(_backward, setup_context=_save_for_backward)

@@ -13,7 +13,10 @@ from torch import Tensor, nn
 from embank import Batch, Client, Table
 from embank._local import check_that_ranks_share
 from embank.torch import _steps
-from embank.torch._gradients import RowGradient, is_in_backward, merge
+from embank.torch._anchor import WeightError, is_in_backward
+from embank.torch._converted import replace_old_weights
+from embank.torch._dense import Settings, dense_parameters
+from embank.torch._gradients import WAITING, RowGradient, merge, refuse_foreign_gradients
 from embank.torch._in_backward import EarlyPush
 from embank.torch._lookup import to_host
 from embank.torch._sharded import gather, is_sharded
@@ -60,12 +63,17 @@ class Optimizer(torch.optim.Optimizer):
         if lr is not None and not lr >= 0:
             raise ValueError(f"lr must not be negative, but is {lr}")
         self._table_modules = table_modules(model)
+        # Modules with tied weights have one anchor and one gradient.
+        self._owners = list({module._gradients: module for module in self._table_modules}.values())
+        if dense is not None:
+            replace_old_weights(dense)
         held = {id(it) for group in dense.param_groups for it in group["params"]} if dense else set()
         by_identity: dict[object, _TableGradients] = {}
-        for module in self._table_modules:
+        for module in self._owners:
             module._gradients.has_optimizer = True
             if module._gradients.early_push:
                 module._gradients.early_push.remove()
+                module._gradients.early_push = None
             for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
                 by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
             if id(module.anchor) not in held:
@@ -84,6 +92,14 @@ class Optimizer(torch.optim.Optimizer):
             dense.register_load_state_dict_post_hook(self._adopt)
         self._average = average
         self._group = group
+        self._settings, self._steered = Settings(), set[str]()
+        self._first_rates = self._pushed_rates = self._rates()
+        numbers = {key: number for number, key in enumerate(by_identity)}
+        self._numbers = [[numbers[identity(table)] for table in it.tables] for it in self._owners]
+        for module, its in zip(self._owners, self._numbers, strict=True):
+            is_shared = any(len(self._by_table[number].parts) > 1 for number in its)
+            others = "other ranks" if self._ranks() > 1 else "other modules" if is_shared else None
+            module._gradients.other_parts = others
         self._early = EarlyPush(model, self._table_modules, self._push_early) if in_backward else None
         if self._ranks() > 1:
             for client in self._clients:
@@ -118,20 +134,19 @@ class Optimizer(torch.optim.Optimizer):
         share = None if loss is None else float(loss) / self._divisor()
         # GradScaler sets these two attributes for the length of the call.
         grad_scale, found_inf = getattr(self, "grad_scale", None), getattr(self, "found_inf", None)
-        if self._early and self._early.end_step(share, is_scaled=found_inf is not None):
-            for client in self._clients:
-                _steps.after_step(client)
-        elif found_inf:
+        has_pushed = self._early is not None and self._early.end_step(share, is_scaled=found_inf is not None)
+        if found_inf:
             self.zero_grad()
             return result
+        refuse_foreign_gradients(self._owners)
+        self._check_settings(has_pushed)
+        if has_pushed:
+            for client in self._clients:
+                _steps.after_step(client)
         else:
-            may_drift = self.dense is not None and self._ranks() > 1
-            for module in self._table_modules:
-                module._gradients.before_use()
-                module._gradients.warn_if_left_unscaled()
-                if may_drift:
-                    module._gradients.warn_if_clipped_by_rank()
-            self._push(self._divisor() * (1.0 if grad_scale is None else float(grad_scale)), share)
+            if grad_scale is not None:
+                self._unscale(grad_scale)
+            self._push(self._divisor(), share)
         if self.dense is not None:
             self.dense.step()
         return result
@@ -178,8 +193,37 @@ class Optimizer(torch.optim.Optimizer):
     def _table_groups(self) -> list[dict[str, Any]]:
         return self.param_groups[-len(self._by_table) :]
 
+    def _rates(self) -> list[float]:
+        return [float(group["lr"]) for group in self._table_groups()]
+
+    def _check_settings(self, has_pushed: bool) -> None:
+        """Raises if the user has set a rate for the rows that they would not get."""
+        groups, rates = self._table_groups(), self._rates()
+        if has_pushed and rates != self._pushed_rates:
+            raise WeightError(
+                "the rows' rate was changed between backward() and step(), but in_backward=True had already "
+                "pushed their gradient at the old one. Set the rate before backward(), or after step()."
+            )
+        for group, rate, first in zip(groups, rates, self._first_rates, strict=True):
+            if rate != first or "initial_lr" in group:
+                self._steered.add(group["table"])
+        tables, others = {}, {self.dense}
+        for module, numbers in zip(self._owners, self._numbers, strict=True):
+            if module._gradients in WAITING or (has_pushed and module.anchor.requires_grad):
+                tables[id(module.anchor)] = [groups[number] for number in numbers]
+                others.add(module._gradients.dense and module._gradients.dense())
+        for dense in filter(None, others):
+            self._settings.check(dense, tables, self._steered)
+
+    def _unscale(self, scale: Tensor) -> None:
+        """Does what a ``GradScaler`` has left to this optimizer, and has not done through another."""
+        for module in self._owners:
+            inverse = scale.to(module.anchor.device, torch.float32).reciprocal()
+            module._gradients.unscale(torch.zeros_like(inverse), inverse)
+
     @torch.no_grad()
     def _push_early(self, loss: float | None) -> None:
+        self._pushed_rates = self._rates()
         # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
         gradients = [gradient for it in self._by_table for part in it.parts for _, gradient in part.get()]
         divisor = self._divisor()
@@ -230,9 +274,8 @@ class _TableGradients:
     anchors: list[Tensor] = field(default_factory=list)
 
     def parameter_group(self, lr: float | None) -> dict[str, Any]:
-        params = [part.holder for part in self.parts] + self.anchors
         return {
-            "params": params,
+            "params": self.anchors,
             "table": self.table.name,
             "lr": self.table.optimizer.lr if lr is None else lr,
         }
@@ -246,8 +289,8 @@ class _TableGradients:
 def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Tensor:
     """Clips the dense and the rows' gradients by their joint 2-norm, and returns that norm.
 
-    ``nn.utils.clip_grad_norm_(model.parameters(), ...)`` cannot see the rows. With a
-    ``GradScaler``, unscale both optimizers first.
+    ``nn.utils.clip_grad_norm_(model.parameters(), ...)`` does the same in one process, but raises if other
+    ranks have parts of the rows' gradient. With a ``GradScaler``, unscale both optimizers first.
 
     Every rank must call this, and all get the same factor. A row that several ranks use counts
     once for each, because adding their gradients first would mean exchanging them.
@@ -256,8 +299,7 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
         raise RuntimeError("in_backward=True pushes the rows' gradients before they can be clipped")
     for module in sparse._table_modules:
         module._gradients.before_use()
-        module._gradients.is_clipped_jointly = True
-    dense = [parameter for parameter in model.parameters() if parameter.grad is not None]
+    dense = [parameter for parameter in dense_parameters(model) if parameter.grad is not None]
     # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
     sharded = [parameter for parameter in dense if is_sharded(parameter)]
     plain = [parameter for parameter in dense if not is_sharded(parameter)]
@@ -272,6 +314,9 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     if sparse._ranks() > 1:
         dist.all_reduce(of_rows, group=sparse._group)
     norm = (of_rows + sum(squared_norm([it.grad for it in group]) for group in (sharded, plain))).sqrt()
-    for group in sharded, [*plain, *(part.holder for it in sparse._by_table for part in it.parts)]:
+    for group in sharded, plain:
         nn.utils.clip_grads_with_norm_(group, max_norm, norm)
+    factor = (max_norm / (norm + 1e-6)).clamp(max=1.0)  # As PyTorch computes it.
+    for _, gradient in (found for it in sparse._by_table for part in it.parts for found in part.get()):
+        gradient.mul_(factor.to(gradient.device))
     return norm

@@ -17,7 +17,8 @@ from torch import Tensor
 from torch.nn import functional
 
 from embank import _native
-from embank.torch._gradients import anchor_gradient, finite_anchor_gradient, will_accumulate
+from embank.torch._anchor import anchor_gradient, finite_anchor_gradient
+from embank.torch._gradients import will_accumulate
 from embank.torch._lookup import Call, Ids, Lookup, host_ids, to_device
 
 
@@ -170,7 +171,7 @@ class _Sums(torch.autograd.Function):
         nodes, sums = ctx.next_functions, _native.sum_by_row(wanted, torch.get_num_threads())
         for position, (array, is_finite) in zip(used, sums, strict=True):
             (module, anchor, call, number), of_rows = ctx.rows[position], torch.from_numpy(array)
-            if will_accumulate(nodes[position][0]):
+            if will_accumulate(module, nodes[position][0]):
                 module._gradients.accumulate(module, number, call.lookups[number].batch, of_rows)
             dtype = anchor.dtype
             results[position] = (
@@ -190,6 +191,6 @@ class _Values(torch.autograd.Function):
         module, anchor, call, number = ctx.rows
         batch = call.lookups[number].batch
         of_rows = gradient.detach()[: len(batch)].contiguous()
-        if will_accumulate(ctx.next_functions[0][0]):
+        if will_accumulate(module, ctx.next_functions[0][0]):
             module._gradients.accumulate(module, number, batch, of_rows)
         return anchor_gradient(of_rows, anchor.dtype), None

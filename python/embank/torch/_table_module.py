@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import copy
+import threading
 import warnings
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import count
 from typing import Any
 from weakref import WeakValueDictionary, ref
@@ -14,10 +15,12 @@ import torch
 from torch import Tensor, nn
 
 from embank import Batch, Table
-from embank.torch import _fingerprint
-from embank.torch._gradients import PendingGradients, is_in_backward
+from embank.torch import _anchor, _fingerprint
+from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
+from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._pooling import Rows
+from embank.torch._weight import cannot_write
 
 MAX_PREFETCH_DEPTH = 8
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
@@ -32,14 +35,16 @@ MODULES: WeakValueDictionary[int, TableModule] = WeakValueDictionary()
 class TableModule(nn.Module):
     """A module that looks rows up in tables.
 
-    Its only parameter is ``anchor``, one number that never reaches the output. Through it the rows
-    follow ``to()``, ``requires_grad_()`` and ``zero_grad()``, and DDP has something to synchronise.
+    Its only parameter is the anchor, one number that never reaches the output. Through it the rows follow
+    ``to()``, ``requires_grad_()``, ``zero_grad()`` and clipping, and DDP has something to synchronise.
     """
 
     _takes_tensor = False
     """Whether ``forward``'s first argument is simply a tensor of ids."""
     _pads_with_zeros = True
     """If not, ``padding_idx`` is looked up like any other id."""
+    _checked_version = -1
+    """The anchor's version when it was last known to have its value."""
 
     def __init__(
         self,
@@ -59,11 +64,16 @@ class TableModule(nn.Module):
                 )
         self.tables = tuple(tables)
         self.padding_idx = padding_idx
-        self.anchor = nn.Parameter(torch.zeros(1, device=device, dtype=dtype))
+        self.register_parameter(_anchor.NAME, _anchor.new_anchor(device, dtype))
         self._gradients = PendingGradients([table.name for table in tables])
         self._calls = _Calls(len(tables))
         self._pickled_with: list[_fingerprint.Fingerprint] = []
         self._register()
+
+    @property
+    def anchor(self) -> Tensor:
+        """The parameter that stands in for the rows."""
+        return self._parameters[_anchor.NAME]  # type: ignore[return-value]
 
     def prefetch(self, input: Any) -> None:
         """Starts to fetch the rows of a later ``forward(input)``, and returns at once.
@@ -74,8 +84,15 @@ class TableModule(nn.Module):
             prefetch_calls([(self, key_of(self._ids_by_table(input)))])
 
     def reset_parameters(self) -> None:
-        """Resets the anchor, as after ``to_empty()``. The rows' first values are the table's ``init``."""
-        nn.init.zeros_(self.anchor)
+        """Does nothing to rows that still have the first values of their table's ``init``, or else raises."""
+        if self._gradients.has_had_gradient:
+            raise cannot_write(self.tables[0].name)
+
+    def register_parameter(self, name: str, param: nn.Parameter | None) -> None:
+        if name != "weight":
+            super().register_parameter(name, param)
+        elif param is None or param is not getattr(self, "weight", None):
+            raise cannot_write(self.tables[0].name)
 
     def get_extra_state(self) -> Tensor:
         return _fingerprint.encode(self._fingerprints())
@@ -99,9 +116,18 @@ class TableModule(nn.Module):
             )
         super()._load_from_state_dict(state_dict, prefix, *args)
 
+    def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> TableModule:
+        """This is ``to()``, which converts the gradient too, and ``to_empty()``, which leaves any value."""
+        _anchor.refuse_changes(self.anchor, self._gradients.names)
+        if is_watched := type(self.anchor.grad) is AnchorGradient:
+            self.anchor.grad.__class__ = Tensor
+        super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
+        if is_watched and self.anchor.grad is not None:
+            AnchorGradient.watch(self.anchor.grad, self._gradients)
+        _anchor.put_back([self.anchor])
+        return self
+
     def __getattr__(self, name: str) -> Any:
-        if name in (parameters := self.__dict__.get("_parameters", ())):
-            return parameters[name]
         if name == "weight":
             raise AttributeError(
                 f"{type(self).__name__} has no weight: its rows are on the cluster. Read them "
@@ -147,9 +173,9 @@ class TableModule(nn.Module):
 
     def _call_for(self, key: Key, training: bool, has_graph: bool) -> Call:
         """The call with its rows, which are fetched unless they are at hand."""
-        if self._pickled_with:
-            self._check_unpickled()
-        self._gradients.before_forward()
+        self._before_lookup(training)
+        if training or has_graph:  # Another thread may evaluate while a backward pass runs.
+            self._gradients.before_forward()
         calls = self._calls
         # Activation checkpointing repeats forward during backward. By then other workers may
         # have changed the rows, and the gradient must belong to the values that gave the loss.
@@ -165,6 +191,22 @@ class TableModule(nn.Module):
             for seen in list(calls.watchers.values()):
                 seen.append((self, call.key))
         return call
+
+    def _before_lookup(self, training: bool) -> None:
+        """Raises if something was done to the anchor that was meant for the rows."""
+        if self._pickled_with:
+            self._check_unpickled()
+        anchor, names = self.anchor, self._gradients.names
+        if anchor.is_cpu or not training:
+            _anchor.refuse_changes(anchor, names)
+        elif anchor._version != self._checked_version:  # A GPU is not made to wait in every step.
+            _anchor.refuse_changes(anchor, names)
+            self._checked_version = anchor._version
+        if training and len(anchor._backward_hooks or ()) > bool(self._gradients.early_push):
+            raise WeightError(
+                f"a hook on the parameter that stands in for the rows of {names} would never see their "
+                f"gradient. Register it on the module's output. {_anchor.LEAVE_IT_OUT}"
+            )
 
     def _is_training_call(self) -> bool:
         return self.training and torch.is_grad_enabled()
@@ -189,29 +231,42 @@ class TableModule(nn.Module):
                 )
 
 
-class _Calls:
-    """The calls of one module that have been guessed, and those that a backward pass may repeat."""
+class _Calls(threading.local):
+    """The calls of one module that have been guessed, and those that a backward pass may repeat.
+
+    Each thread has its own attributes, for the ``forward`` that it is in. All threads share the slots.
+    """
+
+    __slots__ = ("_earlier", "_expected", "_lock", "_without_graph", "recent")
 
     def __init__(self, tables: int) -> None:
-        self.expected: deque[Call] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
         self.ready: list[tuple[int, bool, Call]] = []
         """Calls whose rows are fetched already: who fetched them, whether for training, and the call."""
         self.watchers: dict[int, list[Any]] = {}
         """Lists that each call is added to, for those who are learning to guess them."""
         self.expanded_to: tuple[int, ...] | None = None
         """If the latest call gave a row for each id, on the CPU: the shape of those ids."""
+        if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
+            return
+        self._lock = threading.Lock()
         self.recent: list[Batch | None] = [None] * tables
         """For each table, ids that are in use, for its fingerprint."""
+        self._expected: deque[Call] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
         self._earlier: list[ref[Call]] = []
         self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
 
+    def expect(self, call: Call) -> None:
+        with self._lock:
+            self._expected.append(call)
+
     def take_expected(self, key: Key) -> Call | None:
-        for call in self.expected:
-            if call.key == key:
-                # Anything older belongs to a batch that the training loop skipped.
-                while self.expected.popleft() is not call:
-                    pass
-                return call
+        with self._lock:
+            for call in self._expected:
+                if call.key == key:
+                    # Anything older belongs to a batch that the training loop skipped.
+                    while self._expected.popleft() is not call:
+                        pass
+                    return call
         return None
 
     def take_ready(self, key: Key, for_training: bool) -> Call | None:
@@ -223,7 +278,8 @@ class _Calls:
 
     def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
         """A call is remembered for as long as its autograd graph lives."""
-        self._earlier = [*(it for it in self._earlier if it()), ref(call)]
+        with self._lock:
+            self._earlier = [*(it for it in self._earlier if it()), ref(call)]
         if is_training and not has_graph:
             self._without_graph.append(call)
         for index, lookup in enumerate(call.lookups):
@@ -258,7 +314,7 @@ def begin_calls(requests: Sequence[Request]) -> list[Call]:
 def prefetch_calls(requests: Sequence[Request]) -> None:
     calls = new_calls(requests)
     for (module, _), call in zip(requests, calls, strict=True):
-        module._calls.expected.append(call)
+        module._calls.expect(call)
         call.was_prefetched = True
     if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
         wanted[0][0].client.prefetch_many(wanted)
@@ -272,6 +328,11 @@ def table_modules(model: nn.Module) -> list[TableModule]:
     if not modules:
         raise ValueError(f"{type(model).__name__} holds no embank.torch module")
     return modules
+
+
+def live_modules() -> list[TableModule]:
+    """Every module of this process. Another thread may be making one meanwhile."""
+    return [module for it in MODULES.valuerefs() if (module := it()) is not None]
 
 
 def identity(table: Table) -> tuple[object, str]:

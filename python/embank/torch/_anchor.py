@@ -1,0 +1,212 @@
+"""The anchor: the one-number parameter that takes the place of a table's weight in ``model.parameters()``.
+
+Code that handles "every parameter" gets the anchor, and means the rows. Whatever it does must therefore reach
+the rows, or raise. A parameter can be handled in four ways, and each is watched in one place:
+
+- Its value is written, or a hook is put on it. :func:`refuse_changes` sees that at the next lookup.
+- Its value enters the loss. That leaves a gradient which no lookup gave, for :func:`is_foreign` to find.
+- Its gradient is read or written. :class:`AnchorGradient` passes that on to the rows' gradient.
+- An optimizer has settings for it. ``_dense.py`` compares those with the table's.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from functools import cache
+from typing import Any, Protocol
+from weakref import ref
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+import embank
+
+NAME = "anchor_weight"
+"""Much code picks the weights out of ``named_parameters()`` by this word, or by their two dimensions."""
+
+VALUE = 4.0
+"""Zeroing, decaying, clamping to [-1, 1] and normalising all change it, and every dtype holds it exactly."""
+
+LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.dense_parameters(model)."
+
+# The anchor's gradient is minus this: too small to matter, but unlike zero it shows a later `zero_()`.
+_GRADIENT = 2.0**-60
+
+
+class WeightError(embank.Error, RuntimeError):
+    """Something was done to a table's weight that cannot reach its rows. The message says what to do instead."""
+
+    __module__ = "embank.torch"
+
+
+def new_anchor(device: torch.device | str | None, dtype: torch.dtype | None) -> nn.Parameter:
+    return nn.Parameter(torch.full((1, 1), VALUE, device=device, dtype=dtype))
+
+
+def put_back(anchors: Sequence[Tensor]) -> None:
+    """Undoes whatever has been written to these anchors."""
+    with torch.no_grad():
+        # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
+        for kind in dict.fromkeys(map(type, anchors)):
+            same = [it for it in anchors if type(it) is kind]
+            torch._foreach_zero_(same)
+            torch._foreach_add_(same, VALUE)
+
+
+def refuse_changes(anchor: Tensor, names: Sequence[str]) -> None:
+    """Raises, once, if the anchor's value has been written to. On a GPU this waits."""
+    value = VALUE if anchor.is_meta or type(anchor) is not nn.Parameter else anchor.item()
+    # A moving average of equal values may differ from them by rounding.
+    if value != VALUE and not abs(value / VALUE - 1) <= 4 * torch.finfo(anchor.dtype).eps:
+        put_back([anchor])
+        raise WeightError(
+            f"something has written to the parameter that stands in for the rows of {names}, such as an "
+            "initialiser or a decay over model.parameters(). The rows are on the cluster, and have not "
+            f"changed. Set their first values before convert, or with the table's `init`. {LEAVE_IT_OUT}"
+        )
+
+
+def anchor_gradient(of_rows: Tensor, dtype: torch.dtype) -> Tensor:
+    """Next to nothing, or NaN after an overflow.
+
+    DDP averages it with the dense gradients, so every rank's ``GradScaler`` sees an overflow that only
+    this rank's rows had. Otherwise the ranks' scales would part, and their dense weights with them.
+    """
+    return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).reshape(1, 1)
+
+
+def finite_anchor_gradient(dtype: torch.dtype) -> Tensor:
+    """:func:`anchor_gradient` on the CPU, if there was no overflow."""
+    return torch.from_numpy(np.array([[-_next_to_nothing(dtype)]], np.float32))
+
+
+def is_foreign(gradient: float, dtype: torch.dtype) -> bool:
+    """Whether no number of lookups in this ``dtype`` add up to this gradient of an anchor."""
+    return gradient > 0 or gradient < -_largest_sum(dtype)
+
+
+@cache
+def _next_to_nothing(dtype: torch.dtype) -> float:
+    return max(_GRADIENT, torch.finfo(dtype).tiny)
+
+
+@cache
+def _largest_sum(dtype: torch.dtype) -> float:
+    """A sum of equal terms stops growing once they are lost in its rounding."""
+    return 4 * _next_to_nothing(dtype) / torch.finfo(dtype).eps
+
+
+def is_in_backward() -> bool:
+    return bool(torch._C._current_graph_task_id() != -1)
+
+
+def name_of(function: Callable[..., Any]) -> str:
+    """For ``__torch_function__``: a function's or an attribute's name. Setting ``grad`` is ``grad=``."""
+    name: str = function.__name__
+    if name in ("__get__", "__set__"):
+        name = getattr(function.__self__, "__name__", "") + "=" * (name == "__set__")  # type: ignore[attr-defined]
+    return name
+
+
+def is_about_layout(name: str) -> bool:
+    """Whether the function of this name tells something about a tensor without reading its values."""
+    return name in _LAYOUT or (name.startswith(("is_", "_is_")) and name != "is_nonzero")
+
+
+_LAYOUT = {
+    *("shape", "size", "dim", "ndim", "ndimension", "numel", "nelement", "__len__", "element_size", "nbytes"),
+    *("dtype", "device", "get_device", "layout", "names", "stride", "storage_offset", "untyped_storage"),
+    *("data_ptr", "requires_grad", "grad_fn", "retains_grad", "_base", "_version", "__hash__", "__dir__"),
+}
+
+
+class Rows(Protocol):
+    """What :class:`AnchorGradient` needs of the gradients that it stands for."""
+
+    names: list[str]
+
+    def tensors(self, action: str, *, whole: bool) -> list[Tensor]: ...
+
+    def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None: ...
+
+
+class AnchorGradient(Tensor):
+    """The class of an anchor's ``grad`` between ``backward()`` and a step.
+
+    Its norm is that of the rows' gradient, and scaling or clamping it scales or clamps theirs. So PyTorch's
+    own clipping and ``GradScaler`` work unchanged. Any other use of its value raises.
+    """
+
+    _rows: ref[Rows]
+
+    @staticmethod
+    def watch(gradient: Tensor, rows: Rows) -> None:
+        gradient.__class__ = AnchorGradient
+        gradient._rows = ref(rows)  # type: ignore[attr-defined]
+
+    @classmethod
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, kwargs = name_of(function), kwargs or {}
+        if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
+            each = [
+                [it[n] if isinstance(it, list | tuple) else it for it in args] for n in range(len(args[0]))
+            ]
+            return [getattr(first, method)(*rest, **kwargs) for first, *rest in each]
+        with torch._C.DisableTorchFunctionSubclass():
+            # FSDP moves gradients about during the backward pass.
+            if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name) or is_in_backward():
+                return function(*args, **kwargs)
+            if name == "_amp_foreach_non_finite_check_and_unscale_":
+                return _unscale(*args)
+            if args and isinstance(args[0], cls) and (rows := args[0]._rows()):
+                result = _pass_on(rows, function, name, args, kwargs)
+                if result is not None:
+                    return result
+        watched = [it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, cls)]
+        names = [name for it in watched if (rows := it._rows()) for name in rows.names]
+        raise WeightError(
+            f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the weight's "
+            "shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and only "
+            f"embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
+        )
+
+
+# The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.
+_ANSWERED_BY_THE_ANCHOR = {"zero_", "isnan", "isinf", "isfinite", "requires_grad_", "grad", "__repr__"}
+_SCALING = {"mul_", "div_", "true_divide_", "__imul__", "__idiv__", "__itruediv__"}
+_CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
+
+
+def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Tensor | None:
+    """Does to the rows' gradient what was asked of ``args[0]``, or returns ``None`` if that cannot be done."""
+    gradient: Tensor = args[0]
+    others = [*args[1:], *kwargs.values()]
+    if name in ("data", "detach") or (name == "data=" and args[1] is gradient):
+        return gradient
+    if name in ("to", "float", "cpu", "contiguous") and function(*args, **kwargs) is gradient:
+        return gradient
+    if any(isinstance(it, Tensor) and (it.numel() != 1 or isinstance(it, AnchorGradient)) for it in others):
+        return None
+    if name in _SCALING or name in _CLAMPING:
+        for tensor in rows.tensors(name, whole=name in _CLAMPING):
+            function(tensor, *args[1:], **kwargs)
+        return gradient
+    if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
+        parts = [it.flatten() for it in rows.tensors(name, whole=True)]
+        values = torch.cat([gradient.new_zeros(1, dtype=torch.float32), *parts])
+        norm: Tensor = function(values, *args[1:], **kwargs)
+        return norm.to(kwargs.get("dtype") or gradient.dtype)
+    return None
+
+
+def _unscale(gradients: list[Tensor], found_inf: Tensor, inverse_scale: Tensor) -> None:
+    """``GradScaler``'s one operation. An anchor's own gradient is only checked, and keeps its value."""
+    watched = [it for it in gradients if isinstance(it, AnchorGradient)]
+    for it in watched:
+        if rows := it._rows():
+            rows.unscale(found_inf, inverse_scale)
+    unscale = torch._amp_foreach_non_finite_check_and_unscale_
+    unscale(list(watched), found_inf, torch.ones_like(inverse_scale))
+    if plain := [it for it in gradients if not isinstance(it, AnchorGradient)]:
+        unscale(plain, found_inf, inverse_scale)

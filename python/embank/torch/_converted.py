@@ -1,0 +1,156 @@
+"""Turns an ``nn.Embedding`` or ``nn.EmbeddingBag`` into embank's module where it stands, and back.
+
+The module stays the same object, and an instance of PyTorch's class. A list that has kept it therefore looks
+up the live rows, and code that finds embeddings by ``isinstance`` does not pass it by.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any, TypeVar
+
+import torch
+from torch import Tensor, nn
+
+from embank import Table
+from embank.torch import _anchor
+from embank.torch._anchor import WeightError
+from embank.torch._guess import FetchTogether
+from embank.torch._modules import Embedding, EmbeddingBag
+from embank.torch._table_module import MODULES, TableModule, table_modules
+from embank.torch._weight import Weight, cannot_write
+
+M = TypeVar("M", bound=nn.Module)
+Plain = nn.Embedding | nn.EmbeddingBag
+
+
+class Converted(TableModule):
+    """What a converted module has beyond one that was made from a table. ``num_embeddings`` limits nothing."""
+
+    _weight: Weight
+    _has_imported_rows: bool
+    _plain_class: type[nn.Module]
+    _plain_attributes: set[str]
+    _is_superseded = False
+    """Whether a later ``convert`` has given this module's table to another model."""
+
+    @property
+    def weight(self) -> Weight:
+        return self._weight
+
+    @weight.setter
+    def weight(self, _value: object) -> None:
+        raise cannot_write(self.tables[0].name)
+
+    def reset_parameters(self) -> None:
+        if self._has_imported_rows:
+            raise cannot_write(self.tables[0].name)
+        super().reset_parameters()
+
+    def _register(self) -> None:
+        super()._register()
+        self._weight.owners.add(self)
+
+    def _before_lookup(self, training: bool) -> None:
+        if self._is_superseded:
+            raise WeightError(
+                f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
+                "models, give each its own `prefix`. If they are meant to share their rows, convert the second "
+                "inside `with embank.torch.accept_current_rows():`."
+            )
+        super()._before_lookup(training)
+
+
+class ConvertedEmbedding(Converted, Embedding, nn.Embedding):  # type: ignore[misc]
+    pass
+
+
+class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: ignore[misc]
+    pass
+
+
+def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.device, is_small: bool) -> None:
+    """Makes ``modules``, which share one weight, look ``table`` up. ``device`` is for a weight on ``meta``."""
+    parameter = modules[0].weight
+    is_meta = parameter.is_meta
+    options: dict[str, Any] = {"device": device if is_meta else parameter.device, "dtype": parameter.dtype}
+    # Tied modules share these, as they shared the weight and its gradient.
+    first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
+    anchor, gradients = first.anchor, first._gradients
+    # PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
+    pads_with_zeros = [
+        isinstance(it, nn.EmbeddingBag)
+        or it.padding_idx is None
+        or is_meta
+        or (len(modules) == 1 and not parameter[it.padding_idx].any())
+        for it in modules
+    ]
+    weight = Weight.take_over(parameter, table, is_small)
+    for plain, pads in zip(modules, pads_with_zeros, strict=True):
+        attributes = vars(plain)
+        ours = vars(Embedding(table, **options)) | {
+            "_gradients": gradients,
+            "_weight": weight,
+            "_pads_with_zeros": pads,
+            "_has_imported_rows": not is_meta,
+            "_plain_class": type(plain),
+            "_plain_attributes": set(attributes),
+        }
+        attributes |= {key: value for key, value in ours.items() if key not in attributes}
+        attributes["_parameters"] = {_anchor.NAME: anchor}
+        plain.__class__ = ConvertedEmbedding if isinstance(plain, nn.Embedding) else ConvertedEmbeddingBag
+        assert isinstance(plain, Converted)
+        plain._register()
+
+
+def revert(model: M) -> M:
+    """Undoes :func:`convert`: the model gets PyTorch's own modules back, with the trained rows as their weights.
+
+    It flushes this worker, and reads the rows from 0 to each module's ``num_embeddings``, which must fit in
+    memory. On several ranks, have all of them flush and meet at a barrier first. The tables stay on the
+    cluster. Their optimizer's state does not come along, so make new optimizers to train on.
+
+    Args:
+        model: It is changed in place, and returned. Unwrap it from DDP first.
+
+    Raises:
+        ValueError: A module was not made by :func:`convert`, or is tied to one outside ``model``. Nothing
+            has changed.
+
+    Example::
+
+        torch.save(embank.torch.revert(model).state_dict(), "model.pt")
+    """
+    modules = table_modules(model)
+    for module in modules:
+        if not isinstance(module, Converted) or not set(module.weight.owners) <= set(modules):
+            raise ValueError(
+                f"the module of {module._gradients.names} was not made by convert, or is tied to one outside "
+                "this model. Use Client.export or table.read(ids) for its rows."
+            )
+    weights = {id(it.weight): it.weight for it in modules}.values()
+    for weight, rows in [(it, it.read()) for it in weights]:
+        owners, parameter = list(weight.owners), weight.give_back(rows)
+        for module in owners:
+            del MODULES[module._key]
+            module._gradients.clear()
+            attributes, module.__class__ = vars(module), module._plain_class
+            for key in attributes.keys() - attributes["_plain_attributes"]:
+                del attributes[key]
+            attributes["_parameters"] = {"weight": parameter}
+    for parent in model.modules():
+        FetchTogether.detach(parent)
+    return model
+
+
+def replace_old_weights(optimizer: torch.optim.Optimizer) -> None:
+    """Gives an optimizer that was made before ``convert`` each table's anchor in place of its weight."""
+    for group in optimizer.param_groups:
+        for position, weight in enumerate(group["params"]):
+            if isinstance(weight, Weight):
+                anchor = group["params"][position] = weight.owner().anchor
+                if state := optimizer.state.pop(weight, None):  # Adagrad makes its state at once.
+                    optimizer.state[anchor] = {
+                        key: torch.ones_like(anchor) if isinstance(it, Tensor) and it.dim() else it
+                        for key, it in state.items()
+                    }

@@ -1,0 +1,148 @@
+"""The optimizers of a model's other weights, which hold the anchors too if they got ``model.parameters()``.
+
+Hooks around every optimizer's step let such an optimizer treat an anchor as an ordinary parameter, and then
+undo what it did. The settings of the anchor's parameter group never reach the rows, so :class:`Settings`
+reports those that were meant for them.
+"""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+from weakref import WeakKeyDictionary, ref
+
+import torch
+from torch import Tensor, nn
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
+from embank.torch._gradients import WAITING, refuse_foreign_gradients
+from embank.torch._table_module import TableModule, live_modules
+
+Group = dict[str, Any]
+
+
+def dense_parameters(model: nn.Module) -> Iterator[nn.Parameter]:
+    """Yields ``model.parameters()`` without those that stand in for tables.
+
+    Use it for a penalty, an initialiser or an optimizer that is meant for the other weights alone.
+
+    Example::
+
+        loss = loss + 1e-5 * sum(it.square().sum() for it in embank.torch.dense_parameters(model))
+    """
+    anchors = {id(it.anchor) for it in model.modules() if isinstance(it, TableModule)}
+    return (it for it in model.parameters() if id(it) not in anchors)
+
+
+class Settings:
+    """Compares each table's parameter group with the dense optimizer's group that holds the table's anchor."""
+
+    def __init__(self) -> None:
+        self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
+        self._has_warned = False
+
+    def check(self, dense: torch.optim.Optimizer, tables: dict[int, list[Group]], steered: set[str]) -> None:
+        """``tables`` has the groups of each anchor's tables, by its ``id``.
+
+        The rate of a table in ``steered`` has been changed, or has a scheduler, so its user has it in hand.
+        """
+        first_rates = self._first_rates.setdefault(dense, {})
+        for number, group in enumerate(dense.param_groups):
+            if group.get("lr") is not None and number not in first_rates:
+                first_rates[number] = float(group.get("initial_lr", group["lr"]))
+        for number, group in enumerate(dense.param_groups):
+            held = [table for it in group["params"] for table in tables.get(id(it), ())]
+            if held:
+                self._check_options(group, [table["table"] for table in held])
+            if not held or number not in first_rates:
+                continue
+            rate, first = float(group["lr"]), first_rates[number]
+            # One rate for the whole model says nothing about the rows, whose rule may need quite another.
+            is_singled_out = first != dense.defaults.get("lr") and len(set(first_rates.values())) > 1
+            for table in held if rate != first or is_singled_out else ():
+                if table["table"] not in steered and table["lr"] != rate:
+                    raise WeightError(
+                        f"the dense optimizer's group that holds the table {table['table']!r} was set to a rate "
+                        f"of {rate:g}, but the rows take theirs, {table['lr']:g}, from a group of their own in "
+                        "embank.torch.Optimizer. Set it there, and make schedulers on that optimizer. "
+                        f"{LEAVE_IT_OUT}"
+                    )
+
+    def _check_options(self, group: Group, names: list[str]) -> None:
+        if group.get("maximize"):
+            raise WeightError(f"maximize=True cannot reach the rows of {names}. Negate the loss instead.")
+        if group.get("weight_decay") and not self._has_warned:
+            self._has_warned = True
+            warnings.warn(
+                f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows in "
+                f"use, add a penalty on their module's output to the loss. {LEAVE_IT_OUT}",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+
+
+# For each optimizer that is taking a step: the modules whose anchors it holds, and their watched gradients.
+_STEPPING: WeakKeyDictionary[torch.optim.Optimizer, list[tuple[TableModule, Tensor | None]]] = (
+    WeakKeyDictionary()
+)
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
+    closure: Callable[[], Any] | None = args[1] if len(args) > 1 else kwargs.get("closure")
+    if not callable(closure) or hasattr(optimizer, "_table_modules"):
+        _hand_over(optimizer)
+        return None
+
+    def closure_then_hand_over() -> Any:
+        _take_back(optimizer)  # Some optimizers call it several times.
+        loss = closure()
+        _hand_over(optimizer)
+        return loss
+
+    if len(args) > 1:
+        return (args[0], closure_then_hand_over, *args[2:]), kwargs
+    return args, kwargs | {"closure": closure_then_hand_over}
+
+
+def _hand_over(optimizer: torch.optim.Optimizer) -> None:
+    """Checks the anchors that ``optimizer`` holds, and makes their gradients plain tensors for its step."""
+    pushed: Sequence[TableModule] = getattr(optimizer, "_table_modules", ())
+    held: list[TableModule] = []
+    if not pushed and (modules := live_modules()):
+        parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
+        held = list({id(it.anchor): it for it in modules if id(it.anchor) in parameters}.values())
+        refuse_foreign_gradients(held)
+    if WAITING:
+        ours, theirs = {it._gradients for it in pushed}, {it._gradients for it in held}
+        for gradients in [it for it in WAITING if it not in ours]:
+            gradients.note_step(holds_anchor=gradients in theirs)
+    if not held:
+        return
+    stepping = _STEPPING[optimizer] = []
+    for module in held:
+        anchor, module._gradients.dense = module.anchor, ref(optimizer)
+        watched = anchor.grad if type(anchor.grad) is AnchorGradient else None
+        stepping.append((module, watched))
+        if watched is not None:
+            watched.__class__ = Tensor  # type: ignore[assignment]
+        if isinstance(optimizer, torch.optim.SparseAdam):  # It refuses a dense gradient.
+            anchor.grad = None
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]
+def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
+    stepping = _STEPPING.pop(optimizer, [])
+    put_back([module.anchor for module, _ in stepping])
+    for module, watched in stepping:
+        anchor = module.anchor
+        module._checked_version = anchor._version
+        if watched is not None:
+            anchor.grad = watched
+            watched.__class__ = AnchorGradient
+
+
+register_optimizer_step_pre_hook(_before_any_step)
+register_optimizer_step_post_hook(_take_back)

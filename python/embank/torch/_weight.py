@@ -1,0 +1,188 @@
+"""What a converted table's weight becomes.
+
+``convert`` changes the class of the very ``nn.Parameter`` that held the rows, and frees its memory. So a list
+or another layer that kept it holds no dead copy: every use comes through :meth:`Weight.__torch_function__`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+from weakref import WeakSet
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves, tree_map
+
+from embank import Table
+from embank.torch._anchor import WeightError, is_about_layout, name_of
+
+_LEAVE_DENSE = "leave the table dense: convert(..., include=lambda name, module: name != ...)"
+_OF_THE_ANCHOR = {"dtype", "device", "is_cpu", "is_cuda", "is_meta", "element_size", "get_device"}
+_OF_THE_ANCHOR |= {"requires_grad", "requires_grad=", "requires_grad_"}
+_OF_THE_GRADIENT = {"grad", "grad=", "register_hook", "register_post_accumulate_grad_hook"}
+
+
+class Weight(nn.Parameter):
+    """A converted module's ``weight``. It can be frozen, and read if its table is small. All else raises."""
+
+    table: Table
+    is_small: bool
+    owners: WeakSet[Any]
+    """The modules that look this table up. They share one anchor."""
+
+    @staticmethod
+    def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
+        # What gets past `__torch_function__`, as a C++ extension does, finds NaN and can leave no gradient.
+        parameter.grad, parameter.data = None, parameter.new_full((1, 1), torch.nan).expand(parameter.shape)
+        parameter.requires_grad_().register_hook(_refuse_training(table.name))  # type: ignore[no-untyped-call]
+        parameter.__class__ = Weight
+        assert isinstance(parameter, Weight)
+        parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
+        return parameter
+
+    def give_back(self, rows: Tensor) -> nn.Parameter:
+        """Makes this a plain parameter again. One that was on the ``meta`` device has to be replaced."""
+        requires_grad, parameter = self.requires_grad, self
+        parameter.__class__ = nn.Parameter  # type: ignore[assignment]
+        del self.table, self.is_small, self.owners
+        if parameter.is_meta:
+            return nn.Parameter(rows, requires_grad)
+        parameter._backward_hooks.clear()  # type: ignore[union-attr]
+        parameter.data = rows
+        return parameter.requires_grad_(requires_grad)
+
+    def read(self) -> Tensor:
+        """The rows as evaluation would see them, on the module's device and in its dtype."""
+        owner = self.owner()
+        owner._before_lookup(training=False)
+        self.table.flush()
+        rows = torch.from_numpy(self.table.read(np.arange(len(self)))[0])
+        if owner._pads_with_zeros and owner.padding_idx is not None and isinstance(owner, nn.Embedding):
+            rows[owner.padding_idx] = 0
+        return rows.to(owner.anchor.device, owner.anchor.dtype)
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        name, kwargs = name_of(function), kwargs or {}
+        weight = next(it for it in tree_leaves((args, kwargs)) if isinstance(it, cls))
+        if name in _OF_THE_ANCHOR:
+            result = function(weight.owner().anchor, *args[1:], **kwargs)
+            return weight if name == "requires_grad_" else result
+        if is_about_layout(name):
+            with torch._C.DisableTorchFunctionSubclass():
+                return function(*args, **kwargs)
+        if name in _OF_THE_GRADIENT:
+            raise WeightError(
+                f"the weight of the table {weight.table.name!r} has no gradient of its own. Give optimizers and "
+                "clipping model.parameters() as they are after convert, or pass an older optimizer as `dense` to "
+                "embank.torch.Optimizer. To freeze some rows, detach the module's output for their ids. If "
+                f"another layer is tied to this weight, {_LEAVE_DENSE}."
+            )
+        return _call_on_copies(function, name, args, kwargs)
+
+    def __repr__(self) -> str:  # type: ignore[override]
+        return f"Weight({self.table.name!r}, {tuple(self.shape)})"
+
+    def __reduce_ex__(self, _protocol: Any) -> tuple[Any, ...]:
+        return _rebuild, (self.table, tuple(self.shape), self.is_small)
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> Tensor:
+        """Inside a model, it becomes the weight of the model's copy. On its own, it is a snapshot."""
+        if memo:
+            return _rebuild(self.table, tuple(self.shape), self.is_small)
+        return nn.Parameter(self._copy().detach(), self.requires_grad)
+
+    def owner(self) -> Any:
+        for owner in self.owners:
+            return owner
+        raise WeightError(f"the module of the table {self.table.name!r} is gone. Use table.read(ids).")
+
+    def _copy(self) -> Tensor:
+        if not self.is_small:
+            raise WeightError(
+                f"the table {self.table.name!r} is too large for its weight to be used as one tensor. Call the "
+                "module with the ids that you need, and put any penalty on its output. To read all rows for "
+                f"evaluation, raise convert's `small_table_bytes`. To train or change the weight, {_LEAVE_DENSE}."
+            )
+        with torch.inference_mode(False):  # Such a tensor would have no version to show a write.
+            rows = self.read()
+            if self.requires_grad:
+                rows.requires_grad_().register_hook(_refuse_training(self.table.name))  # type: ignore[no-untyped-call]
+        return rows
+
+
+class _View(Tensor):
+    """A view of a copy of the rows, such as ``weight.data`` or ``weight[0]``. Writing to it would be lost."""
+
+    table_name: str
+
+    @classmethod
+    @torch.compiler.disable  # type: ignore[untyped-decorator]
+    def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        return _call_on_copies(function, name_of(function), args, kwargs or {})
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return self.detach().clone().__reduce_ex__(protocol)
+
+    def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
+        return self.detach().clone()
+
+
+def _call_on_copies(function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Any:
+    """Calls ``function`` with the rows in place of each weight, and raises if it writes to them."""
+    copies: dict[int, tuple[Tensor, str, int]] = {}
+
+    def copy_of(it: Any) -> Any:
+        if not isinstance(it, Weight | _View):
+            return it
+        if id(it) not in copies:
+            rows, table = (it._copy(), it.table.name) if isinstance(it, Weight) else (it, it.table_name)
+            with torch._C.DisableTorchFunctionSubclass():
+                copies[id(it)] = rows, table, rows._version
+        return copies[id(it)][0]
+
+    def guard(result: Any) -> Any:
+        for rows, table, _ in copies.values():
+            if isinstance(result, np.ndarray) and name in ("numpy", "__array__"):
+                result.flags.writeable = False
+            elif type(result) is Tensor and not result.is_sparse and torch._C._is_alias_of(result, rows):  # type: ignore[attr-defined]
+                result.__class__, result.table_name = _View, table  # type: ignore[attr-defined]
+        return result
+
+    first = args[0] if args else kwargs.get("tensor")  # That is how `nn.init` passes it.
+    writes = name in ("data=", "__setitem__") or (name[-1] == "_" != name[-2] and name != "requires_grad_")
+    if writes and isinstance(first, Weight | _View):
+        raise cannot_write(first.table.name if isinstance(first, Weight) else first.table_name)
+    args, kwargs = tree_map(copy_of, (args, kwargs))
+    with torch._C.DisableTorchFunctionSubclass():
+        result = args[0].detach() if name == "data" else function(*args, **kwargs)
+        for rows, table, version in copies.values():
+            if rows._version != version:
+                raise cannot_write(table)
+        return type(result)(map(guard, result)) if type(result) in (tuple, list) else guard(result)
+
+
+def cannot_write(table: str) -> WeightError:
+    return WeightError(
+        f"the rows of the table {table!r} are on the cluster, and cannot be set through its weight. Set them "
+        'before convert. To start again, convert a new model with if_exists="replace", or go back to a plain '
+        f"model with embank.torch.revert. If training writes to the weight, {_LEAVE_DENSE}."
+    )
+
+
+def _refuse_training(table: str) -> Callable[[Tensor], None]:
+    def refuse(_gradient: Tensor) -> None:
+        raise WeightError(
+            f"the loss depends on the weight of the table {table!r} other than by a call of its module, as "
+            "through a penalty, a tied layer or a score for every row. That gradient cannot reach the rows. "
+            f"Put a penalty on the module's output instead. Otherwise {_LEAVE_DENSE}."
+        )
+
+    return torch.utils.hooks.unserializable_hook(refuse)  # type: ignore[no-any-return,no-untyped-call]
+
+
+def _rebuild(table: Table, shape: tuple[int, ...], is_small: bool) -> Weight:
+    return Weight.take_over(nn.Parameter(torch.empty(1, 1).expand(shape)), table, is_small)
