@@ -109,7 +109,7 @@ torch-convert: setup ## Time a converted DLRM of 26 tables against the original,
 	$(PY) benchmarks/converted_step.py $(ARGS)
 
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
-	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer))
+	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer weight))
 
 # FBGEMM's binaries suit one version of PyTorch, which is why this is not part of `make test`.
 FBGEMM ?= fbgemm-gpu-nightly-cpu

@@ -67,7 +67,7 @@ def test_a_converted_model_ends_with_the_weights_of_the_original(client, device,
     }[rule]
     plain = Mixed().to(device)
     first, model = copy.deepcopy(plain), convert(copy.deepcopy(plain), client, optimizer=ours)
-    assert not any(isinstance(it, nn.Embedding | nn.EmbeddingBag) for it in model.modules())
+    assert not any(type(it) in (nn.Embedding, nn.EmbeddingBag) for it in model.modules())
     assert {it.name for it in client.tables()} == {
         "padded",
         "overwritten",
@@ -87,7 +87,7 @@ def test_a_converted_model_ends_with_the_weights_of_the_original(client, device,
 def test_a_filter_leaves_small_tables_dense(client):
     model = nn.ModuleDict({"small": nn.Embedding(3, 4), "large": nn.Embedding(300, 4).to(torch.bfloat16)})
     convert(model, client, include=lambda _, module: module.num_embeddings > 10, prefix="job.")
-    assert [type(it) for it in model.values()] == [nn.Embedding, embank.torch.Embedding]
+    assert type(model["small"]) is nn.Embedding and isinstance(model["large"], embank.torch.Embedding)
     assert [it.name for it in client.tables()] == ["job.large"]
     assert (model["large"](torch.tensor(1)).dtype, model["large"].num_embeddings) == (torch.bfloat16, 300)
 
@@ -136,16 +136,21 @@ def test_a_module_that_would_compute_something_else_is_refused(client, make, say
 
 def test_converting_again_keeps_trained_rows_and_says_so(client):
     plain, ids = nn.Embedding(ROWS, 4), torch.arange(ROWS)
-    model = convert(plain, client, optimizer=SGD)
-    convert(plain, client, optimizer=SGD)  # Nothing to say, as the rows are still its weights.
-    with pytest.warns(RuntimeWarning, match="if_exists"):
-        convert(nn.Embedding(ROWS, 4), client, optimizer=SGD)
+
+    def again(module=plain, **options):
+        return convert(copy.deepcopy(module), client, **options)
+
+    again(optimizer=SGD)
+    with pytest.warns(RuntimeWarning, match="exists, so the model gets its rows"):
+        again(nn.Embedding(ROWS, 4), optimizer=SGD)
+    model = again(optimizer=SGD)  # Nothing to say, as the rows are still its weights.
     train(model, Optimizer(model), [ids])
-    trained = model(ids)
-    with pytest.warns(RuntimeWarning, match="if_exists"):
-        assert_close(convert(plain, client, optimizer=SGD)(ids), trained)
-    assert_close(convert(plain, client, if_exists="keep")(ids), trained)
-    assert_close(convert(plain, client, if_exists="replace")(ids), plain.weight)
+    trained = model(ids).detach()
+    del model
+    with pytest.warns(RuntimeWarning, match="exists, so the model gets its rows"):
+        assert_close(again(optimizer=SGD)(ids), trained)
+    assert_close(again(if_exists="keep")(ids), trained)
+    assert_close(again(if_exists="replace")(ids), plain.weight)
 
 
 @dataclass

@@ -177,15 +177,15 @@ def test_the_rows_may_step_less_often_than_an_optimizer_of_the_other_weights(tab
     assert (pushed(table), versions_of(table)[1]) == (40, 4)
 
 
-def test_clipping_that_misses_the_rows_brings_a_warning(table, model):
+def test_clipping_the_models_parameters_clips_the_rows(table, model):
     nn.init.ones_(model[1].weight)
     dense, sparse = torch.optim.SGD(model.parameters(), lr=0), Optimizer(model)
     (model(ONE) + model[1].weight).sum().backward()
     nn.utils.clip_grad_norm_(model.parameters(), 0.1)
     dense.step()
     dense.zero_grad()
-    with pytest.warns(RuntimeWarning, match=r"embank\.torch\.clip_grad_norm_"):
-        sparse.step()
+    sparse.step()
+    assert pushed(table) == pytest.approx(0.1 / 2**0.5, rel=1e-5)
 
 
 @pytest.mark.parametrize("collection", [False, True])

@@ -32,6 +32,7 @@ def step(model, ids, *optimizers):
         optimizer.step()
 
 
+@pytest.mark.filterwarnings("ignore:the dense optimizer's weight_decay")
 @pytest.mark.parametrize("rule", [torch.optim.AdamW, torch.optim.SGD])
 def test_one_cycle_sets_the_rates_and_momenta_before_and_after_a_reload(pair, device, rule):
     def one_cycle(optimizer, max_lr, **options):
@@ -89,11 +90,10 @@ def clip_in_both_ways(table, rank):
     optimizer.step()
     optimizer.zero_grad()
     model(torch.tensor([[rank]])).sum().backward()
-    nn.utils.clip_grad_norm_([it for group in optimizer.param_groups for it in group["params"]], 0.1)
-    with pytest.warns(RuntimeWarning, match="drift apart"):
-        optimizer.step()
+    with pytest.raises(embank.Error, match=r"other ranks.*embank\.torch\.clip_grad_norm_"):
+        nn.utils.clip_grad_norm_([it for group in optimizer.param_groups for it in group["params"]], 0.1)
 
 
-def test_clipping_by_each_ranks_own_norm_brings_a_warning(client, tmp_path, monkeypatch):
+def test_clipping_by_each_ranks_own_norm_raises(client, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONWARNINGS", "error::RuntimeWarning")
     on_ranks(2, clip_in_both_ways, client.table("unused", 1), tmp_path)

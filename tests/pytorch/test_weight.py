@@ -1,0 +1,317 @@
+"""What a converted weight allows and refuses. `twin/habits.py` has what can be done in the middle of training."""
+
+import copy
+import io
+import pickle
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, versions_of
+
+import embank
+import embank.torch
+from embank.torch import Optimizer, convert
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+SGD, IDS = embank.Sgd(0.1), torch.arange(ROWS)
+
+
+def new_model(**options):
+    torch.manual_seed(0)
+    return nn.Sequential(nn.Embedding(ROWS, 4, **options), nn.Linear(4, 1))
+
+
+@pytest.fixture
+def model(client, device):
+    return convert(new_model().to(device), client, optimizer=SGD)
+
+
+def train(model, *optimizers, steps=3):
+    for _ in range(steps):
+        model.zero_grad()
+        loss_of(model(IDS)).backward()
+        for optimizer in optimizers:
+            optimizer.step()
+
+
+class Towers(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.users, self.items = nn.Embedding(ROWS, 8), nn.Embedding(ROWS, 8, padding_idx=0)
+        self.seen = nn.EmbeddingBag(ROWS, 8)
+        self.seen.weight = self.users.weight
+
+    def forward(self, users, items):
+        return (self.users(users) * self.items(items)).sum(1)
+
+
+def test_a_dense_optimizers_weight_decay_warns_once(model):
+    with pytest.warns(RuntimeWarning, match="weight_decay does not reach") as caught:
+        train(model, Optimizer(model, dense=torch.optim.AdamW(model.parameters())))
+    assert len(caught) == 1
+
+
+def test_dense_parameters_may_be_decayed_penalised_and_scheduled_on_their_own(model):
+    dense = torch.optim.AdamW(embank.torch.dense_parameters(model))
+    schedule, optimizer = torch.optim.lr_scheduler.ExponentialLR(dense, 0.5), Optimizer(model, dense=dense)
+    for _ in range(3):
+        penalty = sum(it.square().sum() for it in embank.torch.dense_parameters(model))
+        (loss_of(model(IDS)) + penalty).backward()
+        optimizer.step()
+        schedule.step()
+    assert set(versions_of(model[0].table)) == {4}
+
+
+def test_a_penalty_whose_factor_is_zero_is_no_mistake(model):
+    (loss_of(model(IDS)) + 0 * sum(it.square().sum() for it in model.parameters())).backward()
+    Optimizer(model).step()
+
+
+def test_a_layer_outside_the_converted_part_cannot_train_a_tied_weight(client):
+    body, output = nn.Sequential(nn.Embedding(ROWS, 4)), nn.Linear(4, ROWS)
+    output.weight = body[0].weight
+    expected = output(body(IDS))
+    convert(body, client)
+    assert_close(scores := output(body(IDS)), expected)
+    with pytest.raises(embank.Error, match="tied layer.*include"):
+        scores.sum().backward()
+
+
+def test_a_weight_that_shares_its_memory_or_has_a_hook_is_not_converted(client):
+    shared, hooked = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, ROWS)), new_model()
+    shared[1].weight = nn.Parameter(shared[0].weight)
+    hooked[0].weight.register_hook(torch.zeros_like)
+    for model, says in (shared, "shares its memory"), (hooked, "hooks on its weight"):
+        with pytest.raises(ValueError, match=says):
+            convert(model, client)
+    assert client.tables() == []
+
+
+@pytest.mark.parametrize("place", ["cpu", "meta"])
+def test_a_second_model_does_not_share_the_firsts_table_in_silence(client, place):
+    first = convert(nn.Embedding(ROWS, 4, device=place, _weight=torch.ones(ROWS, 4, device=place)), client)
+    with pytest.warns(RuntimeWarning, match="another model.*prefix"):
+        second = convert(nn.Embedding(ROWS, 4, _weight=torch.ones(ROWS, 4, device=place)), client)
+    second(IDS)
+    with pytest.raises(embank.Error, match="another model.*prefix"):
+        first(IDS)
+
+
+def test_models_that_both_keep_a_table_share_it_only_on_request(client):
+    first, second = (convert(new_model(), client, if_exists="keep") for _ in range(2))
+    with pytest.raises(embank.Error, match="another model"):
+        first(IDS)
+    with embank.torch.accept_current_rows():
+        third = convert(new_model(), client, if_exists="keep")
+    train(third, Optimizer(third))
+    assert_close(second(IDS), third(IDS))
+
+
+def test_replacing_a_table_that_has_buffered_updates_loses_none():
+    with embank.local() as client:
+        for _ in range(2):
+            model = convert(new_model(), client, if_exists="replace")
+            train(model, Optimizer(model), steps=50)
+
+
+def test_a_scaler_that_steps_a_fused_optimizer_unscales_the_rows(model, device):
+    plain = new_model().to(device)
+    for it, others in (plain, []), (model, [Optimizer(model)]):
+        dense, scaler = torch.optim.SGD(it.parameters(), 0.1, fused=True), torch.amp.GradScaler(device.type)
+        for step in range(4):
+            dense.zero_grad()
+            scaler.scale(loss_of(it(IDS.to(device))) * (1e38 if step == 1 else 1)).backward()
+            scaler.step(dense)
+            for optimizer in others:
+                optimizer.step()
+            scaler.update()
+    assert_same_weights(model, plain)
+
+
+def test_clipping_after_a_push_in_the_backward_pass_raises(model):
+    _optimizer = Optimizer(model, in_backward=True)
+    loss_of(model(IDS)).backward()
+    with pytest.raises(embank.Error, match="in_backward"):
+        nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+
+
+def test_the_norm_of_a_table_that_two_modules_have_opened_raises(make_table):
+    table = make_table()
+    both = nn.ModuleList([embank.torch.Embedding(table), embank.torch.Embedding(table)])
+    _optimizer = Optimizer(both)
+    (both[0](IDS) * both[1](IDS)).sum().backward()
+    with pytest.raises(embank.Error, match=r"other modules.*embank\.torch\.clip_grad_norm_"):
+        nn.utils.clip_grad_norm_(both.parameters(), 0.01)
+
+
+def misuse_a_sharded_model(table, rank):
+    model = convert(new_model(), table.client, optimizer=SGD)
+    fully_shard(model, mesh=init_device_mesh("cpu", (dist.get_world_size(),)))
+    optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
+    train(model, optimizer)
+    loss_of(model(IDS)).backward()
+    nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+    with pytest.raises(embank.Error, match=r"FSDP.*embank\.torch\.clip_grad_norm_"):
+        optimizer.step()
+
+
+def test_clipping_that_misses_the_rows_under_fsdp_raises_on_every_rank(client, tmp_path):
+    on_ranks(2, misuse_a_sharded_model, client.table("unused", 1), tmp_path)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize("combine", [torch.mul, torch.add])
+def test_two_equal_lookups_in_a_compiled_graph_both_count(model, device, combine):
+    plain, ids = new_model().to(device), IDS.to(device)
+    for it, optimizer in (plain, torch.optim.SGD(plain.parameters(), 0.1)), (model, Optimizer(model)):
+        torch.compiler.reset()
+        loss = torch.compile(lambda it, ids: combine(it(ids), it(ids)).sum(), fullgraph=True)
+        for rows in ids, ids[:7]:  # The second is compiled while the first's gradient waits.
+            loss(it[0], rows).backward()
+        optimizer.step()
+    assert_same_weights(model, plain)
+
+
+@pytest.mark.parametrize("is_wrapped", [True, False])
+@pytest.mark.parametrize("how", ["a group at rate 0", "a scheduler", "maximize"])
+def test_a_setting_of_the_dense_optimizer_that_the_rows_would_miss_raises(model, how, is_wrapped):
+    own = {"a group at rate 0": {"lr": 0.0}, "maximize": {"maximize": True}}.get(how, {})
+    dense = torch.optim.SGD([{"params": model[0].parameters()} | own, {"params": model[1].parameters()}], 0.1)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(dense, 0.5 if how == "a scheduler" else 1.0)
+    optimizers = [Optimizer(model, dense=dense)] if is_wrapped else [dense, Optimizer(model)]
+    with pytest.raises(embank.Error, match="maximize" if how == "maximize" else "make schedulers on"):
+        train(model, *optimizers, schedule)
+    assert set(versions_of(model[0].table)) == {2 if how == "a scheduler" else 1}
+
+
+def test_one_rate_for_the_whole_model_need_not_be_the_rows(model):
+    train(model, Optimizer(model, dense=torch.optim.Adam([{"params": model.parameters(), "lr": 0.02}])))
+
+
+def test_a_rate_that_is_set_after_a_push_in_the_backward_pass_raises(model):
+    optimizer = Optimizer(model, in_backward=True)
+    loss_of(model(IDS)).backward()
+    optimizer.param_groups[0]["lr"] = 0.001
+    with pytest.raises(embank.Error, match="before backward"):
+        optimizer.step()
+
+
+def test_threads_may_evaluate_one_model_at_once(client):
+    model, users = Towers().eval(), [*range(ROWS)] * 30
+    expected = (model.users.weight @ model.items.weight.T).detach()
+    convert(model, client)
+    with ThreadPoolExecutor(4) as pool:
+        scores = pool.map(torch.no_grad()(lambda user: model(torch.full((ROWS,), user), IDS)), users)
+        assert_close(torch.stack(list(scores)), expected[users])
+
+
+def test_a_thread_that_evaluates_during_a_backward_pass_takes_no_gradient_away(model):
+    earlier = torch.ones(1, requires_grad=True).clone()
+    with ThreadPoolExecutor(1) as pool:
+        earlier.register_hook(lambda _: pool.submit(torch.no_grad()(model), IDS).result() is None or None)
+        (loss_of(model(IDS)) + earlier.sum()).backward()
+    Optimizer(model).step()
+    assert set(versions_of(model[0].table)) == {2}
+
+
+def test_sparse_adam_takes_a_converted_models_parameters(client):
+    plain = new_model(sparse=True)[0]
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Adam(0.01))
+    train(plain, torch.optim.SparseAdam(plain.parameters(), 0.01))
+    train(model, Optimizer(model, dense=torch.optim.SparseAdam(model.parameters(), 0.01)))
+    assert_close(model(IDS), plain.weight)
+
+
+def test_lazy_adam_in_place_of_dense_adam_warns(client):
+    with pytest.warns(RuntimeWarning, match=r"lazy.*torch\.optim\.Adam.*sparse=True"):
+        convert(new_model(), client, optimizer=embank.Adam())
+
+
+def test_a_model_on_the_meta_device_may_be_given_memory_and_reset(client):
+    with torch.device("meta"):
+        model = new_model()
+    convert(model, client, optimizer=SGD).to_empty(device="cpu")
+    for module in model:
+        module.reset_parameters()
+    train(model, Optimizer(model))
+    with pytest.raises(embank.Error, match="replace"):
+        model[0].reset_parameters()
+
+
+def test_an_average_of_the_dense_weights_may_be_kept_in_a_copy(model):
+    with embank.torch.accept_current_rows():
+        average = torch.optim.swa_utils.AveragedModel(model)
+    optimizer = Optimizer(model)
+    for _ in range(4):
+        train(model, optimizer)
+        average.update_parameters(model)
+    assert_close(average(IDS), model(IDS))
+
+
+def test_a_large_tables_weight_has_a_shape_and_no_values(client):
+    model = convert(new_model(), client, small_table_bytes=ROWS * 4 * 4 - 1).double()
+    weight = model[0].weight
+    assert (weight.shape, weight.dtype, len(weight)) == ((ROWS, 4), torch.float64, ROWS)
+    with pytest.raises(embank.Error, match="too large.*small_table_bytes"):
+        weight.sum()
+
+
+def test_the_rows_can_be_saved_and_copied_but_not_written_through_numpy(model):
+    weight, first = model[0].weight, model[0](IDS).detach()
+    torch.save(weight.detach(), file := io.BytesIO())
+    copies = [copy.deepcopy(weight), copy.deepcopy(weight.data), weight.clone()]
+    train(model, Optimizer(model))
+    for it in torch.load(io.BytesIO(file.getvalue()), weights_only=True), *copies:
+        assert_close(it, first)
+    with pytest.raises(embank.Error, match="would not save its rows"):
+        torch.save(weight, io.BytesIO())
+    with pytest.raises(ValueError, match="read-only"):
+        weight.detach().numpy()[0] = 0
+
+
+def test_a_pickled_or_copied_model_keeps_its_ties_and_its_weights(client):
+    model = convert(Towers(), client)
+    with embank.torch.accept_current_rows():
+        copies = copy.deepcopy(model), pickle.loads(pickle.dumps(model))
+    for it in copies:
+        assert it.seen.weight is it.users.weight is not model.users.weight
+        assert_close(it.users.weight, model.users.weight)
+    copies[1].users.table.client.close()
+
+
+def test_a_reverted_model_is_plain_pytorch_with_the_trained_rows(client):
+    plain = Towers()
+    plain.items.requires_grad_(False)
+    model = convert(copy.deepcopy(plain), client, optimizer=SGD)
+    pairs = random_ids(5, 2, 16)
+    for it, optimizer in (plain, torch.optim.SGD(plain.parameters(), 0.1)), (model, Optimizer(model)):
+        for ids in pairs:
+            optimizer.zero_grad()
+            loss_of(it(*ids)).backward()
+            optimizer.step()
+    assert embank.torch.revert(model) is model
+    client.close()
+    assert b"embank" not in pickle.dumps(model)
+    assert model.seen.weight is model.users.weight and not model.items.weight.requires_grad
+    torch.testing.assert_close(model.state_dict(), plain.state_dict())
+    assert_close(model(*pairs[0]), plain(*pairs[0]))
+
+
+def test_a_table_from_the_meta_device_reverts_with_its_padding(client):
+    model = convert(nn.Embedding(ROWS, 4, padding_idx=2, device="meta"), client)
+    expected = model(IDS)
+    assert_close(embank.torch.revert(model).weight, expected)
+
+
+def test_a_part_of_a_model_with_a_tie_to_the_rest_is_not_reverted(client, make_table):
+    model = convert(Towers(), client)
+    for part in model.users, embank.torch.Embedding(make_table()):
+        with pytest.raises(ValueError, match="not made by convert, or is tied"):
+            embank.torch.revert(part)
