@@ -1,4 +1,4 @@
-"""What a converted weight allows and refuses. `twin/habits.py` has what can be done in the middle of training."""
+"""What a converted weight allows and refuses. `twin/habits.py` has more, in the middle of training."""
 
 import copy
 import io
@@ -80,7 +80,7 @@ def test_a_layer_outside_the_converted_part_cannot_train_a_tied_weight(client):
     expected = output(body(IDS))
     convert(body, client)
     assert_close(scores := output(body(IDS)), expected)
-    with pytest.raises(embank.Error, match="tied layer.*include"):
+    with pytest.raises(embank.Error, match=r"tied layer.*include"):
         scores.sum().backward()
 
 
@@ -97,10 +97,10 @@ def test_a_weight_that_shares_its_memory_or_has_a_hook_is_not_converted(client):
 @pytest.mark.parametrize("place", ["cpu", "meta"])
 def test_a_second_model_does_not_share_the_firsts_table_in_silence(client, place):
     first = convert(nn.Embedding(ROWS, 4, device=place, _weight=torch.ones(ROWS, 4, device=place)), client)
-    with pytest.warns(RuntimeWarning, match="another model.*prefix"):
+    with pytest.warns(RuntimeWarning, match=r"another model.*prefix"):
         second = convert(nn.Embedding(ROWS, 4, _weight=torch.ones(ROWS, 4, device=place)), client)
     second(IDS)
-    with pytest.raises(embank.Error, match="another model.*prefix"):
+    with pytest.raises(embank.Error, match=r"another model.*prefix"):
         first(IDS)
 
 
@@ -259,7 +259,7 @@ def test_a_large_tables_weight_has_a_shape_and_no_values(client):
     model = convert(new_model(), client, small_table_bytes=ROWS * 4 * 4 - 1).double()
     weight = model[0].weight
     assert (weight.shape, weight.dtype, len(weight)) == ((ROWS, 4), torch.float64, ROWS)
-    with pytest.raises(embank.Error, match="too large.*small_table_bytes"):
+    with pytest.raises(embank.Error, match=r"too large.*small_table_bytes"):
         weight.sum()
 
 

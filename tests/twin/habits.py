@@ -1,7 +1,7 @@
 """Things that people do to a model's weights, each written once and done to a plain and a converted model.
 
-A habit `works` if both models must end alike. The others `may_raise`: then the converted model may instead raise
-one of embank's errors, and its rows must be as they were. None may differ in silence.
+A habit `works` if both models must end alike. The others `may_raise`: the converted model may instead raise
+one of embank's errors, and its rows must then be as they were. None may differ in silence.
 """
 
 import copy

@@ -1,4 +1,4 @@
-"""Whatever is done to a converted weight either works as in PyTorch or raises. `make twin` runs many seeds."""
+"""Whatever is done to a converted weight either works as in PyTorch or raises."""
 
 import uuid
 

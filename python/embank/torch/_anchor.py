@@ -3,7 +3,7 @@
 Code that handles "every parameter" gets the anchor, and means the rows. Whatever it does must therefore reach
 the rows, or raise. A parameter can be handled in four ways, and each is watched in one place:
 
-- Its value is written, or a hook is put on it. :func:`refuse_changes` sees that at the next lookup.
+- Its value is written. :func:`refuse_changes` sees that at the next lookup or step.
 - Its value enters the loss. That leaves a gradient which no lookup gave, for :func:`is_foreign` to find.
 - Its gradient is read or written. :class:`AnchorGradient` passes that on to the rows' gradient.
 - An optimizer has settings for it. ``_dense.py`` compares those with the table's.
@@ -25,45 +25,68 @@ import embank
 NAME = "anchor_weight"
 """Much code picks the weights out of ``named_parameters()`` by this word, or by their two dimensions."""
 
-VALUE = 4.0
-"""Zeroing, decaying, clamping to [-1, 1] and normalising all change it, and every dtype holds it exactly."""
-
 LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.dense_parameters(model)."
 
+# Zeroing, decaying, clamping to [-1, 1] and normalising all change this, and every dtype holds it exactly.
+_FIRST_VALUE = 4.0
 # The anchor's gradient is minus this: too small to matter, but unlike zero it shows a later `zero_()`.
 _GRADIENT = 2.0**-60
 
 
 class WeightError(embank.Error, RuntimeError):
-    """Something was done to a table's weight that cannot reach its rows. The message says what to do instead."""
+    """What was done to a table's weight cannot reach its rows. The message says what to do instead."""
 
     __module__ = "embank.torch"
 
 
 def new_anchor(device: torch.device | str | None, dtype: torch.dtype | None) -> nn.Parameter:
-    return nn.Parameter(torch.full((1, 1), VALUE, device=device, dtype=dtype))
+    return nn.Parameter(torch.full((1, 1), _FIRST_VALUE, device=device, dtype=dtype))
 
 
-def put_back(anchors: Sequence[Tensor]) -> None:
-    """Undoes whatever has been written to these anchors."""
+class AnchorValue:
+    """The value that an anchor should have."""
+
+    def __init__(self) -> None:
+        self.expected = _FIRST_VALUE
+        self.is_checked = True
+
+    def advance(self, dtype: torch.dtype) -> None:
+        """The rows have changed, so an earlier value that is copied back, or an average, must differ too."""
+        self.expected += _FIRST_VALUE * torch.finfo(dtype).eps  # The next number of this dtype.
+        if self.expected >= 2 * _FIRST_VALUE:
+            self.expected = _FIRST_VALUE
+
+    def is_changed(self, found: float, dtype: torch.dtype) -> bool:
+        if found == self.expected or not self.is_checked:
+            return False
+        return found != torch.tensor(self.expected, dtype=dtype, device="cpu").item()
+
+
+def put_back(modules: Sequence[Any]) -> None:
+    """Gives these modules' anchors the values that they should have."""
+    # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
+    by_type: dict[type, dict[Tensor, float]] = {}
+    for module in modules:
+        anchor = module.anchor
+        by_type.setdefault(type(anchor), {})[anchor] = module._value.expected
     with torch.no_grad():
-        # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
-        for kind in dict.fromkeys(map(type, anchors)):
-            same = [it for it in anchors if type(it) is kind]
-            torch._foreach_zero_(same)
-            torch._foreach_add_(same, VALUE)
+        for values in by_type.values():
+            torch._foreach_zero_(list(values))
+            torch._foreach_add_(list(values), list(values.values()))
 
 
-def refuse_changes(anchor: Tensor, names: Sequence[str]) -> None:
-    """Raises, once, if the anchor's value has been written to. On a GPU this waits."""
-    value = VALUE if anchor.is_meta or type(anchor) is not nn.Parameter else anchor.item()
-    # A moving average of equal values may differ from them by rounding.
-    if value != VALUE and not abs(value / VALUE - 1) <= 4 * torch.finfo(anchor.dtype).eps:
-        put_back([anchor])
+def refuse_changes(module: Any, found: float | None = None) -> None:
+    """Raises, once, if the anchor was written to. Unless its value was ``found``, this waits for a GPU."""
+    anchor, names = module.anchor, module._gradients.names
+    if found is None and (anchor.is_meta or type(anchor) is not nn.Parameter):
+        return
+    if module._value.is_changed(anchor.item() if found is None else found, anchor.dtype):
+        put_back([module])
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
-            "initialiser or a decay over model.parameters(). The rows are on the cluster, and have not "
-            f"changed. Set their first values before convert, or with the table's `init`. {LEAVE_IT_OUT}"
+            "initialiser, a decay or a saved copy of model.parameters(). The rows are on the cluster, and "
+            "have not changed. Set their first values before convert, or with the table's `init`, and keep "
+            f"earlier ones with embank.torch.save. {LEAVE_IT_OUT}"
         )
 
 
@@ -145,14 +168,20 @@ class AnchorGradient(Tensor):
         gradient.__class__ = AnchorGradient
         gradient._rows = ref(rows)  # type: ignore[attr-defined]
 
+    @staticmethod
+    def unwatch(anchor: Tensor) -> Tensor | None:
+        """Makes the anchor's gradient a plain tensor, and returns it, if it was watched."""
+        if not isinstance(gradient := anchor.grad, AnchorGradient):
+            return None
+        gradient.__class__ = Tensor  # type: ignore[assignment]
+        return gradient
+
     @classmethod
     def __torch_function__(cls, function: Any, _types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = name_of(function), kwargs or {}
         if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
-            each = [
-                [it[n] if isinstance(it, list | tuple) else it for it in args] for n in range(len(args[0]))
-            ]
-            return [getattr(first, method)(*rest, **kwargs) for first, *rest in each]
+            lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
+            return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
         with torch._C.DisableTorchFunctionSubclass():
             # FSDP moves gradients about during the backward pass.
             if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name) or is_in_backward():
@@ -166,9 +195,9 @@ class AnchorGradient(Tensor):
         watched = [it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, cls)]
         names = [name for it in watched if (rows := it._rows()) for name in rows.names]
         raise WeightError(
-            f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the weight's "
-            "shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and only "
-            f"embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
+            f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the "
+            "weight's shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and "
+            f"only embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
         )
 
 
@@ -184,8 +213,9 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
     others = [*args[1:], *kwargs.values()]
     if name in ("data", "detach") or (name == "data=" and args[1] is gradient):
         return gradient
-    if name in ("to", "float", "cpu", "contiguous") and function(*args, **kwargs) is gradient:
-        return gradient
+    if name in ("to", "float", "cpu", "contiguous"):
+        is_same = function(*args, **kwargs) is gradient
+        return gradient if is_same else None
     if any(isinstance(it, Tensor) and (it.numel() != 1 or isinstance(it, AnchorGradient)) for it in others):
         return None
     if name in _SCALING or name in _CLAMPING:

@@ -71,8 +71,8 @@ def convert(
         staleness: For all the tables.
         prefix: Goes before each table's name, to tell models on one cluster apart.
         if_exists: What to do about a table that exists with other rows than the module's. ``"keep"`` its
-            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. In each case a
-            model that was converted to that table earlier, on this client, raises from then on.
+            rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. In each case
+            a model that was converted to that table earlier, on this client, raises from then on.
         small_table_bytes: The ``weight`` of a table up to this size can be read, as for evaluation.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
@@ -224,10 +224,10 @@ def _warn_of_lazy_adam(weights: list[_Weight]) -> None:
     dense = [it.name for it in weights if it.parameter.requires_grad and not it.modules[0].sparse]
     if dense:
         warnings.warn(
-            f"embank.Adam is lazy, like torch.optim.SparseAdam: it moves only the rows in the batch, so {dense} "
-            "will not train as under torch.optim.Adam. One model ended with 5% to 7% more log loss. Compare the "
-            "two, or use Adagrad, which matches PyTorch's. If lazy Adam is what you want, make the embeddings "
-            "with sparse=True.",
+            "embank.Adam is lazy, like torch.optim.SparseAdam: it moves only the rows in the batch, so "
+            f"{dense} will not train as under torch.optim.Adam. One model ended with 5% to 7% more log "
+            "loss. Compare the two, or use Adagrad, which matches PyTorch's. If lazy Adam is what you "
+            "want, make the embeddings with sparse=True.",
             RuntimeWarning,
             stacklevel=3,
         )
@@ -245,8 +245,8 @@ def _earlier_users(client: Client, weights: list[_Weight], if_exists: str) -> li
         gc.collect()  # A model that nobody can use any more deserves no warning.
         if names := sorted({it.tables[0].name for it in find()}):
             warnings.warn(
-                f"another model was converted to the tables {names} on this client, and will raise from now on. "
-                "To use both, give each its own `prefix`. To drop the other, pass if_exists.",
+                f"another model was converted to the tables {names} on this client, and will raise from now "
+                "on. To use both, give each its own `prefix`. To drop the other, pass if_exists.",
                 RuntimeWarning,
                 stacklevel=3,
             )

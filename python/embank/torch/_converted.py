@@ -25,7 +25,7 @@ Plain = nn.Embedding | nn.EmbeddingBag
 
 
 class Converted(TableModule):
-    """What a converted module has beyond one that was made from a table. ``num_embeddings`` limits nothing."""
+    """What a converted module has beyond one made from a table. ``num_embeddings`` limits nothing."""
 
     _weight: Weight
     _has_imported_rows: bool
@@ -47,6 +47,9 @@ class Converted(TableModule):
             raise cannot_write(self.tables[0].name)
         super().reset_parameters()
 
+    def __getstate__(self) -> dict[str, Any]:
+        return super().__getstate__() | {"_weight": self._weight.recipe}
+
     def _register(self) -> None:
         super()._register()
         self._weight.owners.add(self)
@@ -55,28 +58,28 @@ class Converted(TableModule):
         if self._is_superseded:
             raise WeightError(
                 f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
-                "models, give each its own `prefix`. If they are meant to share their rows, convert the second "
-                "inside `with embank.torch.accept_current_rows():`."
+                "models, give each its own `prefix`. If they are meant to share their rows, convert the "
+                "second inside `with embank.torch.accept_current_rows():`."
             )
         super()._before_lookup(training)
 
 
-class ConvertedEmbedding(Converted, Embedding, nn.Embedding):  # type: ignore[misc]
+class ConvertedEmbedding(Converted, Embedding, nn.Embedding):  # type: ignore[misc,override]
     pass
 
 
-class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: ignore[misc]
+class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: ignore[misc,override]
     pass
 
 
 def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.device, is_small: bool) -> None:
-    """Makes ``modules``, which share one weight, look ``table`` up. ``device`` is for a weight on ``meta``."""
+    """Makes ``modules``, which share one weight, look ``table`` up. ``device`` replaces ``meta``."""
     parameter = modules[0].weight
     is_meta = parameter.is_meta
     options: dict[str, Any] = {"device": device if is_meta else parameter.device, "dtype": parameter.dtype}
     # Tied modules share these, as they shared the weight and its gradient.
     first = Embedding(table, **options).requires_grad_(parameter.requires_grad)
-    anchor, gradients = first.anchor, first._gradients
+    shared = {"_gradients": first._gradients, "_value": first._value}
     # PyTorch returns the padding's row as it is, and many initialisers overwrite its zeros.
     pads_with_zeros = [
         isinstance(it, nn.EmbeddingBag)
@@ -88,8 +91,9 @@ def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.devic
     weight = Weight.take_over(parameter, table, is_small)
     for plain, pads in zip(modules, pads_with_zeros, strict=True):
         attributes = vars(plain)
-        ours = vars(Embedding(table, **options)) | {
-            "_gradients": gradients,
+        ours = {
+            **vars(Embedding(table, **options)),
+            **shared,
             "_weight": weight,
             "_pads_with_zeros": pads,
             "_has_imported_rows": not is_meta,
@@ -97,14 +101,14 @@ def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.devic
             "_plain_attributes": set(attributes),
         }
         attributes |= {key: value for key, value in ours.items() if key not in attributes}
-        attributes["_parameters"] = {_anchor.NAME: anchor}
+        attributes["_parameters"] = {_anchor.NAME: first.anchor}
         plain.__class__ = ConvertedEmbedding if isinstance(plain, nn.Embedding) else ConvertedEmbeddingBag
         assert isinstance(plain, Converted)
         plain._register()
 
 
 def revert(model: M) -> M:
-    """Undoes :func:`convert`: the model gets PyTorch's own modules back, with the trained rows as their weights.
+    """Undoes :func:`convert`: the model gets PyTorch's own modules back, with the trained rows in them.
 
     It flushes this worker, and reads the rows from 0 to each module's ``num_embeddings``, which must fit in
     memory. On several ranks, have all of them flush and meet at a barrier first. The tables stay on the

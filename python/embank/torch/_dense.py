@@ -17,8 +17,8 @@ from torch import Tensor, nn
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
-from embank.torch._gradients import WAITING, refuse_foreign_gradients
-from embank.torch._table_module import TableModule, live_modules
+from embank.torch._gradients import WAITING, check_anchors
+from embank.torch._table_module import MODULES, TableModule, live_modules
 
 Group = dict[str, Any]
 
@@ -36,8 +36,17 @@ def dense_parameters(model: nn.Module) -> Iterator[nn.Parameter]:
     return (it for it in model.parameters() if id(it) not in anchors)
 
 
+def unscale_as_asked(optimizer: torch.optim.Optimizer, modules: Sequence[TableModule]) -> None:
+    """A ``GradScaler`` leaves unscaling to ours and to fused optimizers, and tells them by two attributes."""
+    if (scale := getattr(optimizer, "grad_scale", None)) is not None:
+        for module in modules:
+            device = module.anchor.device
+            found_inf = torch.as_tensor(vars(optimizer)["found_inf"], dtype=torch.float32, device=device)
+            module._gradients.unscale(found_inf.clone(), scale.to(device, torch.float32).reciprocal())
+
+
 class Settings:
-    """Compares each table's parameter group with the dense optimizer's group that holds the table's anchor."""
+    """Compares each table's parameter group with the dense optimizer's group that holds its anchor."""
 
     def __init__(self) -> None:
         self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
@@ -64,10 +73,10 @@ class Settings:
             for table in held if rate != first or is_singled_out else ():
                 if table["table"] not in steered and table["lr"] != rate:
                     raise WeightError(
-                        f"the dense optimizer's group that holds the table {table['table']!r} was set to a rate "
-                        f"of {rate:g}, but the rows take theirs, {table['lr']:g}, from a group of their own in "
-                        "embank.torch.Optimizer. Set it there, and make schedulers on that optimizer. "
-                        f"{LEAVE_IT_OUT}"
+                        f"the dense optimizer's group that holds the table {table['table']!r} was set to a "
+                        f"rate of {rate:g}, but the rows take theirs, {table['lr']:g}, from a group of "
+                        "their own in embank.torch.Optimizer. Set it there, and make schedulers on that "
+                        f"optimizer. {LEAVE_IT_OUT}"
                     )
 
     def _check_options(self, group: Group, names: list[str]) -> None:
@@ -76,8 +85,8 @@ class Settings:
         if group.get("weight_decay") and not self._has_warned:
             self._has_warned = True
             warnings.warn(
-                f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows in "
-                f"use, add a penalty on their module's output to the loss. {LEAVE_IT_OUT}",
+                f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows "
+                f"in use, add a penalty on their module's output to the loss. {LEAVE_IT_OUT}",
                 RuntimeWarning,
                 stacklevel=2,
             )
@@ -91,14 +100,16 @@ _STEPPING: WeakKeyDictionary[torch.optim.Optimizer, list[tuple[TableModule, Tens
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
-    closure: Callable[[], Any] | None = args[1] if len(args) > 1 else kwargs.get("closure")
+    if not MODULES:
+        return None
+    closure: Callable[..., Any] | None = args[1] if len(args) > 1 else kwargs.get("closure")
     if not callable(closure) or hasattr(optimizer, "_table_modules"):
         _hand_over(optimizer)
         return None
 
-    def closure_then_hand_over() -> Any:
+    def closure_then_hand_over(*args: Any, **kwargs: Any) -> Any:
         _take_back(optimizer)  # Some optimizers call it several times.
-        loss = closure()
+        loss = closure(*args, **kwargs)
         _hand_over(optimizer)
         return loss
 
@@ -114,20 +125,18 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     if not pushed and (modules := live_modules()):
         parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
         held = list({id(it.anchor): it for it in modules if id(it.anchor) in parameters}.values())
-        refuse_foreign_gradients(held)
+        check_anchors(held)
     if WAITING:
         ours, theirs = {it._gradients for it in pushed}, {it._gradients for it in held}
         for gradients in [it for it in WAITING if it not in ours]:
             gradients.note_step(holds_anchor=gradients in theirs)
     if not held:
         return
+    unscale_as_asked(optimizer, held)
     stepping = _STEPPING[optimizer] = []
     for module in held:
         anchor, module._gradients.dense = module.anchor, ref(optimizer)
-        watched = anchor.grad if type(anchor.grad) is AnchorGradient else None
-        stepping.append((module, watched))
-        if watched is not None:
-            watched.__class__ = Tensor  # type: ignore[assignment]
+        stepping.append((module, AnchorGradient.unwatch(anchor)))
         if isinstance(optimizer, torch.optim.SparseAdam):  # It refuses a dense gradient.
             anchor.grad = None
 
@@ -135,12 +144,10 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
     stepping = _STEPPING.pop(optimizer, [])
-    put_back([module.anchor for module, _ in stepping])
+    put_back([module for module, _ in stepping])
     for module, watched in stepping:
-        anchor = module.anchor
-        module._checked_version = anchor._version
         if watched is not None:
-            anchor.grad = watched
+            module.anchor.grad = watched
             watched.__class__ = AnchorGradient
 
 

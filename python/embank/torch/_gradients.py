@@ -19,7 +19,14 @@ from torch.utils.hooks import RemovableHandle
 
 from embank import Batch
 from embank.torch import _steps
-from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, is_foreign, is_in_backward
+from embank.torch._anchor import (
+    LEAVE_IT_OUT,
+    AnchorGradient,
+    WeightError,
+    is_foreign,
+    is_in_backward,
+    refuse_changes,
+)
 from embank.torch._sharded import is_sharded
 
 # Optimizers that do not hold a module's anchor may well step more often than its rows do.
@@ -62,9 +69,11 @@ class PendingGradients:
         """The optimizer of the other weights that last stepped the anchor."""
         self.is_due = False
         """Whether that optimizer has stepped since the last backward pass."""
-        self.is_unscaled = False
+        self.found_inf: Tensor | None = None
+        """Set by a ``GradScaler`` if any gradient of the optimizer that holds the anchor has overflowed."""
         self.was_returned = False
         """Whether ``autograd.grad`` has handed out the anchor's gradient since the last step."""
+        self._is_unscaled = False
         self._running_passes: set[int] = set()
         self._anchor: _AsLeft | None = None
         self._dtype: torch.dtype | None = None  # Of the lookups. FSDP may keep the anchor in another.
@@ -106,7 +115,7 @@ class PendingGradients:
             self.clear()
 
     def tensors(self, action: str, *, whole: bool) -> list[Tensor]:
-        """The gradients, for an ``action`` on them. A norm or a clamp needs each table's ``whole`` gradient."""
+        """The gradients, for an ``action``. A norm or a clamp needs each table's ``whole`` gradient."""
         if self.early_push:
             raise WeightError(
                 f"`{action}` comes too late for the rows of {self.names}: in_backward=True pushes their "
@@ -114,8 +123,8 @@ class PendingGradients:
             )
         if whole and self.other_parts:
             raise WeightError(
-                f"`{action}` needs the whole gradient of the rows of {self.names}, but {self.other_parts} have "
-                "parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
+                f"`{action}` needs the whole gradient of the rows of {self.names}, but {self.other_parts} "
+                "have parts of it. Clip with embank.torch.clip_grad_norm_, which also returns the norm; in "
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
         self.before_use()
@@ -124,9 +133,10 @@ class PendingGradients:
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None:
         """Only once, though a ``GradScaler`` finds the anchor both in the dense optimizer and in ours."""
         gradients = self.tensors("unscale_", whole=False)
-        if gradients and not self.is_unscaled:
+        if gradients and not self._is_unscaled:
+            self.found_inf = found_inf
             torch._amp_foreach_non_finite_check_and_unscale_(gradients, found_inf, inverse_scale)
-            self.is_unscaled = bool(inverse_scale != 1)  # With 1, it was only looking for an overflow.
+            self._is_unscaled = bool(inverse_scale != 1)  # With 1, it was only looking for an overflow.
 
     def refuse_foreign_gradient(self, anchor: Tensor, value: float) -> None:
         """Raises if the anchor's gradient, which has this ``value``, is not as the lookups left it."""
@@ -140,10 +150,10 @@ class PendingGradients:
             )
         if self._anchor.was_replaced() if self._anchor else was_returned and type(anchor.grad) is Tensor:
             raise WeightError(
-                f"the gradient of the parameter that stands in for the rows of {self.names} was assigned, as "
-                "from autograd.grad, and the rows' gradient cannot follow it. Give them theirs with "
-                "loss.backward(inputs=list(module.parameters())). Under DDP, turn off gradient_as_bucket_view "
-                f"if a step's last backward pass may skip the table. {LEAVE_IT_OUT}"
+                f"the gradient of the parameter that stands in for the rows of {self.names} was assigned, "
+                "as from autograd.grad, and the rows' gradient cannot follow it. Give them theirs with "
+                "loss.backward(inputs=list(module.parameters())). Under DDP, turn off "
+                f"gradient_as_bucket_view if a step's last backward pass may skip the table. {LEAVE_IT_OUT}"
             )
         if self._anchor and self._anchor.was_written_unseen():
             raise WeightError(
@@ -177,7 +187,8 @@ class PendingGradients:
         for gradient in self.by_table:
             gradient.clear()
         self._running_passes.clear()
-        self._anchor, self._is_new, self.is_due, self.is_unscaled = None, False, False, False
+        self._anchor = self.found_inf = None
+        self._is_new = self.is_due = self._is_unscaled = False
         WAITING.discard(self)
 
     def _finish(self, module: Any, backward_pass: int) -> None:
@@ -226,24 +237,30 @@ class _AsLeft:
         return self._is_sharded and self._tensor._version != self._version
 
 
-def refuse_foreign_gradients(modules: Sequence[Any]) -> None:
-    """Before a step: drops the gradients that were cleared, and raises unless the others are the lookups'."""
-    found = []
-    with torch._C.DisableTorchFunctionSubclass():
+def check_anchors(modules: Sequence[Any]) -> None:
+    """Before a step: drops the gradients that were cleared, and raises for what cannot reach the rows."""
+    checks: list[tuple[Any, Tensor, bool]] = []
+    with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
         for module in modules:
             pending, anchor = module._gradients, module.anchor
             pending.before_use()
-            if not pending.is_due and (gradient := anchor.grad) is not None:
-                if is_sharded(gradient):  # One rank has its number.
-                    gradient = gradient.to_local().sum().view(1, 1)
-                found.append((pending, anchor, gradient))
-        if not found:
+            gradient = None if pending.is_due else anchor.grad
+            if type(anchor) is not torch.nn.Parameter and is_sharded(anchor):  # One rank has its number.
+                anchor = anchor.to_local()
+                gradient = None if gradient is None else gradient.to_local().sum().view(1, 1)
+            if anchor.numel() and not anchor.is_meta:
+                checks.append((module, anchor, False))
+            if gradient is not None:
+                checks.append((module, gradient, True))
+        if not checks:
             return
-        device = found[0][2].device  # All are read at once, so that a GPU is waited for only once.
-        gradients = [it if it.device == device else it.to(device) for _, _, it in found]
-        values = torch.cat(gradients).flatten().tolist()
-    for (pending, anchor, _), value in zip(found, values, strict=True):
-        pending.refuse_foreign_gradient(anchor, value)
+        device = checks[0][1].device  # All are read at once, so that a GPU is waited for only once.
+        values = torch.cat([it if it.device == device else it.to(device) for _, it, _ in checks]).tolist()
+    for (module, _, is_gradient), [value] in zip(checks, values, strict=True):
+        if is_gradient:
+            module._gradients.refuse_foreign_gradient(module.anchor, value)
+        else:
+            refuse_changes(module, value)
 
 
 def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:

@@ -13,10 +13,10 @@ from torch import Tensor, nn
 from embank import Batch, Client, Table
 from embank._local import check_that_ranks_share
 from embank.torch import _steps
-from embank.torch._anchor import WeightError, is_in_backward
+from embank.torch._anchor import WeightError, is_in_backward, put_back
 from embank.torch._converted import replace_old_weights
-from embank.torch._dense import Settings, dense_parameters
-from embank.torch._gradients import WAITING, RowGradient, merge, refuse_foreign_gradients
+from embank.torch._dense import Settings, dense_parameters, unscale_as_asked
+from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
 from embank.torch._lookup import to_host
 from embank.torch._sharded import gather, is_sharded
@@ -132,21 +132,20 @@ class Optimizer(torch.optim.Optimizer):
         if loss is None and isinstance(result, Tensor) and result.numel() == 1:
             loss = result
         share = None if loss is None else float(loss) / self._divisor()
-        # GradScaler sets these two attributes for the length of the call.
-        grad_scale, found_inf = getattr(self, "grad_scale", None), getattr(self, "found_inf", None)
+        found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
         has_pushed = self._early is not None and self._early.end_step(share, is_scaled=found_inf is not None)
-        if found_inf:
+        if found_inf or self._has_overflowed():
             self.zero_grad()
             return result
-        refuse_foreign_gradients(self._owners)
+        check_anchors(self._owners)
         self._check_settings(has_pushed)
         if has_pushed:
             for client in self._clients:
                 _steps.after_step(client)
         else:
-            if grad_scale is not None:
-                self._unscale(grad_scale)
+            unscale_as_asked(self, self._owners)
             self._push(self._divisor(), share)
+        self._advance_anchors()
         if self.dense is not None:
             self.dense.step()
         return result
@@ -211,15 +210,24 @@ class Optimizer(torch.optim.Optimizer):
         for module, numbers in zip(self._owners, self._numbers, strict=True):
             if module._gradients in WAITING or (has_pushed and module.anchor.requires_grad):
                 tables[id(module.anchor)] = [groups[number] for number in numbers]
-                others.add(module._gradients.dense and module._gradients.dense())
+                others.add(module._gradients.dense() if module._gradients.dense else None)
         for dense in filter(None, others):
             self._settings.check(dense, tables, self._steered)
 
-    def _unscale(self, scale: Tensor) -> None:
-        """Does what a ``GradScaler`` has left to this optimizer, and has not done through another."""
-        for module in self._owners:
-            inverse = scale.to(module.anchor.device, torch.float32).reciprocal()
-            module._gradients.unscale(torch.zeros_like(inverse), inverse)
+    def _has_overflowed(self) -> bool:
+        """Whether a ``GradScaler`` has skipped the step of a dense optimizer that holds the anchors."""
+        scaled = [it._gradients for it in self._owners if it._gradients.found_inf is not None]
+        for gradients in scaled:
+            gradients.before_use()
+        return any({id(it.found_inf): it.found_inf for it in scaled}.values())
+
+    def _advance_anchors(self) -> None:
+        # DDP may copy one rank's anchors over those of another, which has taken fewer steps.
+        if not dist.is_initialized():
+            trained = [it for it in self._owners if it.anchor.requires_grad]
+            for module in trained:
+                module._value.advance(module.anchor.dtype)
+            put_back(trained)
 
     @torch.no_grad()
     def _push_early(self, loss: float | None) -> None:

@@ -43,8 +43,6 @@ class TableModule(nn.Module):
     """Whether ``forward``'s first argument is simply a tensor of ids."""
     _pads_with_zeros = True
     """If not, ``padding_idx`` is looked up like any other id."""
-    _checked_version = -1
-    """The anchor's version when it was last known to have its value."""
 
     def __init__(
         self,
@@ -65,6 +63,7 @@ class TableModule(nn.Module):
         self.tables = tuple(tables)
         self.padding_idx = padding_idx
         self.register_parameter(_anchor.NAME, _anchor.new_anchor(device, dtype))
+        self._value = _anchor.AnchorValue()
         self._gradients = PendingGradients([table.name for table in tables])
         self._calls = _Calls(len(tables))
         self._pickled_with: list[_fingerprint.Fingerprint] = []
@@ -74,6 +73,14 @@ class TableModule(nn.Module):
     def anchor(self) -> Tensor:
         """The parameter that stands in for the rows."""
         return self._parameters[_anchor.NAME]  # type: ignore[return-value]
+
+    @property
+    def weight(self) -> Tensor:
+        raise AttributeError  # PyTorch then asks `__getattr__`, which says why.
+
+    @weight.setter
+    def weight(self, _value: object) -> None:
+        raise cannot_write(self.tables[0].name)
 
     def prefetch(self, input: Any) -> None:
         """Starts to fetch the rows of a later ``forward(input)``, and returns at once.
@@ -114,17 +121,19 @@ class TableModule(nn.Module):
                 "Bring an nn.Embedding's weights to the cluster with Client.import_table. To load the dense "
                 "weights alone, pass strict=False inside `with embank.torch.accept_current_rows():`."
             )
-        super()._load_from_state_dict(state_dict, prefix, *args)
+        try:
+            super()._load_from_state_dict(state_dict, prefix, *args)
+        finally:
+            _anchor.put_back([self])  # The fingerprint says whether the rows are the same.
 
     def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> TableModule:
         """This is ``to()``, which converts the gradient too, and ``to_empty()``, which leaves any value."""
-        _anchor.refuse_changes(self.anchor, self._gradients.names)
-        if is_watched := type(self.anchor.grad) is AnchorGradient:
-            self.anchor.grad.__class__ = Tensor
+        _anchor.refuse_changes(self)
+        is_watched = AnchorGradient.unwatch(self.anchor) is not None
         super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
         if is_watched and self.anchor.grad is not None:
             AnchorGradient.watch(self.anchor.grad, self._gradients)
-        _anchor.put_back([self.anchor])
+        _anchor.put_back([self])
         return self
 
     def __getattr__(self, name: str) -> Any:
@@ -155,6 +164,7 @@ class TableModule(nn.Module):
         twin = memo[id(self)] = type(self).__new__(type(self))
         state = super().__getstate__()  # type: ignore[no-untyped-call]
         twin.__setstate__(copy.deepcopy(state, memo))
+        twin._value.is_checked = False  # Its owner knows that it shares the rows, and may average the rest.
         return twin
 
     def _register(self) -> None:
@@ -197,11 +207,8 @@ class TableModule(nn.Module):
         if self._pickled_with:
             self._check_unpickled()
         anchor, names = self.anchor, self._gradients.names
-        if anchor.is_cpu or not training:
-            _anchor.refuse_changes(anchor, names)
-        elif anchor._version != self._checked_version:  # A GPU is not made to wait in every step.
-            _anchor.refuse_changes(anchor, names)
-            self._checked_version = anchor._version
+        if anchor.is_cpu or not training:  # A GPU is waited for only before a step.
+            _anchor.refuse_changes(self)
         if training and len(anchor._backward_hooks or ()) > bool(self._gradients.early_push):
             raise WeightError(
                 f"a hook on the parameter that stands in for the rows of {names} would never see their "

@@ -29,6 +29,7 @@ class Weight(nn.Parameter):
 
     table: Table
     is_small: bool
+    recipe: _Recipe
     owners: WeakSet[Any]
     """The modules that look this table up. They share one anchor."""
 
@@ -40,18 +41,20 @@ class Weight(nn.Parameter):
         parameter.__class__ = Weight
         assert isinstance(parameter, Weight)
         parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
+        parameter.recipe = _Recipe(table, tuple(parameter.shape), is_small)
         return parameter
 
     def give_back(self, rows: Tensor) -> nn.Parameter:
         """Makes this a plain parameter again. One that was on the ``meta`` device has to be replaced."""
         requires_grad, parameter = self.requires_grad, self
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
-        del self.table, self.is_small, self.owners
+        del self.table, self.is_small, self.owners, self.recipe
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks.clear()  # type: ignore[union-attr]
         parameter.data = rows
-        return parameter.requires_grad_(requires_grad)
+        parameter.requires_grad_(requires_grad)
+        return parameter
 
     def read(self) -> Tensor:
         """The rows as evaluation would see them, on the module's device and in its dtype."""
@@ -76,10 +79,10 @@ class Weight(nn.Parameter):
                 return function(*args, **kwargs)
         if name in _OF_THE_GRADIENT:
             raise WeightError(
-                f"the weight of the table {weight.table.name!r} has no gradient of its own. Give optimizers and "
-                "clipping model.parameters() as they are after convert, or pass an older optimizer as `dense` to "
-                "embank.torch.Optimizer. To freeze some rows, detach the module's output for their ids. If "
-                f"another layer is tied to this weight, {_LEAVE_DENSE}."
+                f"the weight of the table {weight.table.name!r} has no gradient of its own. Give optimizers "
+                "and clipping model.parameters() as they are after convert, or pass an older optimizer as "
+                "`dense` to embank.torch.Optimizer. To freeze some rows, detach the module's output for "
+                f"their ids. If another layer is tied to this weight, {_LEAVE_DENSE}."
             )
         return _call_on_copies(function, name, args, kwargs)
 
@@ -87,7 +90,11 @@ class Weight(nn.Parameter):
         return f"Weight({self.table.name!r}, {tuple(self.shape)})"
 
     def __reduce_ex__(self, _protocol: Any) -> tuple[Any, ...]:
-        return _rebuild, (self.table, tuple(self.shape), self.is_small)
+        raise WeightError(
+            f"pickling the weight of the table {self.table.name!r} would not save its rows. Save "
+            "weight.detach(), or use embank.torch.save. If a model keeps its weights in a list, have it "
+            "keep their modules."
+        )
 
     def __deepcopy__(self, memo: dict[int, Any]) -> Tensor:
         """Inside a model, it becomes the weight of the model's copy. On its own, it is a snapshot."""
@@ -98,20 +105,31 @@ class Weight(nn.Parameter):
     def owner(self) -> Any:
         for owner in self.owners:
             return owner
-        raise WeightError(f"the module of the table {self.table.name!r} is gone. Use table.read(ids).")
+        raise WeightError(f"this weight of {self.table.name!r} has no module. Copy it with detach().clone().")
 
     def _copy(self) -> Tensor:
         if not self.is_small:
             raise WeightError(
-                f"the table {self.table.name!r} is too large for its weight to be used as one tensor. Call the "
-                "module with the ids that you need, and put any penalty on its output. To read all rows for "
-                f"evaluation, raise convert's `small_table_bytes`. To train or change the weight, {_LEAVE_DENSE}."
+                f"the table {self.table.name!r} is too large for its weight to be used as one tensor. Call "
+                "the module with the ids that you need, and put any penalty on its output. To read all "
+                "rows for evaluation, raise convert's `small_table_bytes`. To train or change the weight, "
+                f"{_LEAVE_DENSE}."
             )
         with torch.inference_mode(False):  # Such a tensor would have no version to show a write.
             rows = self.read()
             if self.requires_grad:
                 rows.requires_grad_().register_hook(_refuse_training(self.table.name))  # type: ignore[no-untyped-call]
         return rows
+
+
+class _Recipe:
+    """Is pickled with a module in place of its weight, and is unpickled as a weight."""
+
+    def __init__(self, *arguments: Any) -> None:
+        self._arguments = arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _rebuild, self._arguments
 
 
 class _View(Tensor):
@@ -125,7 +143,7 @@ class _View(Tensor):
         return _call_on_copies(function, name_of(function), args, kwargs or {})
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        return self.detach().clone().__reduce_ex__(protocol)
+        return self.detach().clone().__reduce_ex__(protocol)  # type: ignore[no-untyped-call]
 
     def __deepcopy__(self, _memo: dict[int, Any]) -> Tensor:
         return self.detach().clone()
