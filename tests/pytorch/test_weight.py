@@ -155,14 +155,22 @@ def misuse_a_sharded_model(table, rank):
     model = convert(new_model(), table.client, optimizer=SGD)
     fully_shard(model, mesh=init_device_mesh("cpu", (dist.get_world_size(),)))
     optimizer = Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
-    train(model, optimizer)
+    rows = model[0].weight.detach()
     loss_of(model(IDS)).backward()
-    nn.utils.clip_grad_norm_(model.parameters(), 0.01)
-    with pytest.raises(embank.Error, match=r"FSDP.*embank\.torch\.clip_grad_norm_"):
-        optimizer.step()
+    with pytest.raises(embank.Error, match=r"other ranks.*embank\.torch\.clip_grad_norm_"):
+        nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+    optimizer.dense.zero_grad(set_to_none=False)
+    optimizer.step()
+    model(IDS).sum().backward()
+    for parameter in model.parameters():
+        parameter.grad.mul_(0)
+    optimizer.step()
+    optimizer.flush()
+    dist.barrier()
+    assert_close(model[0].weight, rows)
 
 
-def test_clipping_that_misses_the_rows_under_fsdp_raises_on_every_rank(client, tmp_path):
+def test_under_fsdp_the_rows_gradient_is_dropped_and_scaled_but_its_norm_raises(client, tmp_path):
     on_ranks(2, misuse_a_sharded_model, client.table("unused", 1), tmp_path)
 
 

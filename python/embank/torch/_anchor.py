@@ -162,18 +162,21 @@ class AnchorGradient(Tensor):
     """
 
     _rows: ref[Rows]
+    _plain_class: type[Tensor] = Tensor
+    was_zeroed: bool
 
     @staticmethod
     def watch(gradient: Tensor, rows: Rows) -> None:
-        gradient.__class__ = AnchorGradient
-        gradient._rows = ref(rows)  # type: ignore[attr-defined]
+        if not isinstance(gradient, AnchorGradient):
+            gradient.__class__ = _watched_class(type(gradient))
+        vars(gradient).update(_rows=ref(rows), was_zeroed=False)
 
     @staticmethod
     def unwatch(anchor: Tensor) -> Tensor | None:
         """Makes the anchor's gradient a plain tensor, and returns it, if it was watched."""
         if not isinstance(gradient := anchor.grad, AnchorGradient):
             return None
-        gradient.__class__ = Tensor  # type: ignore[assignment]
+        gradient.__class__ = gradient._plain_class  # type: ignore[assignment]
         return gradient
 
     @classmethod
@@ -182,23 +185,35 @@ class AnchorGradient(Tensor):
         if name.startswith("_foreach_") and hasattr(Tensor, method := name.removeprefix("_foreach_")):
             lists = [it if isinstance(it, list | tuple) else [it] * len(args[0]) for it in args]
             return [getattr(first, method)(*rest, **kwargs) for first, *rest in zip(*lists, strict=True)]
+        if name == "zero_":
+            args[0].was_zeroed = True
         with torch._C.DisableTorchFunctionSubclass():
             # FSDP moves gradients about during the backward pass.
             if name in _ANSWERED_BY_THE_ANCHOR or is_about_layout(name) or is_in_backward():
                 return function(*args, **kwargs)
             if name == "_amp_foreach_non_finite_check_and_unscale_":
                 return _unscale(*args)
-            if args and isinstance(args[0], cls) and (rows := args[0]._rows()):
+            if args and isinstance(args[0], AnchorGradient) and (rows := args[0]._rows()):
                 result = _pass_on(rows, function, name, args, kwargs)
                 if result is not None:
                     return result
-        watched = [it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, cls)]
+        watched = [
+            it for it in torch.utils._pytree.tree_leaves((args, kwargs)) if isinstance(it, AnchorGradient)
+        ]
         names = [name for it in watched if (rows := it._rows()) for name in rows.names]
         raise WeightError(
             f"`{name}` cannot reach the gradient of the rows of {names}, which is not a tensor of the "
             "weight's shape. It can be scaled or clamped in place, zeroed, and asked for its norm, and "
             f"only embank.torch.Optimizer applies it. {LEAVE_IT_OUT}"
         )
+
+
+@cache
+def _watched_class(plain: type[Tensor]) -> type[AnchorGradient]:
+    """Under FSDP the gradient is a ``DTensor``, and has to stay one."""
+    if plain is Tensor:
+        return AnchorGradient
+    return type("AnchorGradient", (AnchorGradient, plain), {"_plain_class": plain})
 
 
 # The anchor's gradient is NaN if the rows' is not finite, and zeroing it drops theirs.
@@ -208,7 +223,7 @@ _CLAMPING = {"clamp_", "clip_", "clamp_min_", "clamp_max_"}
 
 
 def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, Any]) -> Tensor | None:
-    """Does to the rows' gradient what was asked of ``args[0]``, or returns ``None`` if that cannot be done."""
+    """Does to the rows' gradient what was asked of ``args[0]``, or else returns ``None``."""
     gradient: Tensor = args[0]
     others = [*args[1:], *kwargs.values()]
     if name in ("data", "detach") or (name == "data=" and args[1] is gradient):
@@ -224,7 +239,7 @@ def _pass_on(rows: Rows, function: Any, name: str, args: Any, kwargs: dict[str, 
         return gradient
     if name in ("norm", "linalg_vector_norm") and len(args) <= 2 and kwargs.get("dim") is None:
         parts = [it.flatten() for it in rows.tensors(name, whole=True)]
-        values = torch.cat([gradient.new_zeros(1, dtype=torch.float32), *parts])
+        values = torch.cat([torch.zeros(1, dtype=torch.float32, device=gradient.device), *parts])
         norm: Tensor = function(values, *args[1:], **kwargs)
         return norm.to(kwargs.get("dtype") or gradient.dtype)
     return None

@@ -125,8 +125,9 @@ def revert(model: M) -> M:
 
         torch.save(embank.torch.revert(model).state_dict(), "model.pt")
     """
-    modules = table_modules(model)
-    for module in modules:
+    everything = table_modules(model)
+    modules = [it for it in everything if isinstance(it, Converted)]
+    for module in everything:
         if not isinstance(module, Converted) or not set(module.weight.owners) <= set(modules):
             raise ValueError(
                 f"the module of {module._gradients.names} was not made by convert, or is tied to one outside "

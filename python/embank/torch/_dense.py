@@ -148,7 +148,7 @@ def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
     for module, watched in stepping:
         if watched is not None:
             module.anchor.grad = watched
-            watched.__class__ = AnchorGradient
+            AnchorGradient.watch(watched, module._gradients)
 
 
 register_optimizer_step_pre_hook(_before_any_step)

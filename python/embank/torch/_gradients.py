@@ -155,12 +155,6 @@ class PendingGradients:
                 "loss.backward(inputs=list(module.parameters())). Under DDP, turn off "
                 f"gradient_as_bucket_view if a step's last backward pass may skip the table. {LEAVE_IT_OUT}"
             )
-        if self._anchor and self._anchor.was_written_unseen():
-            raise WeightError(
-                f"under FSDP, changing the gradients of model.parameters() in place cannot reach the rows of "
-                f"{self.names}. Use embank.torch.clip_grad_norm_, and leave zero_grad's set_to_none at its "
-                f"default. {LEAVE_IT_OUT}"
-            )
 
     def note_step(self, holds_anchor: bool) -> None:
         """Hears that an optimizer which does not push these gradients is about to step."""
@@ -199,7 +193,7 @@ class PendingGradients:
             _steps.after_backward(module.tables[0].client, self._is_dropped)
             if not self._running_passes and gradient is not None:
                 self._anchor = _AsLeft(anchor, gradient)
-        if type(gradient) is Tensor:
+        if gradient is not None:
             AnchorGradient.watch(gradient, self)
 
     def _is_dropped(self) -> bool:
@@ -216,25 +210,22 @@ class _AsLeft:
         self._parameter, self._tensor, self._is_sharded = parameter, gradient, is_sharded(gradient)
         with torch._C.DisableTorchFunctionSubclass():
             self._version = gradient._version
-            is_at_hand = gradient.is_cpu and not self._is_sharded
-            self._value = gradient.item() if is_at_hand else gradient.detach().clone()
+            if not self._is_sharded:
+                self._value = gradient.item() if gradient.is_cpu else gradient.detach().clone()
 
     def was_cleared(self) -> bool:
         now = self._parameter.grad
         if now is None:
             return True
+        if self._is_sharded:  # Only one rank has its value, and the ranks must not disagree.
+            return isinstance(now, AnchorGradient) and now.was_zeroed
         with torch._C.DisableTorchFunctionSubclass():
-            # FSDP shards the anchor, so only one rank could see a change, and the ranks must not disagree.
-            if self._is_sharded or (now is self._tensor and now._version == self._version):
+            if now is self._tensor and now._version == self._version:
                 return False
             return _is_plus_zero(now.item()) and not _is_plus_zero(float(self._value))
 
     def was_replaced(self) -> bool:
         return not self._is_sharded and self._parameter.grad is not self._tensor
-
-    def was_written_unseen(self) -> bool:
-        """A sharded gradient has a class of its own, and so cannot be an :class:`AnchorGradient`."""
-        return self._is_sharded and self._tensor._version != self._version
 
 
 def check_anchors(modules: Sequence[Any]) -> None:
@@ -247,7 +238,7 @@ def check_anchors(modules: Sequence[Any]) -> None:
             gradient = None if pending.is_due else anchor.grad
             if type(anchor) is not torch.nn.Parameter and is_sharded(anchor):  # One rank has its number.
                 anchor = anchor.to_local()
-                gradient = None if gradient is None else gradient.to_local().sum().view(1, 1)
+                gradient = None if gradient is None else gradient._local_tensor.sum().view(1, 1)
             if anchor.numel() and not anchor.is_meta:
                 checks.append((module, anchor, False))
             if gradient is not None:
