@@ -64,15 +64,9 @@ class AnchorValue:
 
 def put_back(modules: Sequence[Any]) -> None:
     """Gives these modules' anchors the values that they should have."""
-    # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
-    by_type: dict[type, dict[Tensor, float]] = {}
-    for module in modules:
-        anchor = module.anchor
-        by_type.setdefault(type(anchor), {})[anchor] = module._value.expected
     with torch.no_grad():
-        for values in by_type.values():
-            torch._foreach_zero_(list(values))
-            torch._foreach_add_(list(values), list(values.values()))
+        for module in modules:
+            module.anchor.fill_(module._value.expected)
 
 
 def refuse_changes(module: Any, found: float | None = None) -> None:

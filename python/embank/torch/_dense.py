@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
 from typing import Any
 from weakref import WeakKeyDictionary, ref
 
@@ -98,6 +99,18 @@ _STEPPING: WeakKeyDictionary[torch.optim.Optimizer, list[tuple[TableModule, Tens
 )
 
 
+_CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
+
+
+def step_dense(dense: torch.optim.Optimizer, checked: Sequence[TableModule]) -> None:
+    """Steps ``dense``, without a second look at anchors that have just been ``checked``."""
+    token = _CHECKED.set(frozenset(checked))
+    try:
+        dense.step()
+    finally:
+        _CHECKED.reset(token)
+
+
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -> tuple[Any, Any] | None:
     if not MODULES:
@@ -125,7 +138,7 @@ def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     if not pushed and (modules := live_modules()):
         parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
         held = list({id(it.anchor): it for it in modules if id(it.anchor) in parameters}.values())
-        check_anchors(held)
+        check_anchors([it for it in held if it not in _CHECKED.get()])
     if WAITING:
         ours, theirs = {it._gradients for it in pushed}, {it._gradients for it in held}
         for gradients in [it for it in WAITING if it not in ours]:

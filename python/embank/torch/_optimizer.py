@@ -15,7 +15,7 @@ from embank._local import check_that_ranks_share
 from embank.torch import _steps
 from embank.torch._anchor import WeightError, is_in_backward, put_back
 from embank.torch._converted import replace_old_weights
-from embank.torch._dense import Settings, dense_parameters, unscale_as_asked
+from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
 from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
 from embank.torch._lookup import to_host
@@ -147,7 +147,7 @@ class Optimizer(torch.optim.Optimizer):
             self._push(self._divisor(), share)
         self._advance_anchors()
         if self.dense is not None:
-            self.dense.step()
+            step_dense(self.dense, self._table_modules)
         return result
 
     def zero_grad(self, set_to_none: bool = True) -> None:
