@@ -44,6 +44,7 @@ Figures are of the commits that they name; today's are in [performance](../docs/
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
 - [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
+- [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
 - [security](security.md): TLS, tokens and strangers.

@@ -84,6 +84,14 @@ def test_a_layer_outside_the_converted_part_cannot_train_a_tied_weight(client):
         scores.sum().backward()
 
 
+def test_a_layer_outside_the_converted_part_cannot_train_a_weights_old_memory(client):
+    model = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, ROWS))
+    model[1].weight = nn.Parameter(model[0].weight)
+    model[0] = convert(model[0], client)
+    with pytest.raises(embank.Error, match="shared its memory"):
+        Optimizer(model)
+
+
 def test_a_weight_that_shares_its_memory_or_has_a_hook_is_not_converted(client):
     shared, hooked = nn.Sequential(nn.Embedding(ROWS, 4), nn.Linear(4, ROWS)), new_model()
     shared[1].weight = nn.Parameter(shared[0].weight)

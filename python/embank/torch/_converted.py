@@ -148,6 +148,23 @@ def revert(model: M) -> M:
     return model
 
 
+def refuse_dead_copies(model: nn.Module) -> None:
+    """Finds a tie through ``nn.Parameter(weight)`` that ``convert`` did not see, being given only a part."""
+    weights = [it.weight for it in model.modules() if isinstance(it, Converted)]
+    old = {
+        it.old_memory[1]: it.table.name
+        for it in weights
+        if it.old_memory[1] and it.old_memory[0]() is not None
+    }
+    for name, parameter in model.named_parameters() if old else ():
+        if type(parameter) is nn.Parameter and parameter.requires_grad and parameter.data_ptr() in old:
+            raise WeightError(
+                f"{name!r} shared its memory with the weight of the table {old[parameter.data_ptr()]!r}, "
+                "and would train apart from the rows. Clone it before convert, or leave that table dense "
+                "with `include`."
+            )
+
+
 def replace_old_weights(optimizer: torch.optim.Optimizer) -> None:
     """Gives an optimizer that was made before ``convert`` each table's anchor in place of its weight."""
     for group in optimizer.param_groups:

@@ -14,7 +14,7 @@ from embank import Batch, Client, Table
 from embank._local import check_that_ranks_share
 from embank.torch import _steps
 from embank.torch._anchor import WeightError, is_in_backward, put_back
-from embank.torch._converted import replace_old_weights
+from embank.torch._converted import refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
 from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
@@ -33,7 +33,8 @@ class Optimizer(torch.optim.Optimizer):
     Args:
         model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
         dense: The optimizer of the model's other weights. Its parameter groups come before the tables',
-            and ``step``, ``zero_grad`` and ``state_dict`` cover both. Give schedulers the result.
+            and ``step``, ``zero_grad`` and ``state_dict`` cover both. Give schedulers the result. If it
+            was made before :func:`convert`, it gets the converted model's parameters.
         lr: Replaces the rates that the tables were created with.
         average: Divides gradients by the number of ranks, as DDP does with the dense ones. Turn
             it off if the loss is already divided by the global batch size.
@@ -65,6 +66,7 @@ class Optimizer(torch.optim.Optimizer):
         self._table_modules = table_modules(model)
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
+        refuse_dead_copies(model)
         if dense is not None:
             replace_old_weights(dense)
         held = {id(it) for group in dense.param_groups for it in group["params"]} if dense else set()

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 import numpy as np
 import torch
@@ -32,15 +32,19 @@ class Weight(nn.Parameter):
     recipe: _Recipe
     owners: WeakSet[Any]
     """The modules that look this table up. They share one anchor."""
+    old_memory: tuple[ref[torch.UntypedStorage], int]
+    """The storage that held the rows, which lives on if another tensor shares it, and their address."""
 
     @staticmethod
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
+        old_memory = ref(parameter.untyped_storage()), parameter.data_ptr()
         # What gets past `__torch_function__`, as a C++ extension does, finds NaN and can leave no gradient.
         parameter.grad, parameter.data = None, parameter.new_full((1, 1), torch.nan).expand(parameter.shape)
         parameter.requires_grad_().register_hook(_refuse_training(table.name))  # type: ignore[no-untyped-call]
         parameter.__class__ = Weight
         assert isinstance(parameter, Weight)
         parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
+        parameter.old_memory = old_memory
         parameter.recipe = _Recipe(table, tuple(parameter.shape), is_small)
         return parameter
 
@@ -48,7 +52,7 @@ class Weight(nn.Parameter):
         """Makes this a plain parameter again. One that was on the ``meta`` device has to be replaced."""
         requires_grad, parameter = self.requires_grad, self
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
-        del self.table, self.is_small, self.owners, self.recipe
+        del self.table, self.is_small, self.owners, self.recipe, self.old_memory
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks.clear()  # type: ignore[union-attr]
