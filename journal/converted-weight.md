@@ -29,7 +29,7 @@ DeepFM ended with 11% more log loss, and nothing said why. A search found twelve
   which is what hid tables from `isinstance`. Another converted one module again and again, and so pinned that a second model is silent.
 - **The tests that replace a table had no cache,** so nothing was buffered. No test had two threads in one model, and no compiled model looked up the same ids twice.
 
-`tests/twin/habits.py` now has 40 things that people do, each one function that runs on both models. Each is tried alone, and 40 at a time in a random
+`tests/twin/habits.py` now has 43 things that people do, each one function that runs on both models. Each is tried alone, and 40 at a time in a random
 order, with one optimizer or two. A habit is marked as one that must work or one that may raise, so raising at everything does not pass.
 
 ## The options
@@ -66,13 +66,14 @@ The first version (`20a25ff`) passed all twelve reproductions. The twins, writte
   floating-point number in each step. Not under `torch.distributed`, where DDP may copy one rank's anchors over another's.
 - If only a dense gradient overflowed, `GradScaler` skipped the dense step and the rows took theirs.
 
+Trying another 21 uses by hand found three more that were silent: `functional_call`, and setting `padding_idx` or `max_norm` after `convert`. They now raise.
 [The guide](../docs/converting.md#what-you-do-with-a-weight) lists the four cases that stay silent.
 
 ## What it costs
 
-Python's work for each table. We timed a step that is nearly all overhead: 26 tables, a batch of 16, one thread's CPU time, medians of 550 steps. It took 7.2 to 8.0 ms
-before and 8.9 to 9.1 ms after, in three alternating runs, or about 60 µs a table. **The machine was overloaded** (a load of over 100 on 32 cores) and the builds were not both
-release builds, so take that as rough. No pass over the rows was added. On a GPU the anchors are read once before a step, which waits for it; none of this has run on one.
+Python's work for each table. We timed a step that is nearly all overhead: 26 tables, a batch of 16, one thread's CPU time, medians of 550 steps. It took 7.1 to 8.3 ms
+before and 8.8 to 9.3 ms after, in three alternating runs on one `PROFILE=dev` build, or about 50 µs a table. **The machine was overloaded** (a load of about 100 on 32 cores),
+so take that as rough. No pass over the rows was added. On a GPU the anchors are read once before a step, which waits for it; none of this has run on one.
 
 torch-rechub's own trainer on DeepFM, under Adagrad with a penalty on the dense weights, had a mean loss of 0.1346886 over 30 steps both before and after converting. With its penalty on
-embeddings it raises in the first step.
+embeddings it raises in the first step. A small BERT from `transformers`, under SGD with PyTorch's own clipping, had a loss of 0.6869556 at its 20th step both times.

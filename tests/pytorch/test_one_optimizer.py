@@ -1,6 +1,7 @@
 """One object steps the dense weights and the rows, wherever PyTorch's own optimizers go."""
 
 import copy
+from functools import partial
 
 import pytest
 import torch
@@ -32,8 +33,7 @@ def step(model, ids, *optimizers):
         optimizer.step()
 
 
-@pytest.mark.filterwarnings("ignore:the dense optimizer's weight_decay")
-@pytest.mark.parametrize("rule", [torch.optim.AdamW, torch.optim.SGD])
+@pytest.mark.parametrize("rule", [partial(torch.optim.AdamW, weight_decay=0), torch.optim.SGD])
 def test_one_cycle_sets_the_rates_and_momenta_before_and_after_a_reload(pair, device, rule):
     def one_cycle(optimizer, max_lr, **options):
         return torch.optim.lr_scheduler.OneCycleLR(optimizer, max_lr, total_steps=20, **options)

@@ -271,6 +271,15 @@ def test_an_average_of_the_dense_weights_may_be_kept_in_a_copy(model):
     assert_close(average(IDS), model(IDS))
 
 
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_compiled_function_reads_the_rows_as_they_are_now(model):
+    torch.compiler.reset()
+    read = torch.no_grad()(torch.compile(lambda: 2 * model[0].weight.T, backend="aot_eager"))
+    for _ in range(2):
+        assert_close(read(), 2 * model[0](IDS).T)
+        train(model, Optimizer(model))
+
+
 def test_a_large_tables_weight_has_a_shape_and_no_values(client):
     model = convert(new_model(), client, small_table_bytes=ROWS * 4 * 4 - 1).double()
     weight = model[0].weight

@@ -422,6 +422,21 @@ def copy_the_first_weights_back(job):
 
 
 @may_raise
+def call_the_model_with_other_parameters(job):
+    halves = {name: it / 2 for name, it in job.model.named_parameters()}
+    return torch.func.functional_call(job.model, halves, job.ids())
+
+
+@may_raise
+def change_the_padding(job):
+    job.model.items.padding_idx = 3
+    try:
+        return job.model.items(torch.arange(5))
+    finally:
+        job.model.items.padding_idx = None
+
+
+@may_raise
 def step_by_hand(job):
     job.backward()
     for parameter in job.model.parameters():

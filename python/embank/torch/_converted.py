@@ -29,6 +29,7 @@ class Converted(TableModule):
 
     _weight: Weight
     _has_imported_rows: bool
+    _options: tuple[object, ...]
     _plain_class: type[nn.Module]
     _plain_attributes: set[str]
     _is_superseded = False
@@ -60,6 +61,11 @@ class Converted(TableModule):
                 f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
                 "models, give each its own `prefix`. If they are meant to share their rows, convert the "
                 "second inside `with embank.torch.accept_current_rows():`."
+            )
+        if _options_of(self) != self._options:
+            raise WeightError(
+                f"padding_idx, max_norm or scale_grad_by_freq of the table {self.tables[0].name!r} was "
+                "changed. Set it before convert."
             )
         super()._before_lookup(training)
 
@@ -97,6 +103,7 @@ def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.devic
             "_weight": weight,
             "_pads_with_zeros": pads,
             "_has_imported_rows": not is_meta,
+            "_options": _options_of(plain),
             "_plain_class": type(plain),
             "_plain_attributes": set(attributes),
         }
@@ -105,6 +112,10 @@ def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.devic
         plain.__class__ = ConvertedEmbedding if isinstance(plain, nn.Embedding) else ConvertedEmbeddingBag
         assert isinstance(plain, Converted)
         plain._register()
+
+
+def _options_of(module: Any) -> tuple[object, ...]:
+    return module.padding_idx, module.max_norm, module.scale_grad_by_freq
 
 
 def revert(model: M) -> M:

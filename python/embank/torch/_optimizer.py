@@ -19,7 +19,7 @@ from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_
 from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
 from embank.torch._lookup import to_host
-from embank.torch._sharded import gather, is_sharded
+from embank.torch._sharded import gather, is_sharded, refuse_unsupported
 from embank.torch._table_module import identity, table_modules
 
 
@@ -66,6 +66,7 @@ class Optimizer(torch.optim.Optimizer):
         self._table_modules = table_modules(model)
         # Modules with tied weights have one anchor and one gradient.
         self._owners = list({module._gradients: module for module in self._table_modules}.values())
+        refuse_unsupported(model)
         refuse_dead_copies(model)
         if dense is not None:
             replace_old_weights(dense)

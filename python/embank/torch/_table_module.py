@@ -207,6 +207,11 @@ class TableModule(nn.Module):
         if self._pickled_with:
             self._check_unpickled()
         anchor, names = self.anchor, self._gradients.names
+        if type(anchor) is Tensor:
+            raise WeightError(
+                f"the parameter that stands in for the rows of {names} was replaced by a tensor, as by "
+                f"functional_call, but a lookup always gives the rows on the cluster. {_anchor.LEAVE_IT_OUT}"
+            )
         if anchor.is_cpu or not training:  # A GPU is waited for only before a step.
             _anchor.refuse_changes(self)
         if training and len(anchor._backward_hooks or ()) > bool(self._gradients.early_push):

@@ -81,6 +81,8 @@ class Weight(nn.Parameter):
         if is_about_layout(name):
             with torch._C.DisableTorchFunctionSubclass():
                 return function(*args, **kwargs)
+        if name == "grad" and torch.compiler.is_compiling():  # The compiler asks this of every tensor.
+            return None
         if name in _OF_THE_GRADIENT:
             raise WeightError(
                 f"the weight of the table {weight.table.name!r} has no gradient of its own. Give optimizers "
