@@ -139,7 +139,7 @@ hooks: .venv/test.installed .venv/hooks.installed ## Have git run the quick chec
 
 .PHONY: test-cuda
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
-	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer))
+	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer weight))
 
 # FBGEMM's binaries suit one version of PyTorch, which is why this is not part of `make test`.
 FBGEMM ?= fbgemm-gpu-nightly-cpu
