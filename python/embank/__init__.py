@@ -30,6 +30,7 @@ from embank._config import (
 )
 from embank._errors import (
     AgentLost,
+    CannotShare,
     CheckpointLocked,
     CheckpointNotFound,
     ClusterReplaced,
@@ -42,6 +43,7 @@ from embank._errors import (
     Full,
     HistoryChanged,
     InternalError,
+    JobEnded,
     Refused,
     StalenessChanged,
     StalenessWarning,
@@ -52,17 +54,20 @@ from embank._errors import (
     Unavailable,
     UpdatesLost,
 )
+from embank._job import Job
 from embank._local import local
 from embank._native import __version__
-from embank._stats import Histogram, HostStats, Stats
+from embank._stats import AgentStats, Histogram, Stats
 from embank._table import Table
 
 __all__ = [
     "Adagrad",
     "Adam",
     "AgentLost",
+    "AgentStats",
     "Batch",
     "CacheConfig",
+    "CannotShare",
     "Checkpoint",
     "CheckpointLocked",
     "CheckpointNotFound",
@@ -77,8 +82,9 @@ __all__ = [
     "Full",
     "Histogram",
     "HistoryChanged",
-    "HostStats",
     "InternalError",
+    "Job",
+    "JobEnded",
     "Normal",
     "Refused",
     "RowwiseAdagrad",

@@ -5,12 +5,11 @@ import operator
 import os
 import sys
 import threading
-import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
-from typing import Any, SupportsFloat
+from typing import Any
 
 from numpy.typing import ArrayLike
 
@@ -20,12 +19,13 @@ from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
 from embank._config import DEFAULTS, CacheConfig, Init, Normal, Optimizer, Staleness, TableInfo, Uniform
 from embank._errors import Error
-from embank._launcher import job_on_this_host
+from embank._job import Job, Updates
 from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
 
-_has_warned = threading.Event()
+# How the first trainer of a host starts its agent.
+_COMMAND = [sys.executable, "-S", os.path.join(os.path.dirname(__file__), "__main__.py")]
 
 
 def connect(
@@ -91,7 +91,8 @@ class Client:
         self._connection: Connection | None = None
         self._connecting = threading.Lock()
         self._closed = False
-        self._is_shared = False
+        self._jobs: dict[str, Job] = {}  # By the names of their tables.
+        self._warned_tables: set[str] = set()
 
     @property
     def address(self) -> str:
@@ -108,12 +109,6 @@ class Client:
         """How this client caches its tables."""
         cache: CacheConfig = self._options["cache"]
         return cache
-
-    @property
-    def is_shared(self) -> bool:
-        """Whether this client's cache is one that the host's trainers share."""
-        self._connect()
-        return self._is_shared
 
     def table(
         self,
@@ -162,6 +157,54 @@ class Client:
         table = Table(self, opened.info(), lr)
         table._opened = opened
         return table
+
+    def job(
+        self,
+        name: str,
+        tables: Sequence[Table],
+        *,
+        host: int = 0,
+        hosts: int = 1,
+        trainer: int = 0,
+        trainers: int = 1,
+        synchronous: bool = True,
+        first_step: int = 0,
+    ) -> Job:
+        """Take part in a job: a set of trainers that train the same tables together. See `docs/jobs.md`.
+
+        A *host* is one cache, with the trainers on one machine that share it and step together. Every trainer
+        makes this call, which does not wait for the others. Until the job is closed, all calls on its tables
+        use the host's cache, and their gradients count only once `Job.step` has handed them over.
+
+        Args:
+            name: The same for all trainers, and new for each attempt, restarts included.
+            tables: The tables to train. Each can be in only one of this client's open jobs.
+            host: The number of this trainer's host, from 0.
+            hosts: How many hosts the job has.
+            trainer: This trainer's number on its host, from 0.
+            trainers: How many trainers this host has. Hosts may differ in size.
+            synchronous: Whether the hosts wait for each other in every step. Otherwise they run freely.
+            first_step: The number of the first step. To resume a job, give its `next_step`.
+
+        Raises:
+            ValueError: The numbers are impossible, or another trainer of this host has declared other ones.
+            CannotShare: The host has several trainers, and no process could be started to hold their cache.
+        """
+        job = Job(
+            self,
+            name,
+            tables,
+            host=host,
+            hosts=hosts,
+            trainer=trainer,
+            trainers=trainers,
+            synchronous=synchronous,
+            first_step=first_step,
+        )
+        self._jobs |= {table.name: job for table in job.tables}
+        if connection := self._connection:
+            connection.open_steps.append(job._step)
+        return job
 
     def tables(self) -> list[TableInfo]:
         """Return the settings of the cluster's tables."""
@@ -275,43 +318,24 @@ class Client:
         _native.read([output.for_native() for output in outputs])
         return [(output.values, output.versions) for output in outputs]
 
-    def update_many(
-        self,
-        updates: Sequence[tuple[Table, Ids, ArrayLike]],
-        *,
-        lr: Sequence[float | None] | None = None,
-        loss: SupportsFloat | None = None,
-        step: int | None = None,
-    ) -> None:
-        """Do `table.update(ids, gradients, lr, loss=loss)` for each triple: for all or, if this raises, none.
+    def update_many(self, updates: Updates, *, lr: Sequence[float | None] | None = None) -> None:
+        """Do `table.update(ids, gradients, lr)` for each triple: for all or, if this raises, for none.
 
-        The tables must be different ones of one client. Their pushes share frames, but each shard
-        applies each table's push on its own.
-
-        `step` is for workers that share a cache and wait for each other between a step's lookups and its
-        update, as DDP's ranks do. Each makes this call once a step, with the same rising number, and with no
-        updates if it skips the step. The cache then takes one optimizer step on the sum of their gradients.
+        The tables must be different ones of one client, and all in the same job or all in none. Their pushes
+        share frames, but each shard applies each table's push on its own.
         """
+        if job := next((table.job for table, _, _ in updates if table.job), None):
+            return job._add(updates, lr)
         rates, prepared = [None] * len(updates) if lr is None else lr, []
         for (table, ids, gradients), rate in zip(updates, rates, strict=True):
             prepared.append(table._prepare_update(ids, gradients, rate))
-        if step is not None and not 0 <= operator.index(step) < 2**64:
-            raise ValueError(f"step must be from 0 to 2**64 - 1, not {step}")
-        if prepared or step is None:
-            _native.update(prepared, None if loss is None else float(loss), step)
-        else:
-            self._connect().skip_step(step)
+        _native.update(prepared)
 
-    def expect_numbered_steps(self, group: str = "") -> None:
-        """Say that this worker will pass `step` to `update_many`, so that even its first step is joined.
-
-        Only workers that give the same `group` are joined, or ever wait for each other.
-        """
-        self._connect().join_group(group)
-
-    def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]]) -> None:
-        """Do `table.prefetch(ids)` for each pair, in one exchange with each server."""
-        _native.prefetch([(table._open(), as_batch(ids)._native) for table, ids in wanted])
+    def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]], steps_ahead: int = 1) -> None:
+        """Do `table.prefetch(ids, steps_ahead)` for each pair, in one exchange with each server."""
+        if not 0 <= operator.index(steps_ahead) < 2**32:
+            raise ValueError(f"steps_ahead is negative or too large: {steps_ahead}")
+        _native.prefetch([(table._open(), as_batch(ids)._native) for table, ids in wanted], steps_ahead)
 
     def flush(self, tables: Sequence[Table] | None = None) -> None:
         """Flush `tables` together: by default, every table that this client has opened.
@@ -327,7 +351,7 @@ class Client:
             _native.flush([table._open() for table in tables])
 
     def close(self) -> None:
-        """Flush, then disconnect. Closing again does nothing.
+        """Leave every job, flush, then disconnect. Closing again does nothing.
 
         Raises:
             UpdatesLost: The flush failed. It counts the updates refused and of unknown outcome.
@@ -354,8 +378,14 @@ class Client:
     def _existing(self, name: str) -> TableInfo | None:
         return next((table for table in self.tables() if table.name == name), None)
 
+    def _forget(self, job: Job) -> None:
+        self._jobs = {table: other for table, other in self._jobs.items() if other is not job}
+        if connection := self._connection:
+            connection.open_steps.remove(job._step)
+
     def _close(self, cause: BaseException | None) -> None:
         connection, self._connection, self._closed = self._connection, None, True
+        self._jobs = {}
         if connection is not None:
             connection.close(cause)
 
@@ -366,33 +396,16 @@ class Client:
             if self._closed:
                 raise Error("the client is closed")
             if self._connection is None:
-                sharing = _sharing(self.cache)
-                native = _native.Client(self._address, token=self._token, sharing=sharing, **self._options)
+                _check_shared(self.cache)
+                native = _native.Client(self._address, token=self._token, command=_COMMAND, **self._options)
                 self._connection = Connection(native, self, self._on_close)
-                self._is_shared = sharing is not None and native.why_not_shared() is None
-                if why := native.why_not_shared():
-                    _warn_of_own_cache(why)
             return self._connection.native
 
 
-def _sharing(cache: CacheConfig) -> tuple[str, list[str]] | None:
-    """The job whose trainers share the cache, and the command that starts their agent."""
+def _check_shared(cache: CacheConfig) -> None:
     shared = getattr(cache, "shared", False)  # The native module says what is wrong with other objects.
     if shared is not None and shared is not False and not isinstance(shared, str):
         raise TypeError(f"shared must be None, False or a name, not {shared!r}")
-    job = job_on_this_host() if shared is None else None if shared is False else f"name:{shared}"
-    main = os.path.join(os.path.dirname(__file__), "__main__.py")
-    return None if job is None else (job, [sys.executable, "-S", main])
-
-
-def _warn_of_own_cache(why: str) -> None:
-    if not _has_warned.is_set():
-        _has_warned.set()
-        warnings.warn(
-            f"this process cannot share a cache with the others on its host, and keeps its own: {why}",
-            RuntimeWarning,
-            stacklevel=2,
-        )
 
 
 def _outputs(wanted: Sequence[tuple[Table, Ids]], out: Sequence[Values | None] | None) -> list[Output]:

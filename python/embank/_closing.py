@@ -11,6 +11,7 @@ from typing import Any, TextIO
 
 from embank import _native
 from embank._errors import HistoryChanged, UpdatesLost
+from embank._step import OpenStep, close_and_report
 
 # Someone who pressed Ctrl-C because the cluster is down does not want to sit out the timeout.
 _SECONDS_AFTER_CTRL_C = 2.0
@@ -29,6 +30,7 @@ class Connection:
 
     def __init__(self, native: _native.Client, owner: object, on_close: Callable[[], None] | None) -> None:
         self.native = native
+        self.open_steps: list[OpenStep] = []
         self._on_close = on_close
         self._is_open = True
         self._finalizer = weakref.finalize(owner, self._close_unasked, None)
@@ -45,8 +47,9 @@ class Connection:
             return
         self._finalizer.detach()
         atexit.unregister(self._close_at_exit)
+        timeout = _SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf
         try:
-            self.native.close(_SECONDS_AFTER_CTRL_C if isinstance(cause, KeyboardInterrupt) else math.inf)
+            close_and_report(lambda: self.native.close(timeout), self.open_steps, cause)
         finally:
             if self._on_close:
                 self._on_close()

@@ -1,7 +1,6 @@
 """The settings of a table (optimizer, initialiser and staleness), and those of a client's cache."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Literal
 
 from embank import _native
@@ -83,32 +82,19 @@ class Staleness:
     training runs, by giving `Client.table` new ones.
 
     Attributes:
-        read_bound: The most updates that a row returned by `lookup` may lack.
-        write_bound: The most updates of one row that a worker may hold unacknowledged.
-        adaptive: Whether new and very hot rows are held to tighter limits, which protects the model's
-            quality. If false, the two bounds alone apply.
-        max_cost: The share of the loss that staleness may cost, over all of a job's tables: 0.001 is
-            0.1%. The tighter limits start small, and are steered until the measured cost is this. That
-            needs the loss: pass it to `Optimizer.step` or `Table.update`.
-        warmup_rounds: A new table's learning rate rises evenly to its full value over this many steps.
-            Set it to about 60 if dozens of workers start the table without waiting for each other.
-        staleness_scale: A fixed factor for the tighter limits, in place of steering by `max_cost`. A
-            larger value saves traffic and costs quality.
-        window_rows: Gradients that were computed from the same version of a row are merged into one
-            optimizer step, if they arrive before the shard has been pushed this many more rows.
-            0 turns merging off.
-        tuning: For experiments: new values for the constants of the adaptive rules, by name. They are
-            listed in `crates/staleness/src/tuning.rs`, and may change from one release to the next.
+        slack: How long the hosts of a job may add up a mature row's gradients before the row takes a step.
+            More saves traffic and costs quality, and 0 is exact, synchronous training. By default it is 0.05
+            under both kinds of Adagrad, and 0 under SGD and Adam. A job of one host is exact in any case.
+        read_bound: The most optimizer steps that a row returned by `lookup` may lack.
+        write_bound: The most updates of one row that a trainer may hold unacknowledged.
+        adaptive: Whether young and rare rows are held to tighter limits, which protects the model's
+            quality. If false, the two bounds alone apply, unless `slack` is 0.
     """
 
+    slack: float | None = DEFAULTS["slack"]
     read_bound: int = DEFAULTS["read_bound"]
     write_bound: int = DEFAULTS["write_bound"]
     adaptive: bool = DEFAULTS["adaptive"]
-    staleness_scale: float | None = DEFAULTS["staleness_scale"]
-    window_rows: int = DEFAULTS["window_rows"]
-    max_cost: float = DEFAULTS["max_cost"]
-    warmup_rounds: int = DEFAULTS["warmup_rounds"]
-    tuning: Mapping[str, float] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)
@@ -120,18 +106,19 @@ class CacheConfig:
             `"8GiB"`. 0 turns caching off.
         wire: How rows and gradients travel. `"f32"` is exact. `"int8"` sends about a quarter of the
             bytes, with unbiased rounding. `"compact"` sends about a third of that, for more CPU: it
-            predicts rows from each other, and gives small gradients fewer bits.
+            predicts rows from each other, and gives small gradients fewer bits. By default it is `"f32"`
+            where training is meant to be exact (on one host, or with `slack=0`), and `"compact"` otherwise.
         max_read_delay: Other workers' updates count against the read bound once they are this many
             seconds old. With 0, every lookup checks its rows with the servers.
-        flush_interval: Every buffered gradient is sent within this many seconds.
-        shared: Whether the trainers on one host share one cache, and so one `bytes`. With `None`, the ranks
-            that `torchrun` or Ray has started for this job do. With `False`, this client never does. With a
-            name, so do all of this user's clients that give that name. Either way they must use the same
-            cluster and equal settings. See `docs/shared-cache.md`.
+        flush_interval: Every buffered gradient is sent within this many seconds, except in a synchronous
+            job of several hosts, which sends it within `write_bound` steps.
+        shared: Which ranks `embank.torch.Optimizer` declares as one host, with one cache and so one `bytes`.
+            With `None`, those on one machine. With `False`, each rank is a host. With a name, those on one
+            machine that give that name. `Client.job` is told its hosts, and ignores this. See `docs/jobs.md`.
     """
 
     bytes: int | str = DEFAULTS["bytes"]
-    wire: Literal["f32", "int8", "compact"] = DEFAULTS["wire"]
+    wire: Literal["f32", "int8", "compact"] | None = DEFAULTS["wire"]
     max_read_delay: float = DEFAULTS["max_read_delay"]
     flush_interval: float = DEFAULTS["flush_interval"]
     shared: str | Literal[False] | None = None
@@ -163,11 +150,6 @@ class TableInfo:
         return self.staleness.adaptive
 
     @property
-    def staleness_scale(self) -> float | None:
-        """Short for `staleness.staleness_scale`."""
-        return self.staleness.staleness_scale
-
-    @property
-    def window_rows(self) -> int:
-        """Short for `staleness.window_rows`."""
-        return self.staleness.window_rows
+    def slack(self) -> float | None:
+        """Short for `staleness.slack`."""
+        return self.staleness.slack

@@ -3,6 +3,8 @@
 Bad arguments are not among them: those raise `ValueError` or `TypeError` and change nothing.
 """
 
+import sys
+import warnings
 from collections.abc import Sequence
 from typing import Literal
 
@@ -24,8 +26,8 @@ class Error(Exception):
 class Unavailable(Error):
     """The cluster did not answer within the timeout. Try again.
 
-    An `update` that raised this accepted none of its rows. Updates accepted earlier are kept, and
-    the client goes on retrying them.
+    An `update` or a job's `step` that raised this accepted none of its rows. Updates accepted earlier are kept,
+    and the client goes on retrying them. In a job, the message names the host or trainer that is late.
     """
 
     shards: Sequence[int] = ()
@@ -88,6 +90,20 @@ class AgentLost(Refused):
 
     The first call to notice raises `UpdatesLost` with this as its reason, and counts the updates in doubt.
     """
+
+
+class JobEnded(Refused):
+    """The job can take no more steps, because a trainer has left it or its hosts disagree. Declare a new one.
+
+    Lookups, reads and flushes go on working. The step that raised this was not accepted.
+    """
+
+    job: str
+    """The job's name."""
+
+
+class CannotShare(Refused):
+    """The trainers of this host cannot share a cache. They may declare another job, as a host each."""
 
 
 class ClusterReplaced(Refused):
@@ -155,6 +171,14 @@ class UpdatesLost(Error):
 
 
 class StalenessWarning(RuntimeWarning):
-    """Stale rows are hurting the model: they cost far more than `max_cost`, or the hottest ones overshoot."""
+    """A table is trained in a way that may hurt the model. The message says what to change."""
 
     __module__ = "embank"
+
+
+def warn(message: str, category: type[Warning]) -> None:
+    """Issue a warning that points at the line of the user's program which called into embank."""
+    frame, level = sys._getframe(), 1
+    while frame.f_back and frame.f_globals.get("__name__", "").partition(".")[0] == "embank":
+        frame, level = frame.f_back, level + 1
+    warnings.warn(message, category, stacklevel=level)

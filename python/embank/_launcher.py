@@ -1,10 +1,14 @@
 """What the environment says about the distributed job that this process may be a rank of."""
 
 import os
+import socket
 import subprocess
 import sys
+import uuid
 from pathlib import Path
 from typing import NamedTuple
+
+from embank._config import CacheConfig
 
 
 class Torchrun(NamedTuple):
@@ -24,18 +28,21 @@ def find_torchrun() -> Torchrun | None:
     return Torchrun(pid, run_id, os.environ.get("LOCAL_WORLD_SIZE") == os.environ.get("WORLD_SIZE"))
 
 
-def job_on_this_host() -> str | None:
-    """A name that only this job's ranks have, if there may be several of them on this host."""
-    local_ranks = os.environ.get("LOCAL_WORLD_SIZE", "")
-    if local_ranks.isdigit():
-        # Two jobs cannot meet at one port. Restarted ranks do not wait for the old ones' cache.
-        names = "MASTER_ADDR", "MASTER_PORT", "TORCHELASTIC_RUN_ID", "TORCHELASTIC_RESTART_COUNT"
-        is_known = int(local_ranks) > 1 and "MASTER_PORT" in os.environ
-        return repr([os.environ.get(name) for name in names]) if is_known else None
-    ray = sys.modules.get("ray")
-    if ray and ray.is_initialized() and (context := ray.get_runtime_context()).worker.mode == ray.WORKER_MODE:
-        return repr([context.get_node_id(), context.get_job_id()])
-    return None
+def cache_identity(cache: CacheConfig) -> str:
+    """A string that is equal for the ranks of a job that should share a cache.
+
+    Trainers reach their agent through a socket that belongs to one kernel, network namespace and user.
+    """
+    if cache.shared is False or sys.platform != "linux":
+        return uuid.uuid4().hex
+    try:
+        kernel, network = (
+            Path("/proc/sys/kernel/random/boot_id").read_text(),
+            os.readlink("/proc/self/ns/net"),
+        )
+    except OSError:
+        kernel, network = socket.gethostname(), ""
+    return repr([kernel.strip(), network, os.geteuid(), cache.shared])
 
 
 def rank() -> int:

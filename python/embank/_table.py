@@ -1,8 +1,7 @@
 """One worker's view of one table."""
 
-import warnings
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, overload
+from typing import TYPE_CHECKING, Any, Literal, overload
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -10,11 +9,12 @@ from numpy.typing import ArrayLike
 from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
-from embank._errors import StalenessWarning, TableDropped
-from embank._stats import Stats, describe_harm, parse_stats
+from embank._errors import StalenessWarning, TableDropped, warn
+from embank._stats import Stats, parse_stats
 
 if TYPE_CHECKING:
     from embank._client import Client
+    from embank._job import Job
 
 _UPDATES_BETWEEN_CHECKS = 64
 
@@ -35,7 +35,6 @@ class Table:
         self._lr = lr
         self._opened: _native.Table | None = None
         self._updates = 0
-        self._has_warned = False
 
     @property
     def client(self) -> "Client":
@@ -67,9 +66,21 @@ class Table:
         """The values of a row that was never updated."""
         return self._info.init
 
-    def prefetch(self, ids: Ids) -> None:
-        """Start fetching the rows that a later `lookup` of `ids` will need, and return at once."""
-        self._client.prefetch_many([(self, ids)])
+    @property
+    def job(self) -> "Job | None":
+        """The open job of this client that trains the table, if there is one."""
+        return self._client._jobs.get(self.name)
+
+    def prefetch(self, ids: Ids, steps_ahead: int = 1) -> None:
+        """Announce a later `lookup` of `ids`, so that its rows are fetched early, and return at once.
+
+        Args:
+            ids: The rows that will be wanted.
+            steps_ahead: In a job, how many calls of `step` will come before the lookup. The request goes out with
+                the next of them, and 2 hides the network best. Without a job it goes out at once, and batches
+                are taken to be looked up in the order in which they were announced.
+        """
+        self._client.prefetch_many([(self, ids)], steps_ahead)
 
     @overload
     def lookup(self, ids: Ids, versions: Literal[False] = False, *, out: Values | None = None) -> Values: ...
@@ -99,14 +110,13 @@ class Table:
         _native.lookup([output.for_native()])
         return (output.values, output.versions) if versions else output.values
 
-    def update(
-        self, ids: Ids, gradients: ArrayLike, lr: float | None = None, *, loss: SupportsFloat | None = None
-    ) -> None:
+    def update(self, ids: Ids, gradients: ArrayLike, lr: float | None = None) -> None:
         """Accept one step's gradients: all of them or, if this raises, none.
 
         The gradients of equal ids are summed into one update. Each update reaches its shard exactly
-        once, in the background. The call waits only while a row is at its write bound (or, under
-        `adaptive`, too far beyond its budget) or the buffers are full.
+        once, in the background. The call waits only while a row is at its write bound or the buffers are full.
+
+        In a job the gradients are only checked and added to the current step, which `Job.step` hands over.
 
         What a signal handler raises, as on Ctrl-C, is the exception: Python may deliver it just after
         the gradients were accepted. `stats().updates_accepted` tells.
@@ -115,14 +125,12 @@ class Table:
             ids: The rows to update.
             gradients: Finite floats of shape `shape + (dim,)`.
             lr: The rate for these updates, if not the one that the table was opened with.
-            loss: The loss whose gradients these are. With it, the cache measures what staleness costs and
-                saves as much traffic as `Staleness.max_cost` allows. Without it, it stays cautious.
 
         Raises:
             Unavailable: There was no room within the timeout.
             UpdatesLost: Earlier updates were refused. This call's were not accepted.
         """
-        self._client.update_many([(self, ids, gradients)], lr=[lr], loss=loss)
+        self._client.update_many([(self, ids, gradients)], lr=[lr])
 
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by two machines.
@@ -142,7 +150,7 @@ class Table:
         return self._client.read_many([(self, ids)])[0]
 
     def stats(self) -> Stats:
-        """Return this worker's counts for the table, since it was opened."""
+        """Return the counts of this client's caches for the table, since it was opened."""
         return parse_stats(self._open().stats())
 
     def reopen(self) -> None:
@@ -165,9 +173,16 @@ class Table:
         return self._open(), batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
 
     def _warn_of_harm(self) -> None:
-        if not self._has_warned and (harm := describe_harm(self.stats(), self._info.staleness)):
-            self._has_warned = True
-            warnings.warn(f"staleness is hurting table {self.name!r}: {harm}", StalenessWarning, stacklevel=5)
+        if self.name not in self._client._warned_tables and self.stats().foreign_writes:
+            self._warn(
+                "someone else is writing it too, so neither sees the other's latest steps. Workers that train one "
+                "model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
+            )
+
+    def _warn(self, harm: str) -> None:
+        if self.name not in self._client._warned_tables:
+            self._client._warned_tables.add(self.name)
+            warn(f"staleness may hurt table {self.name!r}: {harm}. See docs/jobs.md.", StalenessWarning)
 
     def _open(self) -> _native.Table:
         if self._opened is None:

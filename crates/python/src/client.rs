@@ -4,21 +4,23 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use embank_admin::Operator;
-use embank_agent::{Credentials, Sharing};
-use embank_client::{Options, Signal};
+use embank_client::agent::{AgentCommand, Credentials};
+use embank_client::{JobSpec, Options, Rank};
+use embank_wire::Step;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::config;
+use crate::config::{self, field};
 use crate::errors::{Unforked, detached, interrupted};
+use crate::job::Job;
 use crate::table::Table;
 
 #[pyclass(frozen, module = "embank._native")]
-pub(crate) struct Client(pub Unforked<embank_client::Client>, Option<String>);
+pub(crate) struct Client(pub Unforked<embank_client::Client>, AgentCommand);
 
 #[pymethods]
 impl Client {
-    /// `sharing` is the job whose trainers share a cache, and the `embank` command.
+    /// `command` is the `embank` command, which starts an agent if a job needs one.
     #[new]
     #[allow(clippy::too_many_arguments, reason = "they are those of `embank.connect`")]
     fn new(
@@ -29,7 +31,7 @@ impl Client {
         token: Option<String>,
         token_file: Option<PathBuf>,
         tls_ca: Option<PathBuf>,
-        sharing: Option<(String, Vec<OsString>)>,
+        command: Vec<OsString>,
     ) -> PyResult<Self> {
         let (timeout, cache) = (config::seconds("timeout", timeout)?, config::cache(cache)?);
         if timeout.is_zero() {
@@ -43,53 +45,27 @@ impl Client {
                 .or_else(|| from_environment("EMBANK_TLS_CA"))
                 .filter(|path| !path.as_os_str().is_empty()),
         };
-        let (client, why_not_shared) = detached(py, || {
+        let client = detached(py, || {
             let options =
                 Options { timeout, security: credentials.load()?, interrupted, ..Options::default() };
-            match sharing {
-                Some((job, command)) => {
-                    embank_agent::connect(address, options, cache, &Sharing { job, command, credentials })
-                }
-                None => Ok((embank_client::Client::connect(address, options, cache)?, None)),
-            }
+            embank_client::Client::connect(address, options, cache)
         })?;
-        Ok(Self(Unforked::new(client), why_not_shared))
+        Ok(Self(Unforked::new(client), AgentCommand { command, credentials }))
     }
 
-    /// Why the client has a cache of its own, if it was meant to share one.
-    fn why_not_shared(&self) -> Option<&str> {
-        self.1.as_deref()
-    }
-
-    fn join_group(&self, py: Python<'_>, name: String) -> PyResult<u64> {
-        let client = self.0.get()?;
-        detached(py, || client.signal(Signal::Join(name)))
-    }
-
-    /// Returns how many of the group's steps have been inexact.
-    fn reach_step(&self, py: Python<'_>, step: u64) -> PyResult<u64> {
-        let client = self.0.get()?;
-        detached(py, || client.signal(Signal::Reach(step)))
-    }
-
-    fn keep_claim(&self, py: Python<'_>) -> PyResult<u64> {
-        let client = self.0.get()?;
-        detached(py, || client.signal(Signal::KeepClaim))
-    }
-
-    fn claim_always(&self, py: Python<'_>) -> PyResult<u64> {
-        let client = self.0.get()?;
-        detached(py, || client.signal(Signal::ClaimAlways))
-    }
-
-    fn look_ahead(&self, py: Python<'_>) -> PyResult<u64> {
-        let client = self.0.get()?;
-        detached(py, || client.signal(Signal::LookAhead))
-    }
-
-    fn skip_step(&self, py: Python<'_>, step: u64) -> PyResult<()> {
-        let client = self.0.get()?;
-        detached(py, || client.skip_step(step))
+    /// Declares the job that an `embank.Job` describes.
+    fn job(&self, job: &Bound<'_, PyAny>, tables: Vec<Py<Table>>, first_step: u64) -> PyResult<Job> {
+        let spec = JobSpec {
+            name: field(job, "name")?,
+            host: field(job, "host")?,
+            hosts: field(job, "hosts")?,
+            trainers: field(job, "trainers")?,
+            is_synchronous: field(job, "synchronous")?,
+            first_step: Step(first_step),
+        };
+        let (client, rank) = (self.0.get()?, Rank(field(job, "trainer")?));
+        let tables = tables.iter().map(|table| table.get().0.get()).collect::<PyResult<Vec<_>>>()?;
+        Ok(Job(Unforked::new(detached(job.py(), || client.job(spec, rank, &tables, &self.1))?)))
     }
 
     fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>, set_staleness: bool) -> PyResult<Table> {
@@ -113,7 +89,7 @@ impl Client {
 
     fn table_stats(&self, py: Python<'_>, name: &str) -> PyResult<(u64, u64)> {
         let client = self.0.get()?;
-        detached(py, || Operator::of(client).table_stats(name)).map(|stats| (stats.rows, stats.versions))
+        detached(py, || Operator::of(client).table_stats(name)).map(|stats| (stats.rows, stats.updates))
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

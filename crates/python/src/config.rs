@@ -1,11 +1,10 @@
 //! Settings, between the package's dataclasses and Rust's types.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embank_client::{CacheConfig, Options};
 use embank_rows::{Init, Optimizer, TableSpec};
-use embank_wire::{Staleness, Tuning};
+use embank_wire::Staleness;
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -17,7 +16,7 @@ type Any<'py> = Bound<'py, PyAny>;
 pub(crate) fn defaults(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
     let (defaults, cache) = (staleness_fields(py, Staleness::default())?, CacheConfig::default());
     defaults.set_item("bytes", cache.bytes)?;
-    defaults.set_item("wire", cache.wire.to_string())?;
+    defaults.set_item("wire", cache.wire.map(|wire| wire.to_string()))?;
     defaults.set_item("max_read_delay", cache.max_read_delay.as_secs_f64())?;
     defaults.set_item("flush_interval", cache.flush_interval.as_secs_f64())?;
     defaults.set_item("timeout", Options::default().timeout.as_secs_f64())?;
@@ -57,45 +56,21 @@ fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
     require_class(it, "staleness", "Staleness")?;
     // A bound beyond the largest is kept by keeping the largest.
     let bound = |name| field::<u64>(it, name).map(|bound| bound.try_into().unwrap_or(u32::MAX));
-    let mut tuning = Tuning::default();
-    for (name, value) in field::<BTreeMap<String, f64>>(it, "tuning")? {
-        tuning.set(&name, value).map_err(|why| PyValueError::new_err(why.to_string()))?;
-    }
     Ok(Staleness {
         read_bound: bound("read_bound")?,
         write_bound: bound("write_bound")?,
         adaptive: field(it, "adaptive")?,
-        max_cost: field(it, "max_cost")?,
-        warmup_rounds: field(it, "warmup_rounds")?,
-        staleness_scale: field(it, "staleness_scale")?,
-        window_rows: field(it, "window_rows")?,
-        tuning,
+        slack: field(it, "slack")?,
     })
 }
 
 fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, PyDict>> {
-    let Staleness {
-        read_bound,
-        write_bound,
-        adaptive,
-        max_cost,
-        warmup_rounds,
-        staleness_scale,
-        window_rows,
-        tuning,
-    } = staleness;
+    let Staleness { slack, read_bound, write_bound, adaptive } = staleness;
     let fields = PyDict::new(py);
     fields.set_item("read_bound", read_bound)?;
     fields.set_item("write_bound", write_bound)?;
     fields.set_item("adaptive", adaptive)?;
-    fields.set_item("max_cost", wide(max_cost))?;
-    fields.set_item("warmup_rounds", warmup_rounds)?;
-    fields.set_item("staleness_scale", staleness_scale.map(wide))?;
-    fields.set_item("window_rows", window_rows)?;
-    let changed = tuning.values().zip(Tuning::default().values()).filter(|(value, default)| value != default);
-    let shown = |value: f64| if value.fract() == 0.0 { value } else { wide(value as f32) };
-    let changed: BTreeMap<_, _> = changed.map(|((name, value), _)| (name, shown(value))).collect();
-    fields.set_item("tuning", changed)?;
+    fields.set_item("slack", slack.map(wide))?;
     Ok(fields)
 }
 
@@ -106,12 +81,12 @@ pub(crate) fn cache(it: &Any<'_>) -> PyResult<CacheConfig> {
         Ok(text) => embank_node::bytes::parse(&text).map_err(PyValueError::new_err)?,
         Err(_) => field(it, "bytes")?,
     };
+    let wire = field::<Option<String>>(it, "wire")?.map(|name| name.parse()).transpose();
     Ok(CacheConfig {
         max_read_delay: seconds("max_read_delay", field(it, "max_read_delay")?)?,
         flush_interval: seconds("flush_interval", field(it, "flush_interval")?)?,
         bytes,
-        wire: field::<String>(it, "wire")?.parse().map_err(|why| PyValueError::new_err(format!("{why}")))?,
-        ..CacheConfig::default()
+        wire: wire.map_err(|why| PyValueError::new_err(format!("{why}")))?,
     })
 }
 
@@ -199,7 +174,7 @@ fn require_class(it: &Any<'_>, argument: &str, class: &str) -> PyResult<()> {
 }
 
 /// Reads an attribute, and names it if it is of no use.
-fn field<'py, T: FromPyObjectOwned<'py>>(it: &Any<'py>, name: &str) -> PyResult<T> {
+pub(crate) fn field<'py, T: FromPyObjectOwned<'py>>(it: &Any<'py>, name: &str) -> PyResult<T> {
     extract(name, &it.getattr(name)?)
 }
 

@@ -98,6 +98,8 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
         }),
         Cause::ClusterReplaced => Ok("ClusterReplaced"),
         Cause::AgentLost { .. } => Ok("AgentLost"),
+        Cause::JobEnded { job, .. } => attributes.set_item("job", job).map(|()| "JobEnded"),
+        Cause::CannotShare(_) => Ok("CannotShare"),
         Cause::Conflict(_) => Ok("Conflict"),
         Cause::Internal(_) => Ok("InternalError"),
         Cause::Other(_) => Ok("Refused"),

@@ -8,6 +8,7 @@ mod checkpoints;
 mod client;
 mod config;
 mod errors;
+mod job;
 mod pooling;
 mod spread;
 mod table;
@@ -43,8 +44,9 @@ mod _native {
         checkpoints::{Transfers, list_checkpoints, prune_checkpoints, verify_checkpoint},
         client::Client,
         config::{check_lr, default_table, defaults},
+        job::Job,
         pooling::{gather, sum_by_row},
         run_command,
-        table::{Table, counters, flush, lookup, prefetch, read, update},
+        table::{Table, check_update, counters, flush, lookup, prefetch, read, update},
     };
 }

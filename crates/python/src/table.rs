@@ -26,7 +26,7 @@ pub(crate) struct Wanted<'py>(
 );
 
 /// A table, a batch, its gradients, whether they are `per_id`, and the learning rate.
-type Gradients<'py> = (Py<Table>, Py<Batch>, PyReadonlyArray1<'py, f32>, bool, Option<f32>);
+pub(crate) type Gradients<'py> = (Py<Table>, Py<Batch>, PyReadonlyArray1<'py, f32>, bool, Option<f32>);
 
 #[pymethods]
 impl Table {
@@ -34,7 +34,7 @@ impl Table {
         config::info(py, self.0.get()?.description())
     }
 
-    /// The cache's counts, the client's traffic and the host's, as JSON.
+    /// The cache's counts, the client's traffic and the agent's, as JSON.
     fn stats(&self, py: Python<'_>) -> PyResult<String> {
         let table = self.0.get()?;
         Ok(py.detach(|| serde_json::to_string(&table.counts())).expect("stats are plain data"))
@@ -49,10 +49,14 @@ pub(crate) fn counters() -> Vec<(&'static str, &'static str, &'static str)> {
 }
 
 #[pyfunction]
-pub(crate) fn prefetch(py: Python<'_>, wanted: Vec<(Py<Table>, Py<Batch>)>) -> PyResult<()> {
+pub(crate) fn prefetch(
+    py: Python<'_>,
+    wanted: Vec<(Py<Table>, Py<Batch>)>,
+    steps_ahead: u32,
+) -> PyResult<()> {
     let wanted = wanted.iter().map(|(table, batch)| Ok((table.get().0.get()?, &batch.get().0)));
     let wanted = wanted.collect::<PyResult<Vec<_>>>()?;
-    detached(py, || embank_client::prefetch_many(&wanted))
+    detached(py, || embank_client::prefetch_many(&wanted, steps_ahead))
 }
 
 #[pyfunction]
@@ -66,11 +70,24 @@ pub(crate) fn read(py: Python<'_>, wanted: Vec<Wanted<'_>>) -> PyResult<()> {
 }
 
 #[pyfunction]
-pub(crate) fn update(
+pub(crate) fn update(py: Python<'_>, updates: Vec<Gradients<'_>>) -> PyResult<()> {
+    hand_over(py, &updates, embank_client::update_many)
+}
+
+/// Refuses an update that no step would accept.
+#[pyfunction]
+pub(crate) fn check_update(py: Python<'_>, update: Gradients<'_>) -> PyResult<()> {
+    hand_over(py, &[update], |updates| {
+        updates[0].lr.map(embank_rows::check_lr).transpose()?;
+        Ok(embank_rows::check_gradients(updates[0].gradients)?)
+    })
+}
+
+/// Sums the gradients of equal ids and gives them to `accept`, without the GIL.
+pub(crate) fn hand_over(
     py: Python<'_>,
-    updates: Vec<Gradients<'_>>,
-    loss: Option<f32>,
-    step: Option<u64>,
+    updates: &[Gradients<'_>],
+    accept: impl FnOnce(&[Update<'_>]) -> embank_client::Result<()> + Send,
 ) -> PyResult<()> {
     let given = updates.iter().map(|(table, batch, gradients, per_id, lr)| {
         let (table, batch, gradients) = (table.get().0.get()?, &batch.get().0, gradients.as_slice()?);
@@ -84,7 +101,7 @@ pub(crate) fn update(
             gradients: sum.as_deref().unwrap_or(update.gradients),
             ..update
         });
-        embank_client::update_many(&summed.collect::<Vec<_>>(), loss, step)
+        accept(&summed.collect::<Vec<_>>())
     })
 }
 
