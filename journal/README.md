@@ -4,24 +4,16 @@ Why things are as they are. Each entry has a problem, the options tried with the
 Figures and commands are of the commits that they name; today's are in [performance](../docs/performance.md) and
 [tuning](../docs/tuning.md). Read [the architecture](../docs/architecture.md) first.
 
-**The idea: a cache on every worker**
+**The idea: a cache on every host**
 
-- [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
+- [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
-- [steering](steering.md): what several caches cost on real data, and how the default of `max_cost` was chosen.
-- [hot-rows](hot-rows.md): why shared caches cost 0.7% on the scoreboard's job, and two costs that the meter missed.
-- [feed](feed.md): shards announce the rows that have moved, against asking at every use.
 - [cache-policy](cache-policy.md): which rows the cache keeps.
 - [max-age](max-age.md): how long a gradient may wait.
 - [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
 - [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
 - [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
 - [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
-- [worker-speed](worker-speed.md): what a step costs the worker.
-- [client](client.md): one lock, one thread, one frame a step.
-- [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.
-- [cache-speed](cache-speed.md): making that cache faster, the aims that it still misses, and why.
-- [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
 
 **Keeping the rows**
 
@@ -45,7 +37,6 @@ Figures and commands are of the commits that they name; today's are in [performa
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
-- [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
@@ -60,8 +51,21 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [benchmark](benchmark.md): how to count, and what fooled us.
 - [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
 - [all-to-all](all-to-all.md): the rival that users would really pick, and what became of each old benchmark command.
-- [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
 - [baseline](baseline.md): the first whole run, which later speed is held against.
 - [scale](scale.md): a thousand processes, and why frames bind rather than rows.
 - [audit](audit.md): refuting the promises from outside, and what that found.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
+
+**The first design of a training step, which rounds and leases replaced**
+
+- [quality](quality.md): how stale a row may get before the model suffers, and how the rules were found.
+- [steering](steering.md): what several caches cost on real data, and how the default of `max_cost` was chosen.
+- [hot-rows](hot-rows.md): why shared caches cost 0.7% on the scoreboard's job, and two costs that the meter missed.
+- [feed](feed.md): shards announce the rows that have moved, against asking at every use.
+- [client](client.md): one lock, one thread, one frame a step.
+- [host-cache](host-cache.md): one cache for a host's trainers, joint steps, and partitions on threads.
+- [cache-speed](cache-speed.md): making that cache faster, the aims that it still misses, and why.
+- [worker-speed](worker-speed.md): what a step costs the worker.
+- [joint-steps](joint-steps.md): who is waited for in a joint step, so that no rank can stall the others in silence.
+- [full-links](full-links.md): why capped links stood a third idle, and how late reads got ahead of cold rows.
+- [pytorch-job](pytorch-job.md): the example under DDP on capped links, and the chain that bounds its step.

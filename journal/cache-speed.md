@@ -1,5 +1,7 @@
 # Making the host's cache faster, and how far that got
 
+*Superseded by [planned-host](planned-host.md). The design described here was last in `9f143e4`.*
+
 **The problem.** [The first version](host-cache.md) of the host's cache was correct, but slower than version 0.1. A throwaway prototype that keeps no promise
 needs 55 ns of CPU for an id where we needed about 600, so the aim was 0.4 times what 0.1 takes. **That aim is missed by far, and so are most of the others.**
 

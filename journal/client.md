@@ -1,5 +1,7 @@
 # The client: one lock, one thread, one frame a step
 
+*Superseded by [planned-host](planned-host.md). The design described here was last in `9f143e4`.*
+
 **The problem.** A worker talks to up to 120 servers in every step, and a thousand workers may share one
 machine. It must also send held gradients while the trainer is busy elsewhere, and leave a dead primary
 that says nothing. So it needs a background thread, and the question is how little that thread can do.

@@ -1,5 +1,7 @@
 # The feed, against asking every time
 
+*Superseded by [planned-host](planned-host.md). The design described here was last in `9f143e4`.*
+
 **The problem.** A copy has to be dropped when its row has moved on. HET finds that out by sending every id to its
 shard at every step, hit or miss. So a hit still costs an id each way and a probe of the shard's index, and a shard's
 work never falls below that of having no cache.

@@ -1,5 +1,7 @@
 # Keeping the links full, and the late read short
 
+*Superseded by [planned-host](planned-host.md). The design described here was last in `9f143e4`.*
+
 **The problem.** On the [scoreboard](scoreboard.md) the servers' links stood 31% to 63% idle, although they were the limit. We had blamed an
 overloaded machine, and then the barrier. A trace of one agent's frames showed the cause: a step was a chain, and each part used only one direction.
 

@@ -1,5 +1,7 @@
 # Hot rows: why shared caches cost 0.7%
 
+*Superseded by [leases](leases.md). The design described here was last in `9f143e4`.*
+
 [The scoreboard's job](scoreboard.md#version-02-on-a-quiet-machine) lost 0.66% and 0.88% of log loss through 8 shared caches, with no warning,
 while every job of the quality gate that used a factorisation machine passed. This entry tells why, and what else we found by looking at
 jobs that the gate lacked. [docs/tuning.md](../docs/tuning.md#the-evidence) has the final table, measured at `ed346a0`.

@@ -1,5 +1,7 @@
 # Who is waited for in a joint step
 
+*Superseded by [declared-jobs](declared-jobs.md). The design described here was last in `9f143e4`.*
+
 **The problem.** A review of [the first design](host-cache.md) found four ways to stall a host's ranks or to lose exactness in silence:
 two process groups in one cache, a rank that makes no lookup in a step, an extra forward pass before `step()`, and a rank that leaves
 `step()` out and then evaluates. `tests/shared_cache/uneven_job.py` runs all four on real ranks, and their relatives.

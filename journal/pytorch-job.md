@@ -1,5 +1,7 @@
 # The real job: PyTorch under DDP, on capped links
 
+*Superseded by [planned-host](planned-host.md). The design described here was last in `9f143e4`.*
+
 *[The scoreboard against all-to-all](all-to-all.md) has replaced this measurement.*
 
 **The problem.** The number that matters is a PyTorch job's speed on a limited network, and we had measured it once, on 8 ranks, with no loss beside it.

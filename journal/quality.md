@@ -1,5 +1,7 @@
 # Model quality at 500 workers
 
+*Superseded by [leases](leases.md). The design described here was last in `9f143e4`.*
+
 The fear is a model that gets worse without anyone noticing. The test is one pass of a factorisation machine over
 64 M `criteo` samples (batch 128, 16 floats, row-wise Adagrad), through real servers and freely running workers, scored
 on 1 M more. `docs/tuning.md` at `7b446d1` has the final table, and [steering](steering.md) tells how these rules fared on real data.

@@ -1,5 +1,7 @@
 # Steering the budgets on real data
 
+*Superseded by [leases](leases.md). The design described here was last in `9f143e4`.*
+
 [Local steps](local-steps.md) made one cache exact, and brought a meter of what staleness costs. This entry is about
 several caches: what they cost once we measured them on real data, and how the defaults were chosen.
 [docs/tuning.md](../docs/tuning.md#the-evidence) has the final table, and `make quality` repeats it. The rules are those of `a2b6cbe`.

@@ -1,5 +1,7 @@
 # What a step costs the worker
 
+*Superseded by [planned-host](planned-host.md). The design described here was last in `9f143e4`.*
+
 **The problem.** HET's cache made it slower than no cache, and cost its workers 3.3 CPU-s per million rows. Most distinct rows of
 a batch are cold, so a cache that is dear for a miss loses more than its hits win. The aim was 0.3 CPU-s per million distinct rows for the whole worker.
 
