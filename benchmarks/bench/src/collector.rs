@@ -24,6 +24,7 @@ pub(crate) struct Collector<'a> {
 struct Member {
     sender: Sender,
     fault: WorkerFault,
+    steps: Option<u64>,
     share_done: f64,
     is_warm: bool,
     is_done: bool,
@@ -64,7 +65,7 @@ impl<'a> Collector<'a> {
             workers.push(Member {
                 sender,
                 fault,
-                share_done: 0.0,
+steps: None, share_done: 0.0,
                 is_warm: false,
                 is_done: false,
                 waiting: None,
@@ -79,9 +80,10 @@ impl<'a> Collector<'a> {
         let bar = filling.map_or_else(ProgressBar::hidden, |rows| bar("filling the table", rows));
         let mut ready = 0;
         while ready < self.workers.len() {
-            match self.next_message().await?.1 {
-                FromWorker::Filled(rows) => bar.inc(rows),
-                _ => ready += 1,
+            match self.next_message().await? {
+                (_, FromWorker::Filled(rows)) => bar.inc(rows),
+                (index, FromWorker::Ready { steps }) => (self.workers[index].steps, ready) = (steps, ready + 1),
+                (index, message) => bail!("worker {index} sent {message:?} before the run"),
             }
         }
         Ok(())
@@ -94,8 +96,9 @@ impl<'a> Collector<'a> {
         let mut has_warmup = !self.job.schedule(0, None).is_warm(0, 0.0);
         let mut must_kill_server = self.job.faults.kill_server;
         let mut shown = Instant::now();
-        for worker in &mut self.workers {
-            worker.sender.send(&ToWorker::Go).await?;
+        for index in 0..self.workers.len() {
+            let steps = self.in_step_with(index).iter().filter_map(|worker| worker.steps).max();
+            self.workers[index].sender.send(&ToWorker::Start { steps }).await?;
         }
 
         let mut running = self.workers.len();
@@ -115,7 +118,7 @@ impl<'a> Collector<'a> {
                 message => bail!("worker {index} sent {message:?} in the middle of the run"),
             }
 
-            self.release_waiting().await?;
+            self.release_waiting(index).await?;
             if has_warmup
                 && 2 * self.workers.iter().filter(|worker| worker.is_warm).count() >= self.workers.len()
             {
@@ -158,21 +161,34 @@ impl<'a> Collector<'a> {
         }
     }
 
-    /// Lifts the barrier once all have come, or lets each slow worker go once the others have come as far.
-    async fn release_waiting(&mut self) -> Result<()> {
-        let allowed = if self.job.training.barrier {
-            let all_wait = self.workers.iter().all(|worker| worker.is_done || worker.waiting.is_some());
-            all_wait.then_some(f64::INFINITY)
-        } else {
-            (self.job.faults.slow_workers > 0.0).then(|| self.share_done())
-        };
-        let Some(allowed) = allowed else { return Ok(()) };
-        for worker in &mut self.workers {
-            if worker.waiting.take_if(|share| *share <= allowed).is_some() {
-                worker.sender.send(&ToWorker::Go).await?;
+    /// Lifts the barrier of the worker that has just spoken once all have come, or lets each slow worker go once the
+    /// others have come as far.
+    async fn release_waiting(&mut self, speaker: usize) -> Result<()> {
+        if self.job.meets_others(speaker as u32) {
+            let meeting = self.in_step_with(speaker);
+            if meeting.iter().all(|it| it.is_done || it.share_done >= 1.0 || it.waiting.is_some()) {
+                let by_clock = meeting.iter().filter_map(|worker| worker.waiting).fold(0.0, f64::max);
+                for worker in meeting {
+                    if let Some(own) = worker.waiting.take() {
+                        let share_done = if worker.steps.is_some() { own } else { by_clock };
+                        worker.sender.send(&ToWorker::Go { share_done }).await?;
+                    }
+                }
+            }
+        } else if self.job.faults.slow_workers > 0.0 {
+            let allowed = self.share_done();
+            for worker in &mut self.workers {
+                if let Some(share_done) = worker.waiting.take_if(|share| *share <= allowed) {
+                    worker.sender.send(&ToWorker::Go { share_done }).await?;
+                }
             }
         }
         Ok(())
+    }
+
+    fn in_step_with(&mut self, worker: usize) -> &mut [Member] {
+        let workers = self.job.in_step_with(worker as u32);
+        &mut self.workers[workers.start as usize..workers.end as usize]
     }
 
     /// How far the healthy workers have come, on average.

@@ -50,8 +50,8 @@ impl CollectorLink {
     }
 
     /// Sends a message, and waits until the collector says to go on.
-    pub(crate) fn ask(&mut self, message: &FromWorker) -> Result<()> {
+    pub(crate) fn ask(&mut self, message: &FromWorker) -> Result<ToWorker> {
         self.send(message)?;
-        self.receive().map(drop)
+        self.receive()
     }
 }

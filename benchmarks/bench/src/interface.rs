@@ -5,34 +5,34 @@ use std::sync::Arc;
 use anyhow::Result;
 use embank_rows::Batch;
 
-use crate::protocol::{Counters, RowsMoved, StalenessGauges};
+use crate::protocol::{Counters, RowsMoved};
 
 /// A parameter server as a worker uses it. Values and gradients hold the distinct rows, in order.
 pub trait Store {
-    /// Starts fetching a later step's rows.
-    fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()>;
+    /// Starts fetching the rows of a step that is so far ahead of the current one.
+    fn prefetch(&mut self, batch: &Arc<Batch>, steps_ahead: u32) -> Result<()>;
     /// The rows of a step. Steps come in the order in which they were prefetched.
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]>;
-    /// Takes the gradients of the step that was last looked up, and the loss that they are the gradients of.
-    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], loss: Option<f64>) -> Result<()>;
+    /// Ends the step that was last looked up, with its gradients and their learning rate.
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], lr: f32) -> Result<()>;
+    /// Ends a step in which this worker has no samples, though others do.
+    fn skip_step(&mut self) -> Result<()> {
+        Ok(())
+    }
     /// Returns once every update is acknowledged.
-    fn flush(&mut self) -> Result<()>;
+    fn drain(&mut self) -> Result<()>;
     /// The servers' own values, exactly.
     fn read_values(&mut self, batch: &Arc<Batch>) -> Result<Vec<f32>>;
     /// How many updates the servers say that they have applied.
     fn updates_applied(&self) -> Result<u64>;
-    /// At least `rows_pulled` and `rows_pushed`.
+    /// At least `host_rows`, `rows_pulled` and `rows_pushed`. Of the workers that share a cache only one has any.
     fn counters(&self) -> Result<Counters>;
-    /// This worker's share of the processor time of a process that holds its cache.
+    /// The processor time of a process that holds this worker's cache, for one of the workers that share it.
     fn agent_cpu_s(&self) -> f64 {
         0.0
     }
     /// The rows moved so far.
     fn moved(&self) -> RowsMoved {
         RowsMoved::default()
-    }
-    /// What staleness costs now, if the store measures that.
-    fn staleness(&self) -> StalenessGauges {
-        StalenessGauges::default()
     }
 }

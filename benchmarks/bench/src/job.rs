@@ -1,15 +1,19 @@
 //! What the collector tells every worker, and what each one works out from it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use embank_rows::TableSpec;
+use embank_client::{JobSpec, Rank};
+use embank_rows::{Format, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::options::{CacheArgs, FaultArgs, OptimizerKind, Options, Peer, TableArgs, TrainingArgs, Warmup};
 use crate::wire::Wire;
 use crate::workload::{Reader, Workload};
 
+/// The random rounding of a lossy wire is seeded by the table's name, so a run is repeatable only with a fixed one.
+const TABLE_NAME: &str = "embank-bench";
 const DEFAULT_STEPS: u64 = 300;
 const TRACE_RATE: f32 = 0.05;
 const SLOW_SPEED: f64 = 0.1;
@@ -19,6 +23,8 @@ const SLOW_SPEED: f64 = 0.1;
 pub struct Job {
     /// Where the servers are.
     pub address: String,
+    /// New for each run.
+    name: String,
     pub(crate) table_name: String,
     pub(crate) workload: Workload,
     pub(crate) training: TrainingArgs,
@@ -42,7 +48,7 @@ pub(crate) enum WorkerFault {
 pub(crate) struct Schedule {
     pub fault: WorkerFault,
     /// `None` if the clock ends the run.
-    steps: Option<u64>,
+    pub steps: Option<u64>,
     seconds: Option<Duration>,
     warmup: Warmup,
     /// The samples that the whole job sees during one of this worker's steps.
@@ -57,7 +63,8 @@ impl Job {
         let width = stream.take(0, 0)?.width;
         let job = Self {
             address: String::new(),
-            table_name: format!("bench-{started}-{}", std::process::id()),
+            name: format!("bench-{started}-{}", std::process::id()),
+            table_name: TABLE_NAME.to_owned(),
             workload: options.workload.clone(),
             training: options.training.clone(),
             table: options.table.clone(),
@@ -70,8 +77,10 @@ impl Job {
         job.table.staleness().check()?;
         let has_wire = job.wire() != Wire::F16 || job.peer == Some(Peer::TorchRpc);
         ensure!(has_wire, "only --peer torch-rpc has --wire f16");
-        let is_compact = job.wire() == Wire::Embank(embank_rows::Format::Compact);
+        let is_compact = job.wire() == Wire::Embank(Format::Compact);
         ensure!(!(is_compact && job.peer == Some(Peer::TorchRpc)), "--peer torch-rpc has no --wire compact");
+        let has_schedule = job.table.lr_warmup > 0 || job.table.lr_decay;
+        ensure!(!(has_schedule && job.peer == Some(Peer::TorchRpc)), "--peer torch-rpc has a constant learning rate");
         ensure!(job.training.hosts <= Some(job.training.workers), "there are more --hosts than --workers");
         ensure!(job.fault(0) == WorkerFault::Healthy, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
@@ -95,7 +104,15 @@ impl Job {
 
     /// The format in which rows and gradients are sent.
     pub fn wire(&self) -> Wire {
-        self.cache.wire
+        let is_exact = self.peer.is_some() || self.caches() == 1 || self.table.slack == Some(0.0);
+        self.cache.wire.unwrap_or(if is_exact { Wire::F32 } else { Wire::Embank(Format::Compact) })
+    }
+
+    /// The learning rate at a step, counted from 0, of a run that has so many.
+    pub(crate) fn lr_at(&self, step: u64, steps: Option<u64>) -> f32 {
+        let warmed = ((step + 1) as f32 / self.table.lr_warmup.max(1) as f32).min(1.0);
+        let left = steps.filter(|_| self.table.lr_decay).map_or(1.0, |steps| 1.0 - step as f32 / steps as f32);
+        self.lr * warmed * left
     }
 
     /// With `--hosts`, the host of a worker. Each host has a run of consecutive workers.
@@ -104,17 +121,51 @@ impl Job {
         Some((u64::from(worker) * u64::from(hosts?) / u64::from(workers)) as u32)
     }
 
-    /// The name of the cache that a worker shares with the others of its host, if it does.
-    pub(crate) fn shared_cache(&self, worker: u32) -> Option<String> {
-        let host = self.host_of(worker).filter(|_| (1..self.training.workers).contains(&self.caches()))?;
-        Some(format!("{}-host-{host}", self.table_name))
-    }
-
-    /// How many caches the job has.
+    /// How many caches the job has. To the client, each of them is a host.
     pub(crate) fn caches(&self) -> u32 {
         let TrainingArgs { hosts, workers, .. } = self.training;
-        let caches = hosts.filter(|_| !self.cache.separate_caches).unwrap_or(workers);
-        if self.peer.is_some() || self.cache.settings().bytes == 0 { 0 } else { caches }
+        hosts.filter(|_| !self.cache.separate_caches && self.peer.is_none()).unwrap_or(workers)
+    }
+
+    /// The number of a worker's cache, and all the workers that share it.
+    fn cache_of(&self, worker: u32) -> (u32, Range<u32>) {
+        let (caches, workers) = (u64::from(self.caches()), u64::from(self.training.workers));
+        let cache = u64::from(worker) * caches / workers;
+        let first_of = |cache: u64| (cache * workers).div_ceil(caches) as u32;
+        (cache as u32, first_of(cache)..first_of(cache + 1))
+    }
+
+    /// The workers that must take as many steps as this one, itself included.
+    pub(crate) fn in_step_with(&self, worker: u32) -> Range<u32> {
+        if self.training.barrier { 0..self.training.workers } else { self.cache_of(worker).1 }
+    }
+
+    /// Whether a worker meets those that it is in step with at the collector, in every step. Where the clock ends
+    /// the run, that is how they agree on their last.
+    pub(crate) fn meets_others(&self, worker: u32) -> bool {
+        self.training.barrier || (self.training.seconds.is_some() && self.in_step_with(worker).len() > 1)
+    }
+
+    /// What a worker declares to its client.
+    pub(crate) fn declaration(&self, worker: u32) -> (JobSpec, Rank) {
+        let (host, sharing) = self.cache_of(worker);
+        let spec = JobSpec {
+            name: self.name.clone(),
+            host,
+            hosts: self.caches(),
+            trainers: sharing.len() as u32,
+            is_synchronous: self.training.barrier,
+            first_step: embank_wire::Step(0),
+        };
+        (spec, Rank(worker - sharing.start))
+    }
+
+    /// The job of its own, with no cache, in which a worker fills its share of the table.
+    pub(crate) fn for_filling(&self, worker: u32) -> Self {
+        let mut job = Self { name: format!("{}-fill-{worker}", self.name), ..self.clone() };
+        (job.training.workers, job.training.hosts) = (1, None);
+        (job.cache.no_cache, job.cache.wire) = (true, Some(self.wire()));
+        job
     }
 
     /// The peer's servers can be reached only from within its RPC group, so its first worker examines them.
@@ -134,7 +185,8 @@ impl Job {
     pub(crate) fn schedule(&self, index: u32, trace_samples: Option<u64>) -> Schedule {
         let fault = self.fault(index);
         let workers = f64::from(self.training.workers);
-        let speeds = workers - self.workers_in(self.faults.slow_workers) as f64 * (1.0 - SLOW_SPEED);
+        let slow = (0..self.training.workers).filter(|&worker| self.fault(worker) == WorkerFault::Slow);
+let speeds = workers - slow.count() as f64 * (1.0 - SLOW_SPEED);
         let pace = if fault == WorkerFault::Slow { SLOW_SPEED } else { 1.0 } * workers / speeds;
         let scaled = |steps: u64| (steps as f64 * pace).round() as u64;
         Schedule {
@@ -156,26 +208,22 @@ impl Job {
         self.steps(None).map_or(samples, |steps| steps * round)
     }
 
-    /// The last workers are killed, those before them paused, and those before them slow.
+    /// The workers of the last caches are killed, those before them paused, and those before them slow.
     pub(crate) fn fault(&self, index: u32) -> WorkerFault {
         let FaultArgs { kill_workers, pause_workers, slow_workers, .. } = self.faults;
-        let mut first = self.training.workers;
+        let mut first = self.caches();
         let shares = [
             (WorkerFault::Killed, kill_workers),
             (WorkerFault::Paused, pause_workers),
             (WorkerFault::Slow, slow_workers),
         ];
         for (fault, share) in shares {
-            first = first.saturating_sub(self.workers_in(share));
-            if index >= first {
+            first = first.saturating_sub((share * f64::from(self.caches())).round() as u32);
+            if self.cache_of(index).0 >= first {
                 return fault;
             }
         }
         WorkerFault::Healthy
-    }
-
-    fn workers_in(&self, share: f64) -> u32 {
-        (share * f64::from(self.training.workers)).round() as u32
     }
 }
 
@@ -229,5 +277,10 @@ mod tests {
             Job::new(&Options::parse_from("bench --workload shop --workers 7 --hosts 3".split(' '))).unwrap();
         let hosts: Vec<_> = (0..7).filter_map(|worker| job.host_of(worker)).collect();
         assert_eq!(hosts, [0, 0, 0, 1, 1, 2, 2]);
+        let places = (0..7).map(|worker| job.declaration(worker)).map(|(it, rank)| (it.host, rank.0, it.trainers));
+        assert_eq!(
+            Vec::from_iter(places),
+            [(0, 0, 3), (0, 1, 3), (0, 2, 3), (1, 0, 2), (1, 1, 2), (2, 0, 2), (2, 1, 2)]
+        );
     }
 }

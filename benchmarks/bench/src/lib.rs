@@ -1,7 +1,7 @@
 //! `embank bench`: real servers, real worker processes, and figures that can be trusted.
 //!
 //! The process that a user starts is the *collector*. It starts servers or is given some, hands a
-//! [`Job`] to every worker that joins, records what they report, and checks the table's versions at the
+//! [`Job`] to every worker that joins, records what they report, and checks the table's count of updates at the
 //! end. Workers are the same command with `--join`, on this machine or on others.
 
 mod cluster;
@@ -34,7 +34,7 @@ pub mod workload;
 pub use interface::Store;
 pub use job::Job;
 pub use local_table::LocalTable;
-pub use protocol::{Counters, RowsMoved, StalenessGauges};
+pub use protocol::{Counters, RowsMoved};
 pub use run::run;
 pub use wire::Wire;
 pub use worker::work;

@@ -5,8 +5,8 @@ use hashbrown::HashMap;
 
 /// Rows with the first values and the optimizer that embank would give them, and nothing else of embank.
 pub struct LocalTable {
-    /// The share of the table's learning rate that steps get now, for a warm-up.
-    pub(crate) lr_share: f32,
+    /// The learning rate that steps get now.
+    pub(crate) lr: f32,
     spec: TableSpec,
     /// Where each row that has been updated starts in `rows`.
     offsets: HashMap<RowId, usize>,
@@ -17,7 +17,7 @@ pub struct LocalTable {
 impl LocalTable {
     /// An empty table.
     pub fn new(spec: TableSpec) -> Self {
-        Self { lr_share: 1.0, spec, offsets: HashMap::new(), rows: Vec::new(), updates: 0 }
+        Self { lr: spec.optimizer.lr(), spec, offsets: HashMap::new(), rows: Vec::new(), updates: 0 }
     }
 
     /// How many optimizer steps all the rows have taken.
@@ -39,7 +39,7 @@ impl LocalTable {
             self.spec.create(id, &mut self.rows[offset..]);
             offset
         });
-        optimizer.step(&mut self.rows[offset..][..floats], gradient, optimizer.lr() * self.lr_share);
+        optimizer.step(&mut self.rows[offset..][..floats], gradient, self.lr);
         self.updates += 1;
     }
 

@@ -44,7 +44,7 @@ pub(crate) fn check(job: &Job, servers: &ServerArgs) -> Result<()> {
     let is_in_memory = rustix::fs::statfs(&folder).is_ok_and(|disk| disk.f_type as u64 == TMPFS_MAGIC);
     // A log is cut once it outgrows its table, and the table is written beside it.
     let pushed = samples / batch * rows_in(batch) + if job.table.fill { rows } else { 0.0 };
-    let logs = copies * pushed * (job.cache.wire.row_bytes(job.table.dim) as f64 + LOG_BYTES_PER_ROW);
+    let logs = copies * pushed * (job.wire().row_bytes(job.table.dim) as f64 + LOG_BYTES_PER_ROW);
     let files = if is_in_memory { logs.min(2.0 * table) } else { 0.0 };
 
     let row_bytes = 4.0 * job.table.dim as f64;

@@ -4,7 +4,6 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::{Args, Parser, ValueEnum, value_parser};
 use embank_cli::LogArgs;
 use embank_client::CacheConfig;
@@ -64,7 +63,7 @@ pub(crate) struct TrainingArgs {
     /// Worker processes
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u32).range(1..))]
     pub workers: u32,
-    /// Deal the workers to this many hosts, in order. The workers of a host share one cache
+    /// Deal the workers to this many hosts, in order. The workers of a host share one cache and step together
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub hosts: Option<u32>,
     /// Samples in one worker's step
@@ -85,7 +84,8 @@ pub(crate) struct TrainingArgs {
     /// Sleep this long between lookup and update, as a model on an accelerator would
     #[arg(long, value_name = "MS", default_value = "0", value_parser = units::milliseconds)]
     pub step_ms: Duration,
-    /// Meet the other workers in every step, as under DDP's all-reduce
+    /// Meet the other workers in every step, as under DDP's all-reduce,
+    /// and train as one synchronous job. Without it the hosts run freely
     #[arg(long)]
     pub barrier: bool,
     /// Samples to score a labelled workload on [default: 1M, fewer if they are wide, or all of a trace's]
@@ -173,33 +173,27 @@ pub(crate) struct TableArgs {
     /// synchronous training; 0.05 for a trace]
     #[arg(long, value_name = "X")]
     pub lr: Option<f32>,
+    /// Raise the learning rate evenly over so many first steps
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub lr_warmup: u64,
+    /// Lower the learning rate evenly to zero over the run
+    #[arg(long, conflicts_with = "seconds")]
+    pub lr_decay: bool,
     /// Adagrad's first sum of squares
     #[arg(long, value_name = "X", default_value_t = 0.1)]
     pub initial_accumulator: f32,
-    /// R: how many updates a served row may lack
+    /// R: how many optimizer steps a served row may lack
     #[arg(long, value_name = "R", default_value_t = Staleness::default().read_bound)]
     pub read_bound: u32,
     /// S: how many of a worker's updates to a row may be unacknowledged
     #[arg(long, value_name = "S", default_value_t = Staleness::default().write_bound)]
     pub write_bound: u32,
-    /// The share of the loss that staleness may cost
-    #[arg(long, value_name = "X", default_value_t = Staleness::default().max_cost)]
-    pub max_cost: f32,
-    /// Raise the learning rate evenly over so many first steps
-    #[arg(long, value_name = "N", default_value_t = Staleness::default().warmup_rounds)]
-    pub warmup_rounds: u32,
-    /// A fixed scale for the staleness that rows earn [default: steered by --max-cost]
+    /// How long rows may be leased to hosts. 0 is exact [default: the optimizer's]
     #[arg(long, value_name = "X")]
-    pub staleness_scale: Option<f32>,
-    /// Give every row R and S from the start
+    pub slack: Option<f32>,
+    /// Give every row the longest lease that R and S allow, from the start
     #[arg(long)]
     pub no_adaptive: bool,
-    /// Take one optimizer step for each push, even if it overlaps others
-    #[arg(long)]
-    pub no_windows: bool,
-    /// Change one constant of the staleness rules, for an experiment. May be repeated
-    #[arg(long, value_name = "NAME=VALUE", value_parser = tuning_constant)]
-    pub tune: Vec<(String, f64)>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum, Serialize, Deserialize)]
@@ -208,12 +202,6 @@ pub(crate) enum OptimizerKind {
     Adagrad,
     RowwiseAdagrad,
     Adam,
-}
-
-fn tuning_constant(text: &str) -> anyhow::Result<(String, f64)> {
-    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
-    Staleness::default().tuning.set(name, value.parse()?)?;
-    Ok((name.to_owned(), value.parse()?))
 }
 
 impl TableArgs {
@@ -231,17 +219,8 @@ impl TableArgs {
     }
 
     pub(crate) fn staleness(&self) -> Staleness {
-        let mut staleness = Staleness::default();
-        (staleness.read_bound, staleness.write_bound) = (self.read_bound, self.write_bound);
-        (staleness.adaptive, staleness.staleness_scale) = (!self.no_adaptive, self.staleness_scale);
-        (staleness.max_cost, staleness.warmup_rounds) = (self.max_cost, self.warmup_rounds);
-        if self.no_windows {
-            staleness.window_rows = 0;
-        }
-        for (name, value) in &self.tune {
-            staleness.tuning.set(name, *value).expect("the flag's parser has tried it");
-        }
-        staleness
+        let Self { slack, read_bound, write_bound, .. } = *self;
+        Staleness { slack, read_bound, write_bound, adaptive: !self.no_adaptive }
     }
 }
 
@@ -258,10 +237,14 @@ pub(crate) struct CacheArgs {
     #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_node::bytes::parse)]
     pub cache_bytes: u64,
     /// How rows and gradients are sent: f32, int8 or compact, or f16 for the PyTorch RPC peer
-    #[arg(long, value_name = "FORMAT", default_value_t = Wire::Embank(CacheConfig::default().wire))]
-    pub wire: Wire,
-    /// How many batches ahead to fetch [default: 1; for the PyTorch RPC peer 4, which fills its links]
-    #[arg(long, value_name = "N", default_value_t = 1, hide_default_value = true)]
+    /// [default: compact; f32 for one host, for --slack 0 and for the peers]
+    #[arg(long, value_name = "FORMAT")]
+    pub wire: Option<Wire>,
+    /// Threads in each cache [default: the client's]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub cache_threads: Option<u32>,
+    /// How many batches ahead to fetch [default: 2; for the PyTorch RPC peer 4, which fills its links]
+    #[arg(long, value_name = "N", default_value_t = 2, hide_default_value = true)]
     #[arg(default_value_if("peer", "torch-rpc", "4"))]
     pub prefetch: usize,
     /// D: how old a worker's news of a shard may be [default: the client's]
@@ -270,9 +253,6 @@ pub(crate) struct CacheArgs {
     /// How long a gradient may be held [default: the client's]
     #[arg(long, value_name = "SECONDS", value_parser = embank_cli::seconds)]
     pub flush_interval: Option<Duration>,
-    /// Check every cached row by asking, and ignore announcements
-    #[arg(long)]
-    pub no_feed: bool,
 }
 
 impl CacheArgs {
@@ -281,16 +261,15 @@ impl CacheArgs {
         settings.bytes = if self.no_cache { 0 } else { self.cache_bytes };
         settings.max_read_delay = self.max_read_delay.unwrap_or(settings.max_read_delay);
         settings.flush_interval = self.flush_interval.unwrap_or(settings.flush_interval);
-        settings.feed = !self.no_feed;
-        if let Wire::Embank(format) = self.wire {
-            settings.wire = format;
+        if let Some(Wire::Embank(format)) = self.wire {
+            settings.wire = Some(format);
         }
         settings
     }
 }
 
 #[derive(Args, Clone, Debug, Serialize, Deserialize)]
-#[command(next_help_heading = "Faults")]
+#[command(next_help_heading = "Faults, which strike the workers of a host together")]
 pub(crate) struct FaultArgs {
     /// This share of the workers runs at a tenth of the others' speed
     #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share, conflicts_with_all = ["barrier", "seconds"])]
@@ -302,7 +281,7 @@ pub(crate) struct FaultArgs {
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = embank_cli::seconds)]
     pub pause_seconds: Duration,
     /// End this share of the workers with SIGKILL, while they hold gradients
-    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share)]
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = units::share, conflicts_with = "barrier")]
     pub kill_workers: f64,
     /// End one server with SIGKILL
     #[arg(long)]

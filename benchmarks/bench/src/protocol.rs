@@ -15,6 +15,9 @@ use crate::update_counts::UpdateCounts;
 /// A store's counts by name, all of which only rise.
 pub type Counters = BTreeMap<String, u64>;
 
+/// The one counter that covers the warm-up too, since an event there changes the final rows as well.
+pub(crate) const UNREPEATABLE_EVENTS: &str = "unrepeatable_events";
+
 /// What guards the link to the collector at `address`. One that listens only to its own machine has
 /// no certificate, and tells nothing secret.
 pub(crate) fn security_for(address: &str, cluster: &Security) -> Result<Security> {
@@ -35,8 +38,14 @@ pub(crate) enum ToWorker {
         job: Box<Job>,
         index: u32,
     },
-    /// Answers [`FromWorker::Ready`] and [`FromWorker::Waiting`].
-    Go,
+    /// Answers [`FromWorker::Ready`], with the most steps that any worker takes which this one is in step with.
+    Start {
+        steps: Option<u64>,
+    },
+    /// Answers [`FromWorker::Waiting`], with the share that is done. Workers that meet in a timed run all get the same.
+    Go {
+        share_done: f64,
+    },
     /// The run is over, with the workload at this clock. Only the job's examiner hears it.
     Examine {
         clock: u64,
@@ -52,7 +61,8 @@ pub(crate) enum FromWorker {
     },
     /// So many more rows of the table have been written.
     Filled(u64),
-    Ready,
+    /// With the number of steps for which the worker has samples, unless the clock decides.
+    Ready { steps: Option<u64> },
     Progress(Progress),
     /// At a barrier, or slow and ahead of its time. The share of its part done, this step included.
     Waiting(f64),
@@ -66,6 +76,7 @@ pub(crate) enum FromWorker {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Examination {
     pub updates_applied: u64,
+    pub digest: String,
     pub score: Option<Score>,
 }
 
@@ -129,14 +140,4 @@ pub(crate) struct Outcome {
     pub flushed: bool,
     pub update_counts: UpdateCounts,
     pub peak_memory_bytes: u64,
-    pub staleness: StalenessGauges,
-}
-
-/// What a cache said of staleness at the end of a run.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct StalenessGauges {
-    /// The share by which stale copies had lately raised the loss.
-    pub cost: Option<f64>,
-    /// The scale of the budgets.
-    pub scale: Option<f64>,
 }

@@ -3,7 +3,7 @@
 //! There are two measuring windows, which differ only as much as the workers' paces do. Rows and waits
 //! are counted by each worker from the end of its own warm-up. Time, bytes and CPU belong to no one
 //! worker, so they and their samples are counted from the moment when half of the workers are warm.
-//! Both windows close after the last flush.
+//! Both windows close after the last drain.
 
 use std::time::Instant;
 
@@ -12,7 +12,7 @@ use hdrhistogram::Histogram;
 
 use crate::cluster::Cluster;
 use crate::network::ByteCounts;
-use crate::protocol::{Counters, Cpu, Examination, Outcome, RowsMoved, StalenessGauges, Step};
+use crate::protocol::{Counters, Cpu, Examination, Outcome, RowsMoved, Step};
 use crate::update_counts::ExpectedVersions;
 
 pub(crate) struct Record {
@@ -31,8 +31,6 @@ pub(crate) struct Record {
     /// With `--per-step`: for each step, the rows that all workers moved.
     pub rows_by_step: Vec<RowsMoved>,
     pub counters: Counters,
-    /// From the worker that finished last.
-    pub staleness: StalenessGauges,
     pub server_killed_at_s: Option<f64>,
     pub worker_peak_memory_bytes: u64,
     pub updates_acknowledged: u64,
@@ -88,7 +86,6 @@ impl Record {
             timeline: Vec::new(),
             rows_by_step: Vec::new(),
             counters: Counters::new(),
-            staleness: StalenessGauges::default(),
             server_killed_at_s: None,
             worker_peak_memory_bytes: 0,
             updates_acknowledged: 0,
@@ -128,7 +125,6 @@ impl Record {
         }
         *(if outcome.flushed { &mut self.updates_acknowledged } else { &mut self.updates_in_doubt }) +=
             outcome.updates;
-        self.staleness = outcome.staleness;
         self.expected.add(&outcome.update_counts, outcome.flushed);
         self.worker_peak_memory_bytes = self.worker_peak_memory_bytes.max(outcome.peak_memory_bytes);
     }

@@ -7,7 +7,7 @@ use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 
 use crate::network::ByteCounts;
-use crate::protocol::{Counters, RowsMoved};
+use crate::protocol::{Counters, RowsMoved, UNREPEATABLE_EVENTS};
 use crate::record::Record;
 use crate::score::Score;
 use crate::verify::Check;
@@ -24,10 +24,16 @@ pub(crate) struct Report {
     pub lookup_ms: Percentiles,
     pub lookups: u64,
     pub distinct_rows: u64,
+    /// Each host's distinct rows of each step. With no cache, so many would be pulled and so many pushed.
+    pub host_rows: u64,
     pub rows_pulled: u64,
     pub rows_pushed: u64,
-    /// Those of `rows_pushed` that the last flush sent.
+    /// Those of `rows_pushed` that the final drain sent.
     pub rows_flushed: u64,
+    /// The urgent rows that were requested while the workers waited.
+    pub rows_peeked: u64,
+    /// Twice `host_rows`, over the rows pulled and pushed.
+    pub saving: Option<f64>,
     pub bytes_per_sample: Option<f64>,
     /// The part of `bytes_per_sample` that went through the servers' capped links, in each direction.
     pub server_bytes_per_sample: Option<Directions>,
@@ -44,16 +50,16 @@ pub(crate) struct Report {
     pub worker_peak_memory_bytes: u64,
     pub verified: bool,
     pub check: Check,
+    /// A hash of the final rows: all of a small table's, and of a large one a sample that depends on the ids alone.
+    pub digest: String,
+    /// With `--barrier`, the same flags give the same digest if this is 0.
+    pub unrepeatable_events: u64,
     #[serde(flatten)]
     pub score: Option<Score>,
     /// The mean loss of the measured steps, on the rows as each worker was served them.
     pub training_log_loss: Option<f64>,
-    /// The share by which the caches' meter says that stale copies raised the loss, towards the end of the run.
-    pub staleness_cost: Option<f64>,
-    /// The scale of the staleness budgets at the end.
-    pub staleness_scale: Option<f64>,
     pub server_killed_at_s: Option<f64>,
-    /// Every counter of the workers' clients, summed.
+    /// Every counter of the hosts' caches, summed.
     pub counters: Counters,
     pub timeline: Vec<Second>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -76,6 +82,7 @@ pub(crate) struct Setting {
     pub batch: u32,
     pub dim: usize,
     pub lr: f32,
+    pub slack: Option<f32>,
     pub barrier: bool,
     pub filled: bool,
     pub cache_bytes: u64,
@@ -120,6 +127,7 @@ impl Report {
             Some((count(closing.bytes?) - count(opening.bytes?)) as f64 / samples as f64)
         };
         let count = |name: &str| record.counters.get(name).copied().unwrap_or_default();
+        let moved = count("rows_pulled") + count("rows_pushed");
         let second = |second: &crate::record::Second| Second {
             samples: second.samples,
             wait_ms: Percentiles::of(&second.waits_us),
@@ -136,6 +144,10 @@ impl Report {
             rows_pulled: count("rows_pulled"),
             rows_pushed: count("rows_pushed"),
             rows_flushed: count("rows_flushed"),
+            host_rows: count("host_rows"),
+            rows_peeked: count("rows_peeked"),
+            saving: (moved > 0).then(|| 2.0 * count("host_rows") as f64 / moved as f64),
+            unrepeatable_events: count(UNREPEATABLE_EVENTS),
             bytes_per_sample: per_sample(|bytes| bytes.all),
             server_bytes_per_sample: per_sample(|bytes| bytes.into_servers)
                 .zip(per_sample(|bytes| bytes.out_of_servers))
@@ -154,8 +166,6 @@ impl Report {
             verified: check.passed(),
             check,
             training_log_loss: (record.loss.1 > 0).then(|| record.loss.0 / record.loss.1 as f64),
-            staleness_cost: record.staleness.cost,
-            staleness_scale: record.staleness.scale,
             server_killed_at_s: record.server_killed_at_s,
             timeline: record.timeline.iter().map(second).collect(),
             rows_by_step: record.rows_by_step,
@@ -189,6 +199,10 @@ impl fmt::Display for Report {
             "rows",
             format_args!("{distinct:.3} distinct, {pulled:.3} pulled, {pushed:.3} pushed for each id"),
         )?;
+        if let Some(saving) = self.saving {
+            let peeked = 100.0 * self.rows_peeked as f64 / self.host_rows as f64;
+            line("saving", format_args!("{saving:.2} times over each host's distinct rows, of which {peeked:.1}% were peeked"))?;
+        }
         if let (Some(bytes), Some(counted_at)) = (self.bytes_per_sample, self.bytes_counted_at) {
             line(
                 "network",
@@ -219,9 +233,9 @@ impl fmt::Display for Report {
                 format_args!("log loss {log_loss:.5}, AUC {auc:.5}, calibration {calibration:.4}"),
             )?;
         }
-        if let (Some(cost), Some(scale)) = (self.staleness_cost, self.staleness_scale) {
-            let percent = 100.0 * cost;
-            line("staleness", format_args!("costs {percent:.3}% of the loss, at a scale of {scale:.2}"))?;
+        match self.unrepeatable_events {
+            0 => line("digest", format_args!("{}", self.digest))?,
+            events => line("digest", format_args!("{}, after {events} unrepeatable events", self.digest))?,
         }
         line(if self.verified { "verified" } else { "WRONG" }, format_args!("{}", self.check))
     }
@@ -236,6 +250,7 @@ impl fmt::Display for Setting {
             "{system} on {workload}: {servers} servers, {workers} workers{on_hosts}, batch {batch}, {dim} floats, lr {lr}, "
         )?;
         write!(f, "{}, ", if self.barrier { "a barrier" } else { "no barrier" })?;
+        self.slack.map_or(Ok(()), |slack| write!(f, "slack {slack}, "))?;
         write!(f, "{} table, {wire}, ", if self.filled { "filled" } else { "new" })?;
         match self.cache_bytes {
             0 => write!(f, "no cache")?,

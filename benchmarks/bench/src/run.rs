@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use embank_agent::{Credentials, Sharing};
+use embank_client::agent::{AgentCommand, Credentials};
 use embank_cli::{Flags, Respawn};
 use embank_link::{Listener, Security};
 
@@ -64,7 +64,7 @@ pub fn run(args: impl IntoIterator<Item = OsString>, bench: Respawn) -> u8 {
     measure(&options, &launcher).inspect_err(|error| options.logs.report(error)).is_err().into()
 }
 
-/// Does the run and prints its report. A failed version check is an error.
+/// Does the run and prints its report. A failed check of the updates is an error.
 fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
     embank_node::host::allow_many_connections();
     let security = options.security.load()?;
@@ -77,7 +77,7 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
         (Some(Peer::Synchronous), _) => synchronous::run(&job)?,
         (_, Some(address)) => {
             job.address.clone_from(address);
-            let mut table = EmbankStore::open(&job, None, &security)?;
+            let mut table = EmbankStore::create(&mut job, &security)?;
             let record =
                 collect(&job, None, options, &security, &|collector| launcher.worker(collector, options));
             let report = record.and_then(|record| examine(&job, record, &mut table));
@@ -95,20 +95,17 @@ fn measure(options: &Options, launcher: &Launcher) -> Result<()> {
     } else {
         print!("{report}");
     }
-    ensure!(report.verified, "the version check failed: {}", report.check);
+    ensure!(report.verified, "the updates do not add up: {}", report.check);
     Ok(())
 }
 
 /// Lends workers to a run that is collected elsewhere.
 fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Security) -> Result<()> {
     if options.training.workers == 1 {
-        return worker::work(collector, security, |job, index| {
-            let embank_link::SecurityArgs { token_file, tls_ca, .. } = options.security.clone();
-            let (command, credentials) =
-                (options.embank.clone(), Credentials { token: None, token_file, tls_ca });
-            let sharing = job.shared_cache(index).map(|job| Sharing { job, command, credentials });
-            EmbankStore::open(job, sharing.as_ref(), security)
-        });
+        let embank_link::SecurityArgs { token_file, tls_ca, .. } = options.security.clone();
+        let credentials = Credentials { token: None, token_file, tls_ca };
+        let agent = AgentCommand { command: options.embank.clone(), credentials };
+        return worker::work(collector, security, |job, index| EmbankStore::join(job, index, &agent, security));
     }
     let mut workers = Processes::default();
     for _ in 0..options.training.workers {
@@ -146,11 +143,11 @@ fn run_here(mut job: Job, options: &Options, launcher: &Launcher, security: &Sec
     };
     let report = collect(&job, Some(&cluster), options, security, &worker).and_then(|mut record| {
         let server_peak_memory_bytes = Some(cluster.peak_memory_bytes());
-        let report = if let Some(Examination { updates_applied, score }) = record.examination.take() {
+        let report = if let Some(Examination { updates_applied, digest, score }) = record.examination.take() {
             let check = Check::of_totals(&record, updates_applied);
-            Report { score, ..Report::of(record, check) }
+            Report { digest, score, ..Report::of(record, check) }
         } else {
-            examine(&job, record, &mut EmbankStore::open(&job, None, security)?)?
+            examine(&job, record, &mut EmbankStore::open(&job, security)?)?
         };
         Ok(Report { server_peak_memory_bytes, bytes_counted_at: Some(network.describe()), ..report })
     });
@@ -203,9 +200,10 @@ async fn first_failure(workers: &mut Processes) -> anyhow::Error {
 }
 
 fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report> {
-    let check = Check::of_table(&record, table).context("cannot check the versions")?;
+    let check = Check::of_table(&record, table).context("cannot check the updates")?;
     let score = verify::score(job, job.final_clock(record.samples), |batch| table.read_values(batch))?;
-    Ok(Report { score, ..Report::of(record, check) })
+    let digest = verify::digest(&record.expected.ids(), |batch| table.read_values(batch))?;
+    Ok(Report { digest, score, ..Report::of(record, check) })
 }
 
 fn setting(options: &Options, job: &Job) -> Setting {
@@ -222,10 +220,11 @@ fn setting(options: &Options, job: &Job) -> Setting {
         batch: training.batch,
         dim: table.dim,
         lr: job.spec().optimizer.lr(),
+        slack: servers.peer.is_none().then(|| table.staleness().slack(&job.spec().optimizer)),
         barrier: training.barrier || servers.peer == Some(Peer::Synchronous),
         filled: table.fill,
         cache_bytes: if servers.peer.is_none() { cache.settings().bytes } else { 0 },
-        wire: if servers.peer == Some(Peer::Synchronous) { Wire::F32 } else { cache.wire }.to_string(),
+        wire: if servers.peer == Some(Peer::Synchronous) { Wire::F32 } else { job.wire() }.to_string(),
         link_mbit: servers.link_mbit,
     }
 }

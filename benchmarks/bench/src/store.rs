@@ -2,59 +2,69 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use embank_admin::Operator;
-use embank_agent::Sharing;
-use embank_client::{Client, Options, Table};
+use embank_client::agent::AgentCommand;
+use embank_client::{Client, Counts, Options, Table, Update};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
+use embank_wire::TableStats;
 use serde_json::Value;
 
 use crate::interface::Store;
 use crate::job::Job;
-use crate::protocol::{Counters, RowsMoved, StalenessGauges};
+use crate::protocol::{Counters, RowsMoved};
 
 /// The client's figures that are not counts of events, and so cannot be subtracted or added up.
 const GAUGES: [&str; 3] = ["cached_rows", "dirty_rows", "bytes"];
 
 /// A client with the job's table open.
 pub(crate) struct EmbankStore {
+    /// `None` for the collector, which only reads.
+    training: Option<embank_client::Job>,
+    /// All workers of a host see the same counts, so only the first reports them.
+    is_first_on_host: bool,
     table: Table,
     client: Client,
     operator: Operator,
     name: String,
     dim: usize,
     values: Vec<f32>,
-    /// The number of the latest step, if the cache joins steps.
-    step: Option<u64>,
 }
 
 impl EmbankStore {
-    /// Opens the table with a cache of its own, or else with the one that `sharing` names.
-    pub(crate) fn open(job: &Job, sharing: Option<&Sharing>, security: &Security) -> Result<Self> {
-        let options = Options { security: security.clone(), ..Options::default() };
-        let (address, cache) = (&job.address, job.cache.settings());
-        let client =
-            match sharing.map(|it| embank_agent::connect(address, options.clone(), cache, it)).transpose()? {
-                Some((_, Some(why))) => bail!("the workers of a host cannot share a cache: {why}"),
-                Some((client, None)) => client,
-                None => Client::connect(address, options.clone(), cache)?,
-            };
-        let step = (sharing.is_some() && job.training.barrier).then_some(0);
-        if step.is_some() {
-            client.signal(embank_client::Signal::Join(String::new()))?;
-        }
-        let table = client.table(&job.table_name, job.spec(), job.table.staleness())?;
-        let operator = Operator::new(&job.address, options)?;
+    /// Opens the table to read it.
+    pub(crate) fn open(job: &Job, security: &Security) -> Result<Self> {
+        let cache_threads = job.cache.cache_threads.map(|threads| threads as usize);
+        let options = Options { security: security.clone(), cache_threads, ..Options::default() };
+        let client = Client::connect(&job.address, options.clone(), job.cache.settings())?;
         Ok(Self {
-            table,
+            training: None,
+            is_first_on_host: true,
+            table: client.table(&job.table_name, job.spec(), job.table.staleness())?,
             client,
-            operator,
+            operator: Operator::new(&job.address, options)?,
             name: job.table_name.clone(),
             dim: job.table.dim,
             values: Vec::new(),
-            step,
         })
+    }
+
+    /// Opens the table and takes a worker's part in the job.
+    pub(crate) fn join(job: &Job, worker: u32, agent: &AgentCommand, security: &Security) -> Result<Self> {
+        let (store, (spec, rank)) = (Self::open(job, security)?, job.declaration(worker));
+        let training = Some(store.client.job(spec, rank, &[&store.table], agent)?);
+        Ok(Self { training, is_first_on_host: rank.0 == 0, ..store })
+    }
+
+    /// Makes a table in somebody else's cluster, under the job's name for it or the next one that is free.
+    pub(crate) fn create(job: &mut Job, security: &Security) -> Result<Self> {
+        let options = Options { security: security.clone(), ..Options::default() };
+        let tables = Operator::new(&job.address, options)?.status()?.tables;
+        while tables.iter().any(|table| table.name == job.table_name) {
+            job.table_name.push('+');
+        }
+        Self::open(job, security)
     }
 
     /// The shards' own values and versions.
@@ -65,10 +75,8 @@ impl EmbankStore {
         Ok((values, versions))
     }
 
-    /// The table's rows, and the sum of their versions.
-    pub(crate) fn table_stats(&self) -> Result<(u64, u64)> {
-        let table_stats = self.operator.table_stats(&self.name)?;
-        Ok((table_stats.rows, table_stats.versions))
+    pub(crate) fn table_stats(&self) -> Result<TableStats> {
+        Ok(self.operator.table_stats(&self.name)?)
     }
 
     pub(crate) fn servers(&self) -> Result<u32> {
@@ -80,11 +88,20 @@ impl EmbankStore {
         self.operator.drop_table(&self.name)?;
         Ok(())
     }
+
+    fn training(&self) -> Result<&embank_client::Job> {
+        self.training.as_ref().context("only a worker can train")
+    }
+
+    fn counts(&self) -> Counts {
+        if self.is_first_on_host { self.table.counts() } else { Counts::default() }
+    }
 }
 
 impl Store for EmbankStore {
-    fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()> {
-        Ok(self.table.prefetch(batch)?)
+    fn prefetch(&mut self, batch: &Arc<Batch>, steps_ahead: u32) -> Result<()> {
+if steps_ahead > 0 { self.table.prefetch(batch, steps_ahead)?; }
+Ok(())
     }
 
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]> {
@@ -93,14 +110,16 @@ impl Store for EmbankStore {
         Ok(&self.values)
     }
 
-    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], loss: Option<f64>) -> Result<()> {
-        let update = embank_client::Update { table: &self.table, batch, gradients, lr: None };
-        self.step = self.step.map(|step| step + 1);
-        Ok(embank_client::update_many(&[update], loss.map(|loss| loss as f32), self.step)?)
+    fn update(&mut self, batch: &Arc<Batch>, gradients: &[f32], lr: f32) -> Result<()> {
+        Ok(self.training()?.step(&[Update { table: &self.table, batch, gradients, lr: Some(lr) }])?)
     }
 
-    fn flush(&mut self) -> Result<()> {
-        Ok(self.table.flush()?)
+    fn skip_step(&mut self) -> Result<()> {
+        Ok(self.training()?.step(&[])?)
+    }
+
+    fn drain(&mut self) -> Result<()> {
+        Ok(self.training()?.drain()?)
     }
 
     fn read_values(&mut self, batch: &Arc<Batch>) -> Result<Vec<f32>> {
@@ -108,29 +127,24 @@ impl Store for EmbankStore {
     }
 
     fn updates_applied(&self) -> Result<u64> {
-        Ok(self.table_stats()?.1)
+        Ok(self.table_stats()?.updates)
     }
 
     fn counters(&self) -> Result<Counters> {
-        let mut counters = Counters::new();
-        add_integers("", &serde_json::to_value(self.table.stats())?, &mut counters);
-        add_integers("", &serde_json::to_value(self.client.traffic())?, &mut counters);
+        let (mut counters, counts) = (Counters::new(), self.counts());
+        add_integers("", &serde_json::to_value(counts.table)?, &mut counters);
+        add_integers("", &serde_json::to_value(counts.traffic)?, &mut counters);
         counters.retain(|name, _| !GAUGES.contains(&name.as_str()) && !name.ends_with(".max"));
         Ok(counters)
     }
 
     fn agent_cpu_s(&self) -> f64 {
-        self.client.host().map_or(0.0, |host| host.cpu_share_us as f64 / 1e6)
+        self.counts().agent.map_or(0.0, |agent| agent.cpu_us as f64 / 1e6)
     }
 
     fn moved(&self) -> RowsMoved {
-        let stats = self.table.stats();
+        let stats = self.counts().table;
         RowsMoved { pulled: stats.rows_pulled, by_shard: stats.rows_moved }
-    }
-
-    fn staleness(&self) -> StalenessGauges {
-        let stats = self.table.stats();
-        StalenessGauges { cost: stats.staleness_cost, scale: stats.staleness_scale }
     }
 }
 
@@ -139,10 +153,5 @@ fn add_integers(name: &str, value: &Value, counters: &mut Counters) {
     for (key, inner) in value.as_object().into_iter().flatten() {
         add_integers(format!("{name}.{key}").trim_start_matches('.'), inner, counters);
     }
-    let buckets = value.as_array().filter(|_| name == "late_read_us.buckets").into_iter().flatten();
-    buckets
-        .enumerate()
-        .filter(|(_, it)| **it != 0)
-        .for_each(|(i, it)| add_integers(&format!("{name}.{i}"), it, counters));
     counters.extend(value.as_u64().map(|count| (name.to_owned(), count)));
 }

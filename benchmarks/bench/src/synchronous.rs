@@ -14,6 +14,7 @@ use crate::model::{Input, Model};
 use crate::protocol::{Cpu, Step};
 use crate::record::{Record, Totals};
 use crate::report::Report;
+use crate::update_counts::UpdateCounter;
 use crate::usage;
 use crate::verify::{self, Check};
 use crate::workload::{Reader, Samples};
@@ -27,17 +28,21 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
         "--peer synchronous has no workers to fail"
     );
 
+    let steps_of = |index| anyhow::Ok(job.steps(workload.open(Reader::Worker(index))?.length()));
+    let steps = (0..training.workers).try_fold(None, |most, index| steps_of(index).map(|it| it.max(most)))?;
+    let mut update_counter = UpdateCounter::new(1);
     let mut table = LocalTable::new(job.spec());
     let mut record = Record::new(1, Totals::default());
     let mut model = Model::new(job.table.dim, 0);
     std::thread::scope(|scope| {
         let (sender, rounds) = mpsc::sync_channel(1);
         let drawing = scope.spawn(|| draw_rounds(job, sender));
-        for (round, (samples, batch)) in (1..).zip(rounds) {
+        for (round, (samples, batch)) in (0..).zip(rounds) {
             let Samples { labels, width, .. } = &samples;
             let input = Input { values: &table.read(&batch), inverse: batch.inverse(), width: *width };
             let (loss, gradients) = model.gradients(input, labels);
-            table.lr_share = (round as f32 / job.table.warmup_rounds.max(1) as f32).min(1.0);
+            table.lr = job.lr_at(round, steps);
+            update_counter.count(batch.distinct());
             table.step(&batch, gradients);
 
             let distinct = batch.distinct().len() as u64;
@@ -60,7 +65,8 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
 
     let score = verify::score(job, job.final_clock(record.samples), |batch| Ok(table.read(batch)))?;
     let check = Check::of_totals(&record, table.updates());
-    Ok(Report { score, ..Report::of(record, check) })
+    let digest = verify::digest(&update_counter.ids(), |batch| Ok(table.read(batch)))?;
+    Ok(Report { digest, score, ..Report::of(record, check) })
 }
 
 fn draw_rounds(job: &Job, rounds: mpsc::SyncSender<(Samples, Batch)>) -> Result<()> {

@@ -1,8 +1,11 @@
 //! Counts updates row by row, for a slice of the rows that is small enough to read back.
 //!
-//! The shards' sum of versions would not notice one update lost and another repeated, and it is the
+//! The shards' count of updates would not notice one update lost and another repeated, and it is the
 //! shards' own word. So each worker also counts its updates of the ids whose hash starts with `level` zero
 //! bits, and raises the level when it holds too many. Slices nest: the narrowest is exact for all.
+//!
+//! A row's version counts optimizer steps, each of which applies one update or more. So it must be at least 1 and at
+//! most the row's count, which is an exact check of the many rows that were updated once.
 
 use embank_rows::RowId;
 use hashbrown::HashMap;
@@ -27,7 +30,7 @@ pub(crate) struct UpdateCounts {
     updates: Vec<(RowId, u32)>,
 }
 
-/// The versions that the rows of a slice should have, given every worker's count.
+/// The versions that the rows of a slice may have, given every worker's count.
 #[derive(Default)]
 pub(crate) struct ExpectedVersions {
     level: u32,
@@ -49,6 +52,10 @@ impl UpdateCounter {
         }
     }
 
+    pub(crate) fn ids(&self) -> Vec<RowId> {
+        self.updates.keys().copied().collect()
+    }
+
     pub(crate) fn counts(&self) -> UpdateCounts {
         UpdateCounts {
             level: self.level,
@@ -64,7 +71,7 @@ impl ExpectedVersions {
         self.level = self.level.max(counts.level);
         for &(id, count) in counts.updates.iter().filter(|&&(id, _)| is_in_slice(id, self.level)) {
             let (least, most) = self.versions.entry(id).or_default();
-            *least += if acknowledged { u64::from(count) } else { 0 };
+            *least = u64::from(acknowledged).max(*least);
             *most += u64::from(count);
         }
     }
@@ -101,11 +108,7 @@ mod tests {
         expected.add(&counts_of(0..20_000), true);
         assert!((1000..=2000).contains(&expected.ids().len()));
         for id in expected.ids() {
-            let version = if id.0 < 1000 { 2 } else { 1 };
-            assert_eq!(
-                [version - 1, version, version + 1].map(|v| expected.allows(id, v)),
-                [false, true, false]
-            );
+            assert_eq!([0, 1, 2, 3].map(|version| expected.allows(id, version)), [false, true, id.0 < 1000, false]);
         }
     }
 

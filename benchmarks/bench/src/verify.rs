@@ -1,10 +1,11 @@
-//! After a run: do the versions add up, and how good is the model?
+//! After a run: do the updates add up, what are the final rows, and how good is the model?
 
 use std::fmt;
 use std::sync::Arc;
 
 use anyhow::Result;
-use embank_rows::Batch;
+use embank_rows::{Batch, RowId, mix};
+use embank_wire::TableStats;
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -28,24 +29,24 @@ pub(crate) struct Check {
     pub updates_acknowledged: u64,
     /// Killed workers' updates, any number of which may have been applied.
     pub updates_in_doubt: u64,
-    pub sum_of_versions: u64,
+    pub updates_applied: u64,
     pub rows_in_table: Option<u64>,
-    /// The rows whose versions were also read back and compared one by one.
+    /// The rows whose versions were also read back and compared with their own counts of updates.
     pub rows_read_back: u64,
     pub rows_wrong: u64,
 }
 
 impl Check {
     /// Compares the totals alone.
-    pub(crate) fn of_totals(record: &Record, sum_of_versions: u64) -> Self {
+    pub(crate) fn of_totals(record: &Record, updates_applied: u64) -> Self {
         let Record { updates_acknowledged, updates_in_doubt, .. } = *record;
-        Self { updates_acknowledged, updates_in_doubt, sum_of_versions, ..Self::default() }
+        Self { updates_acknowledged, updates_in_doubt, updates_applied, ..Self::default() }
     }
 
     /// Compares the totals, and the counted rows one by one.
     pub(crate) fn of_table(record: &Record, table: &mut EmbankStore) -> Result<Self> {
-        let (rows, sum_of_versions) = table.table_stats()?;
-        let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, sum_of_versions) };
+        let TableStats { rows, updates: updates_applied, .. } = table.table_stats()?;
+        let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, updates_applied) };
         for ids in record.expected.ids().chunks(IDS_PER_READ / 16) {
             let versions = table.read(&Arc::new(Batch::new(ids)))?.1;
             let wrong =
@@ -57,15 +58,15 @@ impl Check {
     }
 
     pub(crate) fn passed(&self) -> bool {
-        let extra = self.sum_of_versions.checked_sub(self.updates_acknowledged);
+        let extra = self.updates_applied.checked_sub(self.updates_acknowledged);
         self.rows_wrong == 0 && extra.is_some_and(|extra| extra <= self.updates_in_doubt)
     }
 }
 
 impl fmt::Display for Check {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (versions, updates) = (HumanCount(self.sum_of_versions), HumanCount(self.updates_acknowledged));
-        write!(f, "versions add up to {versions} for {updates} updates")?;
+        let (applied, acknowledged) = (HumanCount(self.updates_applied), HumanCount(self.updates_acknowledged));
+        write!(f, "{applied} updates applied for {acknowledged} acknowledged")?;
         if self.updates_in_doubt > 0 {
             write!(f, " and up to {} by killed workers", HumanCount(self.updates_in_doubt))?;
         }
@@ -79,6 +80,19 @@ impl fmt::Display for Check {
         }
         Ok(())
     }
+}
+
+/// A hash of every bit of these rows, in any order. They are the slice of the table whose updates were counted, which
+/// depends on the ids alone and is the whole of a small table.
+pub(crate) fn digest(ids: &[RowId], mut read: impl FnMut(&Arc<Batch>) -> Result<Vec<f32>>) -> Result<String> {
+    let mut sum = 0u64;
+    for ids in ids.chunks(IDS_PER_READ / 16) {
+        let values = read(&Arc::new(Batch::new(ids)))?;
+        for (id, row) in ids.iter().zip(values.chunks_exact(values.len() / ids.len())) {
+            sum = sum.wrapping_add(row.iter().fold(mix(id.0), |hash, value| mix(hash ^ u64::from(value.to_bits()))));
+        }
+    }
+    Ok(format!("{sum:016x}"))
 }
 
 /// Scores the rows that `read` gives on held-out samples, drawn as at the end of the run. `None` if
@@ -116,10 +130,10 @@ mod tests {
 
     #[test]
     fn the_check_fails_on_a_lost_update_a_repeated_one_or_a_wrong_row() {
-        let passes = |sum_of_versions, updates_in_doubt, rows_wrong| {
+        let passes = |updates_applied, updates_in_doubt, rows_wrong| {
             Check {
                 updates_acknowledged: 10,
-                sum_of_versions,
+                updates_applied,
                 updates_in_doubt,
                 rows_wrong,
                 ..Check::default()

@@ -16,7 +16,7 @@ use crate::collector_link::CollectorLink;
 use crate::interface::Store;
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
-use crate::protocol::{Counters, Cpu, Examination, FromWorker, Outcome, Progress, Step, ToWorker};
+use crate::protocol::{Counters, Cpu, Examination, FromWorker, Outcome, Progress, Step, ToWorker, UNREPEATABLE_EVENTS};
 use crate::update_counts::UpdateCounter;
 use crate::workload::{Reader, Samples, Stream};
 use crate::{processes, usage, verify};
@@ -37,9 +37,7 @@ pub fn work<S: Store>(
     let ToWorker::Assign { job, index } = link.receive()? else { bail!("the collector assigned no job") };
     let result = Worker::new(&job, index, &mut link).and_then(|mut worker| {
         if job.table.fill {
-            let mut uncached = Job::clone(&job);
-            uncached.cache.no_cache = true;
-            worker.fill(&mut open(&uncached, index)?, index)?;
+            worker.fill(&mut open(&job.for_filling(index), 0)?)?;
         }
         let mut store = open(&job, index)?;
         worker.train(&mut store)?;
@@ -54,6 +52,7 @@ pub fn work<S: Store>(
 
 struct Worker<'a> {
     job: &'a Job,
+    index: u32,
     schedule: Schedule,
     link: &'a mut CollectorLink,
     stream: Box<dyn Stream>,
@@ -74,7 +73,7 @@ impl<'a> Worker<'a> {
     fn new(job: &'a Job, index: u32, link: &'a mut CollectorLink) -> Result<Self> {
         let stream = job.workload.open(Reader::Worker(index))?;
         Ok(Self {
-            job,
+job, index,
             schedule: job.schedule(index, stream.length()),
             link,
             stream,
@@ -90,12 +89,12 @@ impl<'a> Worker<'a> {
     }
 
     /// Writes this worker's share of the workload's rows.
-    fn fill(&mut self, store: &mut impl Store, index: u32) -> Result<()> {
-        let mut ids = self.job.workload.share_of_ids(index, self.job.training.workers)?.peekable();
+    fn fill(&mut self, store: &mut impl Store) -> Result<()> {
+        let mut ids = self.job.workload.share_of_ids(self.index, self.job.training.workers)?.peekable();
         while ids.peek().is_some() {
             let batch = Arc::new(Batch::new(&ids.by_ref().take(FILL_BATCH_ROWS).collect::<Vec<RowId>>()));
-            store.update(&batch, self.model.noise(batch.distinct().len()), None)?;
-            store.flush()?;
+            store.update(&batch, self.model.noise(batch.distinct().len()), self.job.spec().optimizer.lr())?;
+            store.drain()?;
             self.count_updates(&batch);
             self.link.send(&FromWorker::Filled(batch.distinct().len() as u64))?;
         }
@@ -103,7 +102,8 @@ impl<'a> Worker<'a> {
     }
 
     fn train(&mut self, store: &mut impl Store) -> Result<()> {
-        self.link.ask(&FromWorker::Ready)?;
+        let ready = FromWorker::Ready { steps: self.schedule.steps };
+        let ToWorker::Start { steps: all_steps } = self.link.ask(&ready)? else { bail!("the run did not start") };
         let (started, first_cpu_s) = (Instant::now(), cpu_seconds(store));
         self.start_queue(store)?;
         let (mut done, mut share_done, mut steps, mut last_reported) = (0, 0.0, Vec::new(), started);
@@ -111,15 +111,16 @@ impl<'a> Worker<'a> {
         let mut is_due = matches!(self.schedule.fault, WorkerFault::Paused | WorkerFault::Killed);
         while share_done < 1.0 {
             let is_measured = at_warmup.is_some();
-            let share_after = self.schedule.progress(done + 1, started.elapsed());
-            steps.push(Step { is_measured, ..self.step(store, share_after)? });
-            (done, share_done) = (done + 1, share_after);
+            share_done = self.schedule.progress(done + 1, started.elapsed());
+            let step = self.step(store, self.job.lr_at(done, all_steps), &mut share_done)?;
+            steps.push(Step { is_measured, ..step });
+            done += 1;
 
             let is_warm = self.schedule.is_warm(done, share_done);
             if is_warm && !is_measured {
-                // Without a cache this changes nothing, except that the warm-up's queue is not measured.
-                if self.job.caches() == 0 {
-                    store.flush()?;
+                // The peer's queue of pushes from the warm-up is not measured.
+                if self.job.peer.is_some() {
+                    store.drain()?;
                 }
                 at_warmup = Some(self.counters(store)?);
             }
@@ -143,9 +144,10 @@ impl<'a> Worker<'a> {
             }
         }
 
+        (done..all_steps.unwrap_or(done)).try_for_each(|_| store.skip_step())?;
         let pushed = |counters: Counters| counters.get("rows_pushed").copied().unwrap_or_default();
         let before = pushed(store.counters()?);
-        store.flush()?;
+        store.drain()?;
         self.counters.insert("rows_flushed".to_owned(), pushed(store.counters()?) - before);
         let cpu = Cpu { process_s: cpu_seconds(store) - first_cpu_s, model_s: self.model_cpu_s };
         self.link.send(&FromWorker::Progress(Progress { steps, share_done, is_warm: true, cpu }))?;
@@ -156,28 +158,28 @@ impl<'a> Worker<'a> {
     fn examine(&mut self, store: &mut impl Store) -> Result<()> {
         let ToWorker::Examine { clock } = self.link.receive()? else { bail!("the run was not over") };
         let score = verify::score(self.job, clock, |batch| store.read_values(batch))?;
-        self.link
-            .send(&FromWorker::Examined(Examination { updates_applied: store.updates_applied()?, score }))
+        let digest = verify::digest(&self.update_counter.ids(), |batch| store.read_values(batch))?;
+        self.link.send(&FromWorker::Examined(Examination { updates_applied: store.updates_applied()?, digest, score }))
     }
 
     /// Draws the first steps and prefetches them, all but the newest: the first step does that.
     fn start_queue(&mut self, store: &mut impl Store) -> Result<()> {
-        for _ in 0..self.job.cache.prefetch {
+        for steps_ahead in 0..self.job.cache.prefetch {
             if let Some(batch) = self.draw()? {
-                store.prefetch(&batch)?;
+                store.prefetch(&batch, steps_ahead as u32)?;
             }
         }
         self.draw().map(drop)
     }
 
-    /// The order is that of a training loop over a prefetching loader: each prefetch follows the last
-    /// step's update, and so can share its frames.
-    fn step(&mut self, store: &mut impl Store, share_after: f64) -> Result<Step> {
+    /// The order is that of a training loop over a prefetching loader. `share_done` counts this step, and the
+    /// collector may correct it.
+    fn step(&mut self, store: &mut impl Store, lr: f32, share_done: &mut f64) -> Result<Step> {
         let Job { training, cache, .. } = self.job;
         let moved_before = training.per_step.then(|| store.moved());
         let mut wait = Duration::ZERO;
         if let Some((_, ahead)) = self.queue.get(cache.prefetch).filter(|_| cache.prefetch > 0) {
-            timed(&mut wait, || store.prefetch(ahead))?;
+            timed(&mut wait, || store.prefetch(ahead, cache.prefetch as u32))?;
         }
         let (samples, batch) = self.queue.pop_front().context("a step has no batch")?;
         self.count_lookup(&samples, &batch);
@@ -204,10 +206,12 @@ impl<'a> Worker<'a> {
         };
         self.model_cpu_s += usage::thread_cpu_s() - cpu_before;
         std::thread::sleep(training.step_ms);
-        if training.barrier || self.schedule.fault == WorkerFault::Slow {
-            timed(&mut wait, || self.link.ask(&FromWorker::Waiting(share_after)))?;
+        if self.job.meets_others(self.index) || self.schedule.fault == WorkerFault::Slow {
+            let answer = timed(&mut wait, || self.link.ask(&FromWorker::Waiting(*share_done)))?;
+            let ToWorker::Go { share_done: agreed } = answer else { bail!("the collector said {answer:?}") };
+            *share_done = agreed;
         }
-        timed(&mut wait, || store.update(&batch, gradients, loss))?;
+        timed(&mut wait, || store.update(&batch, gradients, lr))?;
         self.count_updates(&batch);
 
         let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
@@ -255,6 +259,7 @@ impl<'a> Worker<'a> {
     fn report(&mut self, store: &impl Store, at_warmup: Option<&Counters>, flushed: bool) -> Result<()> {
         let mut counters = self.counters(store)?;
         for (name, count) in &mut counters {
+            if name == UNREPEATABLE_EVENTS { continue; }
             *count = at_warmup.map_or(0, |before| count.saturating_sub(*before.get(name).unwrap_or(&0)));
         }
         let (updates, update_counts, peak_memory_bytes) =
@@ -265,7 +270,6 @@ impl<'a> Worker<'a> {
             flushed,
             update_counts,
             peak_memory_bytes,
-            staleness: store.staleness(),
         }))
     }
 }

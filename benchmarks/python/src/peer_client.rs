@@ -103,7 +103,7 @@ impl<'py> PeerStore<'py> {
 }
 
 impl Store for PeerStore<'_> {
-    fn prefetch(&mut self, batch: &Arc<Batch>) -> Result<()> {
+    fn prefetch(&mut self, batch: &Arc<Batch>, _steps_ahead: u32) -> Result<()> {
         let pulls = self.pull(batch, self.wire)?;
         self.prefetched.push_back(pulls);
         Ok(())
@@ -111,7 +111,7 @@ impl Store for PeerStore<'_> {
 
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]> {
         if self.prefetched.is_empty() {
-            self.prefetch(batch)?;
+            self.prefetch(batch, 0)?;
         }
         let pulls = self.prefetched.pop_front().context("a batch was prefetched")?;
         self.receive(&pulls, self.wire)?;
@@ -119,7 +119,7 @@ impl Store for PeerStore<'_> {
         Ok(&self.values)
     }
 
-    fn update(&mut self, _: &Arc<Batch>, gradients: &[f32], _loss: Option<f64>) -> Result<()> {
+    fn update(&mut self, _: &Arc<Batch>, gradients: &[f32], _lr: f32) -> Result<()> {
         for (server, Pull { indices, ids, .. }) in self.current.drain(..).enumerate() {
             let mut encoded = Vec::with_capacity(indices.len() * self.wire.row_bytes(self.dim));
             for &i in &indices {
@@ -134,7 +134,7 @@ impl Store for PeerStore<'_> {
         self.wait_for_pushes(STEPS_OF_PUSHES_IN_FLIGHT * self.servers)
     }
 
-    fn flush(&mut self) -> Result<()> {
+    fn drain(&mut self) -> Result<()> {
         self.wait_for_pushes(0)
     }
 
@@ -148,6 +148,6 @@ impl Store for PeerStore<'_> {
     }
 
     fn counters(&self) -> Result<Counters> {
-        Ok([("rows_pulled".into(), self.rows_pulled), ("rows_pushed".into(), self.rows_pushed)].into())
+        Ok([("host_rows".into(), self.rows_pushed), ("rows_pulled".into(), self.rows_pulled), ("rows_pushed".into(), self.rows_pushed)].into())
     }
 }
