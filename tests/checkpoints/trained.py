@@ -13,7 +13,7 @@ IDS = np.concatenate(
     ]
 )
 DIM = 24
-STALENESS = embank.Staleness(read_bound=77, window_rows=0)
+STALENESS = embank.Staleness(read_bound=77, slack=0.25)
 
 
 def open_table(client: embank.Client, name: str = "ads") -> embank.Table:

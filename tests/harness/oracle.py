@@ -94,7 +94,8 @@ class Load:
 
     def table(self, client: embank.Client) -> embank.Table:
         settings = {"optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
-        return client.table("oracle", dim=self._dim, **settings)
+        # Otherwise clients that share a table without a job would hold nothing back.
+        return client.table("oracle", dim=self._dim, staleness=embank.Staleness(adaptive=False), **settings)
 
     def _guarded(self, worker: int, cached: bool) -> None:
         try:

@@ -66,10 +66,8 @@ def test_every_query_finds_its_metrics_and_a_dead_server_raises_its_alert(tmp_pa
             def alerts():
                 return {alert["labels"]["alertname"] for alert in call("alerts")["alerts"]}
 
-            with embank.connect(cluster.address) as client:  # The load passes no loss, so it has no cost.
-                client.table("metered", dim=1).update([1], [[1.0]], loss=1.0)
-                for query in QUERIES:
-                    wait_until(lambda query=query: ask(query), f"{query} has a value")
+            for query in QUERIES:
+                wait_until(lambda query=query: ask(query), f"{query} has a value")
             for rule in RULES:
                 selectors = SELECTOR.findall(rule["expr"])
                 assert selectors and all(map(ask, selectors)), rule["alert"]

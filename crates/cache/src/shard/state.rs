@@ -85,7 +85,8 @@ impl State {
         // The other hosts of a job that this one has left are no strangers.
         if is_foreign && self.mode == self.config.mode() {
             let staleness = known.table.info.staleness;
-            if staleness.adaptive {
+            // A client that only reads has nothing to hold back, and goes on caching.
+            if staleness.adaptive && self.step > self.config.first_step() {
                 known.shared_until = self.step + u64::from(staleness.write_bound);
             }
             self.reports.counts(table).foreign_writes += 1;
