@@ -65,7 +65,8 @@ impl<'a> Collector<'a> {
             workers.push(Member {
                 sender,
                 fault,
-steps: None, share_done: 0.0,
+                steps: None,
+                share_done: 0.0,
                 is_warm: false,
                 is_done: false,
                 waiting: None,
@@ -82,7 +83,9 @@ steps: None, share_done: 0.0,
         while ready < self.workers.len() {
             match self.next_message().await? {
                 (_, FromWorker::Filled(rows)) => bar.inc(rows),
-                (index, FromWorker::Ready { steps }) => (self.workers[index].steps, ready) = (steps, ready + 1),
+                (index, FromWorker::Ready { steps }) => {
+                    (self.workers[index].steps, ready) = (steps, ready + 1)
+                }
                 (index, message) => bail!("worker {index} sent {message:?} before the run"),
             }
         }

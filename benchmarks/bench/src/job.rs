@@ -80,7 +80,10 @@ impl Job {
         let is_compact = job.wire() == Wire::Embank(Format::Compact);
         ensure!(!(is_compact && job.peer == Some(Peer::TorchRpc)), "--peer torch-rpc has no --wire compact");
         let has_schedule = job.table.lr_warmup > 0 || job.table.lr_decay;
-        ensure!(!(has_schedule && job.peer == Some(Peer::TorchRpc)), "--peer torch-rpc has a constant learning rate");
+        ensure!(
+            !(has_schedule && job.peer == Some(Peer::TorchRpc)),
+            "--peer torch-rpc has a constant learning rate"
+        );
         ensure!(job.training.hosts <= Some(job.training.workers), "there are more --hosts than --workers");
         ensure!(job.fault(0) == WorkerFault::Healthy, "some workers must be neither slow, paused nor killed");
         ensure!(!job.faults.kill_server || options.servers.count >= 3, "--kill-server needs three servers");
@@ -111,7 +114,8 @@ impl Job {
     /// The learning rate at a step, counted from 0, of a run that has so many.
     pub(crate) fn lr_at(&self, step: u64, steps: Option<u64>) -> f32 {
         let warmed = ((step + 1) as f32 / self.table.lr_warmup.max(1) as f32).min(1.0);
-        let left = steps.filter(|_| self.table.lr_decay).map_or(1.0, |steps| 1.0 - step as f32 / steps as f32);
+        let left =
+            steps.filter(|_| self.table.lr_decay).map_or(1.0, |steps| 1.0 - step as f32 / steps as f32);
         self.lr * warmed * left
     }
 
@@ -186,7 +190,7 @@ impl Job {
         let fault = self.fault(index);
         let workers = f64::from(self.training.workers);
         let slow = (0..self.training.workers).filter(|&worker| self.fault(worker) == WorkerFault::Slow);
-let speeds = workers - slow.count() as f64 * (1.0 - SLOW_SPEED);
+        let speeds = workers - slow.count() as f64 * (1.0 - SLOW_SPEED);
         let pace = if fault == WorkerFault::Slow { SLOW_SPEED } else { 1.0 } * workers / speeds;
         let scaled = |steps: u64| (steps as f64 * pace).round() as u64;
         Schedule {
@@ -277,7 +281,8 @@ mod tests {
             Job::new(&Options::parse_from("bench --workload shop --workers 7 --hosts 3".split(' '))).unwrap();
         let hosts: Vec<_> = (0..7).filter_map(|worker| job.host_of(worker)).collect();
         assert_eq!(hosts, [0, 0, 0, 1, 1, 2, 2]);
-        let places = (0..7).map(|worker| job.declaration(worker)).map(|(it, rank)| (it.host, rank.0, it.trainers));
+        let places =
+            (0..7).map(|worker| job.declaration(worker)).map(|(it, rank)| (it.host, rank.0, it.trainers));
         assert_eq!(
             Vec::from_iter(places),
             [(0, 0, 3), (0, 1, 3), (0, 2, 3), (1, 0, 2), (1, 1, 2), (2, 0, 2), (2, 1, 2)]

@@ -62,7 +62,9 @@ pub(crate) enum FromWorker {
     /// So many more rows of the table have been written.
     Filled(u64),
     /// With the number of steps for which the worker has samples, unless the clock decides.
-    Ready { steps: Option<u64> },
+    Ready {
+        steps: Option<u64>,
+    },
     Progress(Progress),
     /// At a barrier, or slow and ahead of its time. The share of its part done, this step included.
     Waiting(f64),

@@ -201,7 +201,12 @@ impl fmt::Display for Report {
         )?;
         if let Some(saving) = self.saving {
             let peeked = 100.0 * self.rows_peeked as f64 / self.host_rows as f64;
-            line("saving", format_args!("{saving:.2} times over each host's distinct rows, of which {peeked:.1}% were peeked"))?;
+            line(
+                "saving",
+                format_args!(
+                    "{saving:.2} times over each host's distinct rows, of which {peeked:.1}% were peeked"
+                ),
+            )?;
         }
         if let (Some(bytes), Some(counted_at)) = (self.bytes_per_sample, self.bytes_counted_at) {
             line(

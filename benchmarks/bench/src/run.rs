@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use embank_client::agent::{AgentCommand, Credentials};
 use embank_cli::{Flags, Respawn};
+use embank_client::agent::{AgentCommand, Credentials};
 use embank_link::{Listener, Security};
 
 use crate::cluster::{Cluster, peer_command};
@@ -105,7 +105,9 @@ fn join(collector: &str, options: &Options, launcher: &Launcher, security: &Secu
         let embank_link::SecurityArgs { token_file, tls_ca, .. } = options.security.clone();
         let credentials = Credentials { token: None, token_file, tls_ca };
         let agent = AgentCommand { command: options.embank.clone(), credentials };
-        return worker::work(collector, security, |job, index| EmbankStore::join(job, index, &agent, security));
+        return worker::work(collector, security, |job, index| {
+            EmbankStore::join(job, index, &agent, security)
+        });
     }
     let mut workers = Processes::default();
     for _ in 0..options.training.workers {
@@ -220,7 +222,7 @@ fn setting(options: &Options, job: &Job) -> Setting {
         batch: training.batch,
         dim: table.dim,
         lr: job.spec().optimizer.lr(),
-        slack: servers.peer.is_none().then(|| table.staleness().slack(&job.spec().optimizer)),
+        slack: servers.peer.is_none().then(|| table.staleness().slack_under(&job.spec().optimizer)),
         barrier: training.barrier || servers.peer == Some(Peer::Synchronous),
         filled: table.fill,
         cache_bytes: if servers.peer.is_none() { cache.settings().bytes } else { 0 },

@@ -8,7 +8,7 @@ use embank_client::agent::AgentCommand;
 use embank_client::{Client, Counts, Options, Table, Update};
 use embank_link::Security;
 use embank_rows::{Batch, Version};
-use embank_wire::TableStats;
+use embank_wire::transfer::TableStats;
 use serde_json::Value;
 
 use crate::interface::Store;
@@ -100,8 +100,10 @@ impl EmbankStore {
 
 impl Store for EmbankStore {
     fn prefetch(&mut self, batch: &Arc<Batch>, steps_ahead: u32) -> Result<()> {
-if steps_ahead > 0 { self.table.prefetch(batch, steps_ahead)?; }
-Ok(())
+        if steps_ahead > 0 {
+            self.table.prefetch(batch, steps_ahead)?;
+        }
+        Ok(())
     }
 
     fn lookup(&mut self, batch: &Arc<Batch>) -> Result<&[f32]> {

@@ -108,7 +108,10 @@ mod tests {
         expected.add(&counts_of(0..20_000), true);
         assert!((1000..=2000).contains(&expected.ids().len()));
         for id in expected.ids() {
-            assert_eq!([0, 1, 2, 3].map(|version| expected.allows(id, version)), [false, true, id.0 < 1000, false]);
+            assert_eq!(
+                [0, 1, 2, 3].map(|version| expected.allows(id, version)),
+                [false, true, id.0 < 1000, false]
+            );
         }
     }
 

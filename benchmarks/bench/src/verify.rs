@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use embank_rows::{Batch, RowId, mix};
-use embank_wire::TableStats;
+use embank_wire::transfer::TableStats;
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -65,7 +65,8 @@ impl Check {
 
 impl fmt::Display for Check {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (applied, acknowledged) = (HumanCount(self.updates_applied), HumanCount(self.updates_acknowledged));
+        let (applied, acknowledged) =
+            (HumanCount(self.updates_applied), HumanCount(self.updates_acknowledged));
         write!(f, "{applied} updates applied for {acknowledged} acknowledged")?;
         if self.updates_in_doubt > 0 {
             write!(f, " and up to {} by killed workers", HumanCount(self.updates_in_doubt))?;
@@ -89,7 +90,9 @@ pub(crate) fn digest(ids: &[RowId], mut read: impl FnMut(&Arc<Batch>) -> Result<
     for ids in ids.chunks(IDS_PER_READ / 16) {
         let values = read(&Arc::new(Batch::new(ids)))?;
         for (id, row) in ids.iter().zip(values.chunks_exact(values.len() / ids.len())) {
-            sum = sum.wrapping_add(row.iter().fold(mix(id.0), |hash, value| mix(hash ^ u64::from(value.to_bits()))));
+            sum = sum.wrapping_add(
+                row.iter().fold(mix(id.0), |hash, value| mix(hash ^ u64::from(value.to_bits()))),
+            );
         }
     }
     Ok(format!("{sum:016x}"))

@@ -16,7 +16,9 @@ use crate::collector_link::CollectorLink;
 use crate::interface::Store;
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
-use crate::protocol::{Counters, Cpu, Examination, FromWorker, Outcome, Progress, Step, ToWorker, UNREPEATABLE_EVENTS};
+use crate::protocol::{
+    Counters, Cpu, Examination, FromWorker, Outcome, Progress, Step, ToWorker, UNREPEATABLE_EVENTS,
+};
 use crate::update_counts::UpdateCounter;
 use crate::workload::{Reader, Samples, Stream};
 use crate::{processes, usage, verify};
@@ -73,7 +75,8 @@ impl<'a> Worker<'a> {
     fn new(job: &'a Job, index: u32, link: &'a mut CollectorLink) -> Result<Self> {
         let stream = job.workload.open(Reader::Worker(index))?;
         Ok(Self {
-job, index,
+            job,
+            index,
             schedule: job.schedule(index, stream.length()),
             link,
             stream,
@@ -103,7 +106,9 @@ job, index,
 
     fn train(&mut self, store: &mut impl Store) -> Result<()> {
         let ready = FromWorker::Ready { steps: self.schedule.steps };
-        let ToWorker::Start { steps: all_steps } = self.link.ask(&ready)? else { bail!("the run did not start") };
+        let ToWorker::Start { steps: all_steps } = self.link.ask(&ready)? else {
+            bail!("the run did not start")
+        };
         let (started, first_cpu_s) = (Instant::now(), cpu_seconds(store));
         self.start_queue(store)?;
         let (mut done, mut share_done, mut steps, mut last_reported) = (0, 0.0, Vec::new(), started);
@@ -159,7 +164,11 @@ job, index,
         let ToWorker::Examine { clock } = self.link.receive()? else { bail!("the run was not over") };
         let score = verify::score(self.job, clock, |batch| store.read_values(batch))?;
         let digest = verify::digest(&self.update_counter.ids(), |batch| store.read_values(batch))?;
-        self.link.send(&FromWorker::Examined(Examination { updates_applied: store.updates_applied()?, digest, score }))
+        self.link.send(&FromWorker::Examined(Examination {
+            updates_applied: store.updates_applied()?,
+            digest,
+            score,
+        }))
     }
 
     /// Draws the first steps and prefetches them, all but the newest: the first step does that.
@@ -259,7 +268,9 @@ job, index,
     fn report(&mut self, store: &impl Store, at_warmup: Option<&Counters>, flushed: bool) -> Result<()> {
         let mut counters = self.counters(store)?;
         for (name, count) in &mut counters {
-            if name == UNREPEATABLE_EVENTS { continue; }
+            if name == UNREPEATABLE_EVENTS {
+                continue;
+            }
             *count = at_warmup.map_or(0, |before| count.saturating_sub(*before.get(name).unwrap_or(&0)));
         }
         let (updates, update_counts, peak_memory_bytes) =

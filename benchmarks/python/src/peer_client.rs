@@ -148,6 +148,11 @@ impl Store for PeerStore<'_> {
     }
 
     fn counters(&self) -> Result<Counters> {
-        Ok([("host_rows".into(), self.rows_pushed), ("rows_pulled".into(), self.rows_pulled), ("rows_pushed".into(), self.rows_pushed)].into())
+        Ok([
+            ("host_rows".into(), self.rows_pushed),
+            ("rows_pulled".into(), self.rows_pulled),
+            ("rows_pushed".into(), self.rows_pushed),
+        ]
+        .into())
     }
 }
