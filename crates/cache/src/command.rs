@@ -73,7 +73,7 @@ pub(crate) struct TableGradients {
     /// In order of rank, which is the order in which they are added up.
     pub parts: Vec<(Arc<SplitBatch>, Vec<f32>)>,
     /// Measured by whichever partition needs it first.
-    pub typical: OnceLock<TypicalGradient>,
+    pub typical: OnceLock<Arc<TypicalGradient>>,
 }
 
 impl JointStep {
@@ -84,11 +84,11 @@ impl JointStep {
 }
 
 impl TableGradients {
-    pub fn typical(&self) -> &TypicalGradient {
+    pub fn typical(&self) -> &Arc<TypicalGradient> {
         self.typical.get_or_init(|| {
             let (batch, values) =
                 self.parts.iter().max_by_key(|it| it.0.rows()).expect("a trainer had gradients");
-            TypicalGradient::of(batch.batch.counts(), values, self.table.spec().dim)
+            TypicalGradient::of(batch.batch.counts(), values, self.table.spec().dim).into()
         })
     }
 }

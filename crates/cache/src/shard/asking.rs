@@ -207,10 +207,11 @@ impl Arrived {
             Destination::Trainer { .. } => (false, Vec::new()),
         };
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
+        let buffers = &mut state.copies.buffers;
         let decode = |(row, found): (WantedRow, Found<'_>)| {
             let mut floats = || {
                 counts.rows_pulled += 1;
-                Box::from(vec![0.0; if row.with_state { spec.row_floats() } else { spec.dim }])
+                buffers.take(if row.with_state { spec.row_floats() } else { spec.dim })
             };
             match found {
                 Found::Deferred => Answer::Deferred,
@@ -219,13 +220,13 @@ impl Arrived {
                     Answer::Unchanged(lease)
                 }
                 Found::Unwritten { lease } => {
-                    let mut floats: Box<[f32]> = floats();
+                    let mut floats = floats();
                     spec.create(row.id, &mut floats);
                     counts.rows_unwritten += 1;
                     Answer::Row(Version(0), lease, floats)
                 }
                 Found::Row { version, lease, values, state } => {
-                    let mut floats: Box<[f32]> = floats();
+                    let mut floats = floats();
                     values.decode(&spec.init, row.id, &mut floats[..spec.dim]);
                     format.decode_state(state, &mut floats[spec.dim..]);
                     Answer::Row(version, lease, floats)
@@ -251,7 +252,7 @@ impl Arrived {
         let mut to_peek = Vec::new();
         for (i, &slot) in self.slots.iter().enumerate() {
             self.slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
-            let entry = &mut state.copies[slot];
+            let (entry, buffers) = state.copies.with_buffers(slot);
             let is_late = !self.was_for_later && std::mem::take(&mut entry.is_answer_late);
             entry.is_asked &= self.was_for_later;
             let lease = match rows.next() {
@@ -260,7 +261,8 @@ impl Arrived {
                 Some(Answer::Row(version, lease, floats))
                     if version >= entry.version || !self.was_for_later =>
                 {
-                    (entry.version, entry.copy) = (version, floats);
+                    buffers.give_back(std::mem::replace(&mut entry.copy, floats));
+                    entry.version = version;
                     planted!(Bug::VersionFalls if version.0 % 8 == 7, entry.version.0 /= 2);
                     lease
                 }

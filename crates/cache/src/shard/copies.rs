@@ -3,14 +3,15 @@
 //! Every row in use has an entry, whether or not it is worth keeping. So there is one path through the code, and a
 //! cache of no bytes is the uncached baseline. An entry lasts while something *pins* it, or while it is kept.
 //!
-//! A job of several hosts keeps a row until its lease ends, and so evicts nothing. A solo cache keeps every row until it
-//! is full. From then on a row gets in only on its second sighting, so a scan displaces nothing, and the CLOCK
+//! A job of several hosts keeps a row until its lease ends, and so evicts nothing. A solo cache lets a row in on its
+//! second sighting, since most rows of a large table never have one, and a scan then displaces nothing. The CLOCK
 //! algorithm finds the row to go. `journal/cache-policy.md` has the other policies that were tried.
 
 use std::ops::{Index, IndexMut};
 
 use embank_rows::{HeldSteps, RowId, Version, mix, prefetch};
 
+use super::buffers::Buffers;
 use super::index::{self, Slot, Tag};
 use super::reports::Reports;
 use crate::config::{Handle, Table};
@@ -18,6 +19,8 @@ use crate::config::{Handle, Table};
 /// How many rows ahead a loop asks for what it will need.
 pub(super) const AHEAD: usize = 8;
 const MAX_USES: u8 = 4;
+/// A solo cache keeps rows at first sight while they take under one part in so many of it, as all of a small table do.
+const TRIAL_SHARE: u64 = 16;
 const SIGHTINGS_A_SET: usize = 8;
 
 #[derive(Default)]
@@ -76,14 +79,11 @@ impl Entry {
     pub fn is_good(&self, step: u64, oldest_clock: u64) -> bool {
         step < self.expires && self.clock >= oldest_clock
     }
-
-    pub fn drop_copy(&mut self) {
-        (self.copy, self.expires) = Default::default();
-    }
 }
 
 pub(super) struct Copies {
     entries: Vec<Entry>,
+    pub buffers: Buffers,
     free: Vec<Slot>,
     index: index::Index,
     seed: u64,
@@ -102,6 +102,7 @@ impl Copies {
     pub fn new(budget: u64, seed: u64) -> Self {
         Self {
             entries: Vec::new(),
+            buffers: Buffers::default(),
             free: Vec::new(),
             index: index::Index::new(),
             seed,
@@ -150,12 +151,26 @@ impl Copies {
         let entry = &mut self[slot];
         entry.pins -= 1;
         if entry.pins == 0 && !entry.is_kept() {
-            let Entry { id, table, bytes, held, .. } = std::mem::take(entry);
+            let Entry { id, table, bytes, held, copy, .. } = std::mem::take(entry);
+            self.buffers.give_back(copy);
             assert!(held.is_none(), "no gradient is dropped with its entry");
             self.index.remove(self.tag(table, id), slot);
             self.free.push(slot);
             self.bytes -= u64::from(bytes);
         }
+    }
+
+    /// An entry, and where its buffers come from.
+    #[inline]
+    pub fn with_buffers(&mut self, slot: Slot) -> (&mut Entry, &mut Buffers) {
+        (&mut self.entries[slot as usize], &mut self.buffers)
+    }
+
+    #[inline]
+    pub fn drop_copy(&mut self, slot: Slot) {
+        let (entry, buffers) = self.with_buffers(slot);
+        buffers.give_back(std::mem::take(&mut entry.copy));
+        entry.expires = 0;
     }
 
     /// Whether this row could stay without the cache going over its budget.
@@ -179,7 +194,9 @@ impl Copies {
         for &slot in slots {
             if self[slot].is_kept() {
                 self[slot].uses = MAX_USES.min(self[slot].uses + 1);
-            } else if self.has_room_for(slot) || self.was_seen(slot) {
+            } else if self.kept_bytes + u64::from(self[slot].bytes) <= self.budget / TRIAL_SHARE
+                || self.was_seen(slot)
+            {
                 self[slot].uses = 1;
                 self.count_as_kept(slot, true, reports);
             }
@@ -262,7 +279,10 @@ impl Copies {
         if u64::from(bytes) > self.room() {
             return false;
         } else if self.sightings.is_empty() {
-            self.sightings.resize(self.entries.len().div_ceil(SIGHTINGS_A_SET), [0; SIGHTINGS_A_SET]);
+            self.sightings = vec![
+                [0; SIGHTINGS_A_SET];
+                ((self.budget / u64::from(bytes)) as usize).div_ceil(SIGHTINGS_A_SET)
+            ];
         }
         let hash = mix(id.0 ^ self.seed ^ mix(table.0.into()));
         let (set, fingerprint) = (((hash >> 32) * self.sightings.len() as u64) >> 32, (hash as u16).max(1));

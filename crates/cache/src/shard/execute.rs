@@ -1,9 +1,7 @@
 //! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
 
 use embank_planted::planted;
-use embank_rows::{
-    BlockBuilder, Format, HeldSteps, Precision, RowUpdate, TypicalGradient, accumulate, mix, prefetch,
-};
+use embank_rows::{BlockBuilder, Format, HeldSteps, Precision, RowUpdate, accumulate, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{AHEAD, Held};
@@ -59,10 +57,11 @@ pub(super) fn hold(plan: &Plan, rows: &[Row], state: &mut State) {
         let (mut summands, mut newly_dirty) = (Summands::new(plan, rows[0].table, spec.dim), 0);
         for (i, row) in rows.iter().enumerate() {
             state.copies.prefetch_ahead(rows, i, |row| row.slot);
-            let (entry, gradient) = (&mut state.copies[row.slot], summands.sum(rows, i, None));
+            let ((entry, buffers), gradient) =
+                (state.copies.with_buffers(row.slot), summands.sum(rows, i, None));
             let held = entry.held.get_or_insert_with(|| {
                 newly_dirty += 1;
-                let floats = vec![0.0; if is_solo { spec.row_floats() } else { spec.dim }].into();
+                let floats = buffers.take(if is_solo { spec.row_floats() } else { spec.dim });
                 Box::new(Held { floats, steps: HeldSteps::default(), updates: 0, occurrences: 0, due: 0 })
             });
             (held.updates, held.due) = (held.updates + row.updates, row.due);
@@ -101,9 +100,10 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     let (table, is_solo) = (&*known.table, state.mode == Mode::Solo);
     let (spec, format, dim) = (table.spec(), table.format, table.spec().dim);
     let mut summands = Summands::new(plan, table.handle, dim);
-    let unknown = TypicalGradient::default();
-    let typical =
-        summands.gradients.filter(|_| format == Format::Compact).map_or(&unknown, |it| it.typical());
+    if let Some(gradients) = summands.gradients.filter(|_| format == Format::Compact) {
+        known.typical = gradients.typical().clone();
+    }
+    let typical = &known.typical;
     let mut builder = PushedRowsBuilder::with_basis(format, dim, known.lr, rows.len(), &typical.basis);
     let most_for_a_row = PushedRowsBuilder::max_row_bytes(format, spec) + BlockBuilder::MAX_HEADER_BYTES;
     let (noise, mut rounded) = (mix(table.noise ^ mix(state.step)), vec![0.0; dim]);
@@ -139,9 +139,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
             mix(noise ^ entry.id.0),
         );
         if is_solo {
-            if held.is_none() && entry.pins == 1 {
-                entry.drop_copy();
-            } else if held.is_some() && format != Format::F32 {
+            if held.is_some() && format != Format::F32 {
                 builder.decode_gradient(at, &mut rounded);
                 spec.optimizer.amend(&mut entry.copy, update, &rounded);
             }
@@ -150,7 +148,15 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
         }
         all_updates += u64::from(updates);
         most_steps = most_steps.max(u64::from(steps) + u64::from(row.updates > 0));
-        cleaned += usize::from(held.is_some());
+        match held {
+            Some(held) => {
+                state.copies.buffers.give_back(held.floats);
+                cleaned += 1;
+            }
+            // Only the plan and the push pin it, so nobody will look at the copy that lacks this step.
+            None if is_solo && entry.pins == 2 => state.copies.drop_copy(row.slot),
+            None => {}
+        }
     }
 
     known.dirty_rows -= cleaned;

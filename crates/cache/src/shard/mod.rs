@@ -5,6 +5,7 @@
 //! trainers wait for. The second is done while they compute.
 
 mod asking;
+mod buffers;
 mod copies;
 mod execute;
 mod flush_timer;
@@ -206,6 +207,7 @@ impl ShardCache {
         self.reader.prefetch(&plan.step.announced, state);
         self.reader.release(&plan.step.finished, state);
         state.copies.unpin_all(&plan.pinned);
+        state.copies.buffers.trim();
         if self.flush_deadline().is_some() {
             self.push_old_gradients();
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use embank_rows::ShardId;
+use embank_rows::{ShardId, TypicalGradient};
 use embank_wire::Time;
 
 use super::copies::Copies;
@@ -42,8 +42,9 @@ pub(super) struct TableState {
     pub is_unreadable: bool,
     /// A solo host that has seen someone else's writes holds nothing back before this step.
     pub shared_until: u64,
-    /// The latest learning rate.
+    /// The latest learning rate, and under the compact format what the latest gradients were like.
     pub lr: f32,
+    pub typical: Arc<TypicalGradient>,
     /// How many rows hold gradients.
     pub dirty_rows: usize,
 }
@@ -106,6 +107,7 @@ impl TableState {
             is_unreadable: false,
             shared_until: 0,
             lr: table.spec().optimizer.lr(),
+            typical: Arc::default(),
             dirty_rows: 0,
             table,
         }

@@ -112,7 +112,7 @@ pub(super) fn has_room(state: &State) -> bool {
 fn let_go_of(slots: &[Slot], state: &mut State) {
     for &slot in slots {
         state.copies.pin_and_let_go(slot, &mut state.reports);
-        state.copies[slot].drop_copy();
+        state.copies.drop_copy(slot);
         state.copies.unpin(slot);
     }
 }
