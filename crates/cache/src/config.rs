@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// Held gradients are sent by a timer, which cannot be trusted with less.
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
-/// What a cached row takes besides its floats: its entry, its share of the index, and the allocator's overhead.
-const ROW_OVERHEAD_BYTES: usize = 240;
+/// What a cached row takes besides its floats: its entry, its share of the index, and its place in lists.
+const ROW_OVERHEAD_BYTES: usize = 192;
 /// What the sender of short names spends on each id that it remembers.
 const NAME_BYTES: u64 = 12;
 /// Several steps of the largest batches.

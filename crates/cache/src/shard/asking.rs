@@ -12,7 +12,8 @@ use embank_wire::{
     Found, FoundRows, MAX_ROWS_BYTES, ReadKind, RowLease, Step, WantedRow, WantedRows, WantedRowsBuilder,
 };
 
-use super::copies::AHEAD;
+use super::buffers::Buffer;
+use super::copies::{AHEAD, Copies, Flags};
 use super::index::Slot;
 use super::state::State;
 use super::writing::push_held;
@@ -53,7 +54,7 @@ pub(super) struct Arrived {
 enum Answer {
     Deferred,
     Unchanged(RowLease),
-    Row(Version, RowLease, Box<[f32]>),
+    Row(Version, RowLease, Buffer),
 }
 
 impl Wanted {
@@ -78,12 +79,12 @@ impl Wanted {
             let is_listed = if self.is_for_later {
                 listed.get(entry.place as usize) == Some(&slot)
             } else {
-                entry.is_asked
+                entry.is(Flags::ASKED)
             };
             if !entry.is_good(self.step, oldest_clock) && !is_listed {
                 is_outdated |= entry.expires > self.step;
                 (entry.place, entry.pins) = (listed.len() as u32, entry.pins + 1);
-                entry.is_asked |= !self.is_for_later;
+                entry.flags |= if self.is_for_later { Flags::empty() } else { Flags::ASKED };
                 listed.push(slot);
             }
         }
@@ -111,7 +112,8 @@ impl Wanted {
         if state.mode == Mode::Solo {
             push_held(&Vec::from_iter(slots().copied()), state);
         }
-        let needs_pushes = kind != ReadKind::Plain || slots().any(|&slot| state.copies[slot].pushes > 0);
+        let needs_pushes =
+            kind != ReadKind::Plain || slots().any(|&slot| state.copies[slot].is(Flags::PUSHED));
         // Whichever trainer comes first asks for a row, and a compact row's rounding depends on its neighbours.
         let must_round_alone =
             occasion == Occasion::Lookup && state.mode == Mode::Synchronous && state.config.trainers() > 1;
@@ -155,7 +157,7 @@ fn describe(table: &Table, slots: &[Slot], format: Format, state: &State) -> Wan
     let is_state_cheap = table.spec().state_floats() == 1 && (is_solo || table.format == Format::Compact);
     for entry in slots.iter().map(|&slot| &state.copies[slot]) {
         // A solo host's expired copy may lack an update of its own that its version counts.
-        let is_reusable = if is_solo { entry.expires == u64::MAX } else { !entry.copy.is_empty() };
+        let is_reusable = if is_solo { entry.expires == u64::MAX } else { entry.copy.exists() };
         let (held, is_kept) = (is_reusable.then_some(entry.version), entry.is_kept());
         rows.add(WantedRow { id: entry.id, held, with_state: is_state_cheap || is_kept, is_kept });
     }
@@ -207,31 +209,29 @@ impl Arrived {
             Destination::Trainer { .. } => (false, Vec::new()),
         };
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
-        let buffers = &mut state.copies.buffers;
+        let values = &mut state.copies.values;
         let decode = |(row, found): (WantedRow, Found<'_>)| {
-            let mut floats = || {
-                counts.rows_pulled += 1;
-                buffers.take(if row.with_state { spec.row_floats() } else { spec.dim })
-            };
-            match found {
-                Found::Deferred => Answer::Deferred,
+            let (version, lease, sent) = match found {
+                Found::Deferred => return Answer::Deferred,
                 Found::Unchanged { lease } => {
                     counts.rows_checked += 1;
-                    Answer::Unchanged(lease)
+                    return Answer::Unchanged(lease);
                 }
-                Found::Unwritten { lease } => {
-                    let mut floats = floats();
-                    spec.create(row.id, &mut floats);
-                    counts.rows_unwritten += 1;
-                    Answer::Row(Version(0), lease, floats)
-                }
-                Found::Row { version, lease, values, state } => {
-                    let mut floats = floats();
+                Found::Unwritten { lease } => (Version(0), lease, None),
+                Found::Row { version, lease, values, state } => (version, lease, Some((values, state))),
+            };
+            let buffer = values.take(if row.with_state { spec.row_floats() } else { spec.dim });
+            let (floats, ()) = values.get_mut(buffer);
+            match sent {
+                None => spec.create(row.id, floats),
+                Some((values, state)) => {
                     values.decode(&spec.init, row.id, &mut floats[..spec.dim]);
                     format.decode_state(state, &mut floats[spec.dim..]);
-                    Answer::Row(version, lease, floats)
                 }
             }
+            counts.rows_pulled += 1;
+            counts.rows_unwritten += u64::from(sent.is_none());
+            Answer::Row(version, lease, buffer)
         };
         let mut rows = Vec::with_capacity(slots.len());
         rows.extend(
@@ -243,42 +243,44 @@ impl Arrived {
 
     /// Puts the rows in their entries, and adds to `deferred` those that must be peeked at.
     pub fn install(self, deferred: Option<&mut Wanted>, state: &mut State) {
-        let known = state.tables.get(&self.table.handle);
-        let mut rows = self.rows.into_iter().take(if known.is_some_and(|it| it.void_reads < self.read) {
-            usize::MAX
-        } else {
-            0
-        });
-        let mut to_peek = Vec::new();
+        let is_valid = state.tables.get(&self.table.handle).is_some_and(|known| known.void_reads < self.read);
+        let (mut rows, mut to_peek) = (self.rows.into_iter(), Vec::new());
         for (i, &slot) in self.slots.iter().enumerate() {
             self.slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
-            let (entry, buffers) = state.copies.with_buffers(slot);
-            let is_late = !self.was_for_later && std::mem::take(&mut entry.is_answer_late);
-            entry.is_asked &= self.was_for_later;
+            let Copies { entries, values, .. } = &mut state.copies;
+            let entry = &mut entries[slot as usize];
+            let is_late = entry.is(Flags::ANSWER_IS_LATE);
+            if !self.was_for_later {
+                entry.flags -= Flags::ASKED | Flags::ANSWER_IS_LATE;
+            }
             let lease = match rows.next() {
-                Some(Answer::Unchanged(lease)) if !entry.copy.is_empty() => lease,
                 // An answer that has waited for its step may have been overtaken.
-                Some(Answer::Row(version, lease, floats))
-                    if version >= entry.version || !self.was_for_later =>
+                Some(Answer::Row(version, _, copy))
+                    if !is_valid || (self.was_for_later && version < entry.version) =>
                 {
-                    buffers.give_back(std::mem::replace(&mut entry.copy, floats));
+                    values.give_back(copy);
+                    continue;
+                }
+                Some(Answer::Row(version, lease, copy)) => {
+                    values.give_back(std::mem::replace(&mut entry.copy, copy));
                     entry.version = version;
                     planted!(Bug::VersionFalls if version.0 % 8 == 7, entry.version.0 /= 2);
                     lease
                 }
-                Some(Answer::Deferred) => {
+                Some(Answer::Unchanged(lease)) if is_valid && entry.copy.exists() => lease,
+                Some(Answer::Deferred) if is_valid => {
                     to_peek.push(slot);
                     continue;
                 }
                 _ => continue,
             };
-            let due_in = u64::from(lease.due_in).min(self.table.longest_lease.saturating_sub(1).into());
-            (entry.clock, entry.due) = (self.clock, self.step + due_in);
-            (entry.max_occurrences, entry.is_urgent) = (lease.max_occurrences, lease.is_urgent);
-            entry.expires = match state.mode {
-                Mode::Solo if !is_late => u64::MAX,
-                Mode::Synchronous | Mode::FreeRunning if lease.is_lasting => entry.due + 1,
-                _ => self.step + 1,
+            let due_in = lease.due_in.min(self.table.longest_lease.saturating_sub(1) as u16);
+            (entry.clock, entry.max_occurrences) = (self.clock, lease.max_occurrences);
+            entry.flags.set(Flags::URGENT, lease.is_urgent);
+            (entry.expires, entry.lease_beyond_copy) = match state.mode {
+                Mode::Solo => (if is_late { self.step + 1 } else { u64::MAX }, 0),
+                _ if lease.is_lasting => (self.step + 1 + u64::from(due_in), 0),
+                _ => (self.step + 1, due_in),
             };
         }
         if let Some(deferred) = deferred.filter(|_| !to_peek.is_empty()) {

@@ -11,8 +11,9 @@ use std::ops::{Index, IndexMut};
 
 use embank_rows::{HeldSteps, RowId, Version, mix, prefetch};
 
-use super::buffers::Buffers;
+use super::buffers::{Buffer, Buffers};
 use super::index::{self, Slot, Tag};
+use super::pages::Pages;
 use super::reports::Reports;
 use crate::config::{Handle, Table};
 
@@ -23,43 +24,53 @@ const MAX_USES: u8 = 4;
 const TRIAL_SHARE: u64 = 16;
 const SIGHTINGS_A_SET: usize = 8;
 
-#[derive(Default)]
+/// One cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
 pub(super) struct Entry {
     pub id: RowId,
     pub table: Handle,
-    /// The row's values, and perhaps its optimizer's state. It is empty if the row has not been read.
-    pub copy: Box<[f32]>,
+    /// The row's values, and perhaps its optimizer's state, if it has been read.
+    pub copy: Buffer,
     /// The copy's version on its shard: as it was read, plus the host's own steps that are acknowledged since.
     pub version: Version,
     /// The [table's clock](super::state::TableState::clock) when the copy was read.
     pub clock: u64,
     /// The copy may be served in the steps before this one.
     pub expires: u64,
-    pub held: Option<Box<Held>>,
-
-    /// The row's lease, in a job of several hosts.
-    pub due: u64,
+    /// The gradients that have not been pushed: a solo host's steps in the form that [`HeldSteps`] describes, or else
+    /// their plain sum.
+    pub held: Buffer,
+    /// In a job of several hosts: how many steps the row's lease outlasts its copy, and what it allows a host to hold.
+    pub lease_beyond_copy: u16,
     pub max_occurrences: u32,
-    pub is_urgent: bool,
-
-    /// A read is under way that will replace the copy as soon as it is answered.
-    pub is_asked: bool,
-    /// A solo host has updated the row since it asked.
-    pub is_answer_late: bool,
-    /// How many of a solo host's unacknowledged pushes have the row.
-    pub pushes: u32,
     /// Where the row was last put in a list that is to have no duplicates. Only the list can confirm it.
     pub place: u32,
     pub pins: u32,
+    pub flags: Flags,
     /// CLOCK's count. It is 0 unless a solo cache keeps the row.
     uses: u8,
-    bytes: u32,
 }
 
-/// The gradients of a row that have not been pushed.
+const _: () = assert!(size_of::<Entry>() == 64);
+
+bitflags::bitflags! {
+    #[derive(Clone, Copy, Default)]
+    pub(super) struct Flags: u8 {
+        /// Its gradients go in the first part of a round.
+        const URGENT = 1;
+        /// A read is under way that will replace the copy as soon as it is answered.
+        const ASKED = 2;
+        /// A solo host has updated the row since it asked.
+        const ANSWER_IS_LATE = 4;
+        /// A solo host has pushed the row, perhaps in a push that is still on its way.
+        const PUSHED = 8;
+    }
+}
+
+/// What a row's held gradients stand for.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Held {
-    /// A solo host's steps in the form that [`HeldSteps`] describes, or else the plain sum.
-    pub floats: Box<[f32]>,
     pub steps: HeldSteps,
     pub updates: u32,
     pub occurrences: u32,
@@ -74,16 +85,35 @@ impl Entry {
         self.uses > 0
     }
 
+    #[inline]
+    pub fn is(&self, flag: Flags) -> bool {
+        self.flags.contains(flag)
+    }
+
     /// Whether the copy may be served in `step`, by a lookup that allows none from before the `oldest_clock`.
     #[inline]
     pub fn is_good(&self, step: u64, oldest_clock: u64) -> bool {
         step < self.expires && self.clock >= oldest_clock
     }
+
+    /// The step in which its lease ends.
+    #[inline]
+    pub fn due(&self) -> u64 {
+        (self.expires + u64::from(self.lease_beyond_copy)).saturating_sub(1)
+    }
+
+    #[inline]
+    fn is_in_use(&self) -> bool {
+        self.pins > 0 || self.is_kept()
+    }
 }
 
 pub(super) struct Copies {
-    entries: Vec<Entry>,
-    pub buffers: Buffers,
+    pub entries: Pages<Entry>,
+    pub values: Buffers<()>,
+    pub held: Buffers<Held>,
+    /// What a row of each table costs, by handle.
+    row_bytes: Vec<u32>,
     free: Vec<Slot>,
     index: index::Index,
     seed: u64,
@@ -101,8 +131,10 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(budget: u64, seed: u64) -> Self {
         Self {
-            entries: Vec::new(),
-            buffers: Buffers::default(),
+            entries: Pages::new((budget.min(1 << 36) / 256) as usize),
+            values: Buffers::new(budget),
+            held: Buffers::new(budget),
+            row_bytes: Vec::new(),
             free: Vec::new(),
             index: index::Index::new(),
             seed,
@@ -122,6 +154,8 @@ impl Copies {
 
     /// Finds or makes the entry of each row, and pins it.
     pub fn pin_all(&mut self, table: &Table, ids: impl Iterator<Item = RowId> + Clone) -> Vec<Slot> {
+        self.row_bytes.resize(self.row_bytes.len().max(table.handle.0 as usize + 1), 0);
+        self.row_bytes[table.handle.0 as usize] = table.row_bytes;
         let tags = Vec::from_iter(ids.clone().map(|id| self.tag(table.handle, id)));
         let pinned = ids.enumerate().map(|(i, id)| {
             tags.get(i + 2 * AHEAD).inspect(|&&tag| self.index.prefetch(tag));
@@ -141,48 +175,54 @@ impl Copies {
     /// Takes a pin off each of these entries, and frees those that nothing needs any more.
     pub fn unpin_all(&mut self, slots: &[Slot]) {
         for (i, &slot) in slots.iter().enumerate() {
-            slots.get(i + AHEAD).inspect(|&&slot| self.prefetch_entry(slot));
+            slots.get(i + 2 * AHEAD).inspect(|&&slot| self.prefetch_entry(slot));
+            if let Some(entry) =
+                slots.get(i + AHEAD).map(|&slot| &self[slot]).filter(|it| it.pins == 1 && !it.is_kept())
+            {
+                self.index.prefetch(self.tag(entry.table, entry.id));
+            }
             self.unpin(slot);
         }
     }
 
     #[inline]
     pub fn unpin(&mut self, slot: Slot) {
-        let entry = &mut self[slot];
-        entry.pins -= 1;
-        if entry.pins == 0 && !entry.is_kept() {
-            let Entry { id, table, bytes, held, copy, .. } = std::mem::take(entry);
-            self.buffers.give_back(copy);
-            assert!(held.is_none(), "no gradient is dropped with its entry");
+        self[slot].pins -= 1;
+        if !self[slot].is_in_use() {
+            self.bytes -= self.cost(slot);
+            let Entry { id, table, held, copy, .. } = std::mem::take(&mut self[slot]);
+            assert!(!held.exists(), "no gradient is dropped with its entry");
+            self.values.give_back(copy);
             self.index.remove(self.tag(table, id), slot);
             self.free.push(slot);
-            self.bytes -= u64::from(bytes);
         }
-    }
-
-    /// An entry, and where its buffers come from.
-    #[inline]
-    pub fn with_buffers(&mut self, slot: Slot) -> (&mut Entry, &mut Buffers) {
-        (&mut self.entries[slot as usize], &mut self.buffers)
     }
 
     #[inline]
     pub fn drop_copy(&mut self, slot: Slot) {
-        let (entry, buffers) = self.with_buffers(slot);
-        buffers.give_back(std::mem::take(&mut entry.copy));
-        entry.expires = 0;
+        let entry = &mut self.entries[slot as usize];
+        self.values.give_back(std::mem::take(&mut entry.copy));
+        (entry.expires, entry.lease_beyond_copy) = (0, 0);
+    }
+
+    /// Lets go of what a row holds, and returns what that stood for.
+    #[inline]
+    pub fn drop_held(&mut self, slot: Slot) -> Held {
+        let buffer = std::mem::take(&mut self[slot].held);
+        self.held.give_back(buffer);
+        *self.held.note(buffer)
     }
 
     /// Whether this row could stay without the cache going over its budget.
     #[inline]
     pub fn has_room_for(&self, slot: Slot) -> bool {
-        self.kept_bytes + u64::from(self[slot].bytes) <= self.room()
+        self.kept_bytes + self.cost(slot) <= self.room()
     }
 
     /// Counts a row's memory as staying in the cache, or as no longer staying.
     pub fn count_as_kept(&mut self, slot: Slot, is_kept: bool, reports: &mut Reports) {
-        let Entry { table, bytes, .. } = self[slot];
-        let (rows, bytes) = if is_kept { (1, i64::from(bytes)) } else { (-1, -i64::from(bytes)) };
+        let (table, bytes) = (self[slot].table, self.cost(slot).cast_signed());
+        let (rows, bytes) = if is_kept { (1, bytes) } else { (-1, -bytes) };
         self.kept_bytes = self.kept_bytes.wrapping_add_signed(bytes);
         let counts = reports.counts(table);
         counts.cached_rows = counts.cached_rows.wrapping_add_signed(rows);
@@ -194,9 +234,7 @@ impl Copies {
         for &slot in slots {
             if self[slot].is_kept() {
                 self[slot].uses = MAX_USES.min(self[slot].uses + 1);
-            } else if self.kept_bytes + u64::from(self[slot].bytes) <= self.budget / TRIAL_SHARE
-                || self.was_seen(slot)
-            {
+            } else if self.kept_bytes + self.cost(slot) <= self.budget / TRIAL_SHARE || self.was_seen(slot) {
                 self[slot].uses = 1;
                 self.count_as_kept(slot, true, reports);
             }
@@ -232,8 +270,8 @@ impl Copies {
     /// The slots of all entries that are in use and pass the test.
     pub fn select(&self, is_wanted: impl Fn(&Entry) -> bool) -> Vec<Slot> {
         (0..)
-            .zip(&self.entries)
-            .filter(|(_, it)| it.bytes > 0 && is_wanted(it))
+            .zip(self.entries.iter())
+            .filter(|(_, it)| it.is_in_use() && is_wanted(it))
             .map(|(slot, _)| slot)
             .collect()
     }
@@ -243,29 +281,34 @@ impl Copies {
         prefetch(self.entries.get(slot as usize..=slot as usize).unwrap_or_default());
     }
 
-    /// In a loop over `items`, at `i`: asks for a later entry, and for the floats of one that was asked for earlier.
+    /// In a loop over `items`, at `i`: asks for a later entry, and returns one that was asked for earlier, whose floats
+    /// are now to be asked for.
     #[inline]
-    pub fn prefetch_ahead<T>(&self, items: &[T], i: usize, slot_of: impl Fn(&T) -> Slot) {
+    pub fn look_ahead<T>(&self, items: &[T], i: usize, slot_of: impl Fn(&T) -> Slot) -> Entry {
         items.get(i + 2 * AHEAD).inspect(|item| self.prefetch_entry(slot_of(item)));
-        if let Some(entry) = items.get(i + AHEAD).map(|item| &self[slot_of(item)]) {
-            prefetch(&entry.copy[..entry.copy.len().min(128)]);
-            entry.held.as_deref().inspect(|&held| prefetch(std::slice::from_ref(held)));
-        }
+        items.get(i + AHEAD).map(|item| self[slot_of(item)]).unwrap_or_default()
     }
 
     /// `pinned` has each slot once for each thing that pins it.
     pub fn check_invariants(&self, pinned: impl Iterator<Item = Slot>) {
         let mut pins = vec![0; self.entries.len()];
         pinned.for_each(|slot| pins[slot as usize] += 1);
-        for ((slot, entry), pins) in (0..).zip(&self.entries).zip(pins) {
+        for ((slot, entry), pins) in (0..).zip(self.entries.iter()).zip(pins) {
             assert_eq!(entry.pins, pins, "row {} knows what pins it", entry.id);
-            assert_eq!(entry.bytes > 0, pins > 0 || entry.is_kept(), "just the rows in use have entries");
             assert!(
-                entry.bytes == 0 || self.find(entry.table, entry.id) == Some(slot),
+                !entry.is_in_use() || self.find(entry.table, entry.id) == Some(slot),
                 "every entry is indexed"
             );
         }
-        assert_eq!(self.bytes, self.entries.iter().map(|entry| u64::from(entry.bytes)).sum::<u64>());
+        let in_use = self.select(|_| true);
+        assert_eq!(in_use.len() + self.free.len(), self.entries.len(), "just the rows in use have entries");
+        assert_eq!(self.bytes, in_use.iter().map(|&slot| self.cost(slot)).sum::<u64>());
+        assert_eq!(self.held.count(), self.select(|entry| entry.held.exists()).len(), "no buffer is lost");
+    }
+
+    #[inline]
+    fn cost(&self, slot: Slot) -> u64 {
+        self.row_bytes[self[slot].table.0 as usize].into()
     }
 
     /// What the rows that stay may take. Those that only pass through count against it, up to half of the budget.
@@ -275,14 +318,12 @@ impl Copies {
     }
 
     fn was_seen(&mut self, slot: Slot) -> bool {
-        let Entry { id, table, bytes, .. } = self[slot];
-        if u64::from(bytes) > self.room() {
+        let (Entry { id, table, .. }, bytes) = (self[slot], self.cost(slot));
+        if bytes > self.room() {
             return false;
         } else if self.sightings.is_empty() {
-            self.sightings = vec![
-                [0; SIGHTINGS_A_SET];
-                ((self.budget / u64::from(bytes)) as usize).div_ceil(SIGHTINGS_A_SET)
-            ];
+            self.sightings =
+                vec![[0; SIGHTINGS_A_SET]; ((self.budget / bytes) as usize).div_ceil(SIGHTINGS_A_SET)];
         }
         let hash = mix(id.0 ^ self.seed ^ mix(table.0.into()));
         let (set, fingerprint) = (((hash >> 32) * self.sightings.len() as u64) >> 32, (hash as u16).max(1));
@@ -302,12 +343,13 @@ impl Copies {
 
     #[inline]
     fn insert(&mut self, tag: Tag, table: &Table, id: RowId) -> Slot {
+        self.free.len().checked_sub(AHEAD).inspect(|&later| self.prefetch_entry(self.free[later]));
         let slot = self.free.pop().unwrap_or_else(|| {
-            self.entries.push(Entry::default());
+            self.entries.grow(self.entries.len() + 1, Entry::default());
             self.slots() - 1
         });
         let entry = &mut self[slot];
-        (entry.id, entry.table, entry.bytes) = (id, table.handle, table.row_bytes);
+        (entry.id, entry.table) = (id, table.handle);
         self.index.insert(tag, slot);
         self.bytes += u64::from(table.row_bytes);
         slot

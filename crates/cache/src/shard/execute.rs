@@ -1,10 +1,10 @@
 //! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
 
 use embank_planted::planted;
-use embank_rows::{BlockBuilder, Format, HeldSteps, Precision, RowUpdate, accumulate, mix, prefetch};
+use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, accumulate, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
-use super::copies::{AHEAD, Held};
+use super::copies::{AHEAD, Copies, Flags};
 use super::index::Slot;
 use super::plan::{Plan, Row};
 use super::state::State;
@@ -56,21 +56,22 @@ pub(super) fn hold(plan: &Plan, rows: &[Row], state: &mut State) {
         let (spec, is_solo) = (known.table.spec(), state.mode == Mode::Solo);
         let (mut summands, mut newly_dirty) = (Summands::new(plan, rows[0].table, spec.dim), 0);
         for (i, row) in rows.iter().enumerate() {
-            state.copies.prefetch_ahead(rows, i, |row| row.slot);
-            let ((entry, buffers), gradient) =
-                (state.copies.with_buffers(row.slot), summands.sum(rows, i, None));
-            let held = entry.held.get_or_insert_with(|| {
+            prefetch_floats(&state.copies, rows, i, is_solo);
+            let Copies { entries, values, held, .. } = &mut state.copies;
+            let (entry, gradient) = (&mut entries[row.slot as usize], summands.sum(rows, i, None));
+            if !entry.held.exists() {
+                entry.held = held.take(if is_solo { spec.row_floats() } else { spec.dim });
                 newly_dirty += 1;
-                let floats = buffers.take(if is_solo { spec.row_floats() } else { spec.dim });
-                Box::new(Held { floats, steps: HeldSteps::default(), updates: 0, occurrences: 0, due: 0 })
-            });
+            }
+            let (floats, held) = held.get_mut(entry.held);
             (held.updates, held.due) = (held.updates + row.updates, row.due);
             held.occurrences = held.occurrences.saturating_add(row.occurrences);
             if is_solo {
-                planted!(Bug::OwnGradientTwice if entry.pushes > 0, spec.optimizer.step(&mut entry.copy, gradient, known.lr));
-                held.steps.step(&spec.optimizer, &mut entry.copy, &mut held.floats, gradient, known.lr);
+                let (copy, ()) = values.get_mut(entry.copy);
+                planted!(Bug::OwnGradientTwice if entry.is(Flags::PUSHED), spec.optimizer.step(copy, gradient, known.lr));
+                held.steps.step(&spec.optimizer, copy, floats, gradient, known.lr);
             } else {
-                held.steps.add_gradient(&mut held.floats, gradient, 1.0);
+                held.steps.add_gradient(floats, gradient, 1.0);
             }
         }
         known.dirty_rows += newly_dirty;
@@ -113,50 +114,41 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
         if builder.bytes() + most_for_a_row > room {
             break;
         }
-        state.copies.prefetch_ahead(rows, i, |row| row.slot);
-        let entry = &mut state.copies[row.slot];
-        let held = entry.held.take();
-        let update = match &held {
-            Some(held) if is_solo => held.steps.update(&held.floats, dim),
-            held => RowUpdate::plain(summands.sum(rows, i, held.as_ref().map(|it| &it.floats[..])), known.lr),
+        prefetch_floats(&state.copies, rows, i, is_solo && format != Format::F32);
+        let (entry, held) = (state.copies[row.slot], state.copies.drop_held(row.slot));
+        let Copies { entries: all_entries, values, held: buffers, .. } = &mut state.copies;
+        let earlier = entry.held.exists().then(|| buffers.floats(entry.held));
+        let update = match earlier {
+            Some(floats) if is_solo => held.steps.update(floats, dim),
+            _ => RowUpdate::plain(summands.sum(rows, i, earlier), known.lr),
         };
-        let (steps, updates, occurrences) =
-            held.as_ref().map_or((0, 0, 0), |it| (it.steps.steps(), it.updates, it.occurrences));
-        let (updates, occurrences) = (updates + row.updates, occurrences.saturating_add(row.occurrences));
+        let (updates, occurrences) =
+            (held.updates + row.updates, held.occurrences.saturating_add(row.occurrences));
         let precision = match format {
-            Format::Compact => typical.push_precision(
-                spec,
-                update.steps,
-                entry.version,
-                entry.copy.get(dim..).unwrap_or_default(),
-            ),
+            Format::Compact => {
+                let optimizer_state = values.floats(entry.copy).get(dim..).unwrap_or_default();
+                typical.push_precision(spec, update.steps, entry.version, optimizer_state)
+            }
             Format::F32 | Format::Int8 => Precision::FINEST,
         };
-        let at = builder.add_update(
-            PushedRow { id: entry.id, updates, occurrences },
-            update,
-            precision,
-            mix(noise ^ entry.id.0),
-        );
+        let pushed = PushedRow { id: entry.id, updates, occurrences };
+        let at = builder.add_update(pushed, update, precision, mix(noise ^ entry.id.0));
         if is_solo {
-            if held.is_some() && format != Format::F32 {
+            if earlier.is_some() && format != Format::F32 {
                 builder.decode_gradient(at, &mut rounded);
-                spec.optimizer.amend(&mut entry.copy, update, &rounded);
+                spec.optimizer.amend(values.get_mut(entry.copy).0, update, &rounded);
             }
-            (entry.pins, entry.pushes) = (entry.pins + 1, entry.pushes + 1);
+            all_entries[row.slot as usize].pins += 1;
+            all_entries[row.slot as usize].flags |= Flags::PUSHED;
             entries.push((row.slot, update.steps));
+            // If only the plan pins it, nobody will look at a copy that lacks this step.
+            if earlier.is_none() && entry.pins == 1 {
+                state.copies.drop_copy(row.slot);
+            }
         }
         all_updates += u64::from(updates);
-        most_steps = most_steps.max(u64::from(steps) + u64::from(row.updates > 0));
-        match held {
-            Some(held) => {
-                state.copies.buffers.give_back(held.floats);
-                cleaned += 1;
-            }
-            // Only the plan and the push pin it, so nobody will look at the copy that lacks this step.
-            None if is_solo && entry.pins == 2 => state.copies.drop_copy(row.slot),
-            None => {}
-        }
+        most_steps = most_steps.max(u64::from(held.steps.steps()) + u64::from(row.updates > 0));
+        cleaned += usize::from(entry.held.exists());
     }
 
     known.dirty_rows -= cleaned;
@@ -183,10 +175,24 @@ pub(super) fn gather(
 ) -> Option<Piece> {
     let (mut values, mut versions) = (Vec::with_capacity(slots.len() * dim), Vec::with_capacity(slots.len()));
     for (i, &slot) in slots.iter().enumerate() {
-        state.copies.prefetch_ahead(slots, i, |&slot| slot);
+        state.copies.values.prefetch(state.copies.look_ahead(slots, i, |&slot| slot).copy);
         let entry = Some(&state.copies[slot]).filter(|entry| entry.is_good(step, oldest_clock))?;
-        values.extend_from_slice(&entry.copy[..dim]);
+        values.extend_from_slice(&state.copies.values.floats(entry.copy)[..dim]);
         versions.push(entry.version);
     }
     Some(Piece { shard: state.shard, offset: 0, values, versions })
+}
+
+/// Asks for what a later row holds, and for its copy or else just for the optimizer's state at the end of that.
+#[inline]
+fn prefetch_floats(copies: &Copies, rows: &[Row], i: usize, with_copy: bool) {
+    let later = copies.look_ahead(rows, i, |row| row.slot);
+    copies.held.prefetch_note(later.held);
+    copies.held.prefetch(later.held);
+    match with_copy && (later.held.exists() || later.is_kept()) {
+        true => copies.values.prefetch(later.copy),
+        false => {
+            _ = copies.values.floats(later.copy).last().inspect(|&last| prefetch(std::slice::from_ref(last)))
+        }
+    }
 }

@@ -7,6 +7,8 @@
 
 use embank_rows::prefetch;
 
+use super::pages::Pages;
+
 /// A row's place among the entries.
 pub(crate) type Slot = u32;
 
@@ -15,7 +17,7 @@ const WAYS: usize = 7;
 const MAX_LOAD: usize = 4;
 
 pub(crate) struct Index {
-    buckets: Vec<Bucket>,
+    buckets: Pages<Bucket>,
     len: usize,
 }
 
@@ -66,7 +68,7 @@ fn first(ways: u32) -> usize {
 
 impl Index {
     pub fn new() -> Self {
-        Self { buckets: vec![Bucket::default(); 2], len: 0 }
+        Self { buckets: Pages::filled(2, Bucket::default()), len: 0 }
     }
 
     #[inline]
@@ -121,7 +123,7 @@ impl Index {
 
     #[cold]
     fn grow(&mut self) {
-        let larger = vec![Bucket::default(); 2 * self.buckets.len()];
+        let larger = Pages::filled(2 * self.buckets.len(), Bucket::default());
         for Bucket { tags, slots } in std::mem::replace(&mut self.buckets, larger).iter() {
             let filed = tags[..WAYS].iter().zip(slots).filter(|(tag, _)| **tag != 0);
             filed.for_each(|(&tag, &slot)| self.place(Tag(tag), slot));

@@ -10,6 +10,7 @@ mod copies;
 mod execute;
 mod flush_timer;
 mod index;
+mod pages;
 mod plan;
 mod planted_bugs;
 mod reading;
@@ -177,7 +178,7 @@ impl ShardCache {
             .copies
             .check_invariants(asked.chain(pushed).chain(planned).copied().chain(self.reader.pinned()));
         for (&table, known) in &self.state.tables {
-            let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.is_some());
+            let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.exists());
             assert_eq!(dirty.len(), known.dirty_rows, "a table's dirty rows are counted");
         }
     }
@@ -207,7 +208,7 @@ impl ShardCache {
         self.reader.prefetch(&plan.step.announced, state);
         self.reader.release(&plan.step.finished, state);
         state.copies.unpin_all(&plan.pinned);
-        state.copies.buffers.trim();
+
         if self.flush_deadline().is_some() {
             self.push_old_gradients();
         }
@@ -276,7 +277,7 @@ impl ShardCache {
         if state.mode == Mode::Solo {
             if !dirty.is_empty() {
                 writing::push_held(
-                    &state.copies.select(|entry| entry.held.is_some() && is_meant(&entry.table)),
+                    &state.copies.select(|entry| entry.held.exists() && is_meant(&entry.table)),
                     state,
                 );
             }

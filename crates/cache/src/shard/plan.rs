@@ -9,7 +9,7 @@ use std::sync::Arc;
 use embank_planted::planted;
 use embank_wire::Lost;
 
-use super::copies::{AHEAD, Entry};
+use super::copies::{AHEAD, Copies, Entry, Flags};
 use super::index::Slot;
 use super::reading::Reader;
 use super::state::State;
@@ -144,20 +144,24 @@ impl Plan {
     fn add_local_steps(&mut self, rows: &[Row], state: &mut State) {
         let known = &state.tables[&rows[0].table];
         let (row_floats, may_hold) = (known.table.spec().row_floats(), state.step >= known.shared_until);
-        for &row in rows {
-            let entry = &mut state.copies[row.slot];
+        let Copies { entries, values, held, .. } = &mut state.copies;
+        for (i, &row) in rows.iter().enumerate() {
+            rows.get(i + AHEAD).inspect(|row| held.prefetch_note(entries[row.slot as usize].held));
+            let entry = &mut entries[row.slot as usize];
             let (is_hot, stays) = (entry.pins > 1, entry.is_kept() && may_hold);
-            let is_current = entry.expires == u64::MAX && !entry.is_asked && entry.copy.len() == row_floats;
-            if entry.held.is_some() || (is_current && (is_hot || stays)) {
+            let is_current = entry.expires == u64::MAX
+                && !entry.is(Flags::ASKED)
+                && values.width(entry.copy) == row_floats;
+            if entry.held.exists() || (is_current && (is_hot || stays)) {
                 if is_hot { &mut self.hot } else { &mut self.held }.push(row);
-                let steps = entry.held.as_ref().map_or(0, |held| held.steps.steps()) + 1;
+                let steps = held.note(entry.held).steps.steps() + 1;
                 if !stays || steps >= known.table.most_held_steps {
                     self.last.push(Row::without_gradients(row.slot, entry));
                 }
             } else {
                 // Lookups that began before this step may still have the copy.
                 entry.expires = entry.expires.min(state.step + 1);
-                entry.is_answer_late |= entry.is_asked;
+                entry.flags.set(Flags::ANSWER_IS_LATE, entry.is(Flags::ASKED));
                 self.last.push(row);
             }
         }
@@ -166,14 +170,15 @@ impl Plan {
     /// In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
     fn add_leased(&mut self, rows: &[Row], state: &mut State, calendar: &mut Calendar) {
         let (step, mut pushed_early) = (state.step, 0);
-        for &row in rows {
-            let has_room = state.copies.has_room_for(row.slot);
-            let entry = &mut state.copies[row.slot];
-            let (listed, held) =
-                entry.held.as_ref().map_or((u64::MAX, 0), |held| (held.due, held.occurrences));
-            let due = entry.due.min(listed);
-            let has_turned_hot = row.occurrences.saturating_add(held) > entry.max_occurrences;
-            if due > step && !has_turned_hot && (has_room || entry.held.is_some()) {
+        for (i, &row) in rows.iter().enumerate() {
+            let copies = &mut state.copies;
+            rows.get(i + AHEAD).inspect(|row| copies.held.prefetch_note(copies[row.slot].held));
+            let (has_room, held) = (copies.has_room_for(row.slot), *copies.held.note(copies[row.slot].held));
+            let entry = &mut copies[row.slot];
+            let listed = if entry.held.exists() { held.due } else { u64::MAX };
+            let due = entry.due().min(listed);
+            let has_turned_hot = row.occurrences.saturating_add(held.occurrences) > entry.max_occurrences;
+            if due > step && !has_turned_hot && (has_room || entry.held.exists()) {
                 self.held.push(Row { due, ..row });
                 if due < listed {
                     entry.pins += 1;
@@ -184,7 +189,7 @@ impl Plan {
             }
             if due > step && has_turned_hot {
                 // The next step's batches count on the copy. Later ones read the row again.
-                (entry.expires, entry.due) = (entry.expires.min(step + 2), step + 1);
+                (entry.expires, entry.lease_beyond_copy) = (entry.expires.min(step + 2), 0);
             }
             pushed_early += u64::from(due > step);
             self.add_push(row, entry, state.mode);
@@ -195,7 +200,8 @@ impl Plan {
     /// Adds the rows whose leases end in this step, though no trainer has used them in it.
     fn add_due(&mut self, listed: Vec<Slot>, state: &mut State) {
         for (i, &slot) in listed.iter().enumerate() {
-            state.copies.prefetch_ahead(&listed, i, |&slot| slot);
+            state.copies.held.prefetch_note(state.copies.look_ahead(&listed, i, |&slot| slot).held);
+            let due = state.copies.held.note(state.copies[slot].held).due;
             state.copies.count_as_kept(slot, false, &mut state.reports);
             let entry = &mut state.copies[slot];
             if self.pinned.get(entry.place as usize) == Some(&slot) {
@@ -204,7 +210,7 @@ impl Plan {
             }
             entry.place = self.pinned.len() as u32;
             self.pinned.push(slot);
-            if entry.held.as_ref().is_some_and(|held| held.due <= state.step) {
+            if entry.held.exists() && due <= state.step {
                 self.add_push(Row::without_gradients(slot, entry), entry, state.mode);
             }
         }
@@ -213,6 +219,7 @@ impl Plan {
     }
 
     fn add_push(&mut self, row: Row, entry: &Entry, mode: Mode) {
-        if entry.is_urgent && mode == Mode::Synchronous { &mut self.first } else { &mut self.last }.push(row);
+        if entry.is(Flags::URGENT) && mode == Mode::Synchronous { &mut self.first } else { &mut self.last }
+            .push(row);
     }
 }

@@ -2,6 +2,7 @@
 
 use embank_wire::{Lost, MAX_ROUND_BYTES, MAX_ROWS_BYTES, Part, RoundTag, Step};
 
+use super::copies::AHEAD;
 use super::execute::encode;
 use super::index::Slot;
 use super::plan::{Plan, Row};
@@ -40,7 +41,7 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
 
 /// Sends what these rows hold, outside any round.
 pub(super) fn push_held(slots: &[Slot], state: &mut State) {
-    let dirty = slots.iter().filter(|&&slot| state.copies[slot].held.is_some());
+    let dirty = slots.iter().filter(|&&slot| state.copies[slot].held.exists());
     let mut rows = Vec::from_iter(dirty.map(|&slot| Row::without_gradients(slot, &state.copies[slot])));
     rows.sort_by_key(|row| row.table);
     push_plainly(&Plan::default(), &rows, state);
@@ -62,9 +63,10 @@ pub(super) fn forget(table: Handle, reason: &embank_wire::Error, state: &mut Sta
     let Some(known) = state.tables.remove(&table) else { return };
     state.stream.pushes.remove_table(known.table.info.id, reason);
     let slots = state.copies.select(|entry| entry.table == table);
-    let held = slots.iter().filter_map(|&slot| state.copies[slot].held.take());
-    let refused = held.map(|held| u64::from(held.updates)).sum();
+    let refused = slots.iter().map(|&slot| u64::from(state.copies.drop_held(slot).updates)).sum();
     let_go_of(&slots, state);
+    state.copies.values.trim();
+    state.copies.held.trim();
     let counts = state.reports.counts(table);
     counts.dirty_rows = counts.dirty_rows.wrapping_sub(known.dirty_rows as u64);
     (refused > 0).then(|| {
@@ -78,12 +80,10 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
     for (Block { handle, updates, entries, .. }, fate) in state.stream.pushes.take_fates() {
         let is_applied = matches!(fate, Fate::Acknowledged);
         for (i, &(slot, steps)) in entries.iter().enumerate() {
-            entries.get(i + super::copies::AHEAD).inspect(|it| state.copies.prefetch_entry(it.0));
-            let entry = &mut state.copies[slot];
-            entry.version.0 += u64::from(steps) * u64::from(is_applied);
-            entry.pushes -= 1;
-            state.copies.unpin(slot);
+            entries.get(i + 2 * AHEAD).inspect(|it| state.copies.prefetch_entry(it.0));
+            state.copies[slot].version.0 += u64::from(steps) * u64::from(is_applied);
         }
+        state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
         let lost = match fate {
             Fate::Acknowledged => {
                 let rise = entries.iter().map(|&(_, steps)| u64::from(steps)).max().unwrap_or(0);
