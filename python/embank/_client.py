@@ -24,8 +24,6 @@ from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
 
-# How the first trainer of a host starts its agent.
-_COMMAND = [sys.executable, "-S", os.path.join(os.path.dirname(__file__), "__main__.py")]
 
 
 def connect(
@@ -397,9 +395,14 @@ class Client:
                 raise Error("the client is closed")
             if self._connection is None:
                 _check_shared(self.cache)
-                native = _native.Client(self._address, token=self._token, command=_COMMAND, **self._options)
+                native = _native.Client(self._address, token=self._token, command=_command(), **self._options)
                 self._connection = Connection(native, self, self._on_close)
             return self._connection.native
+
+
+def _command() -> list[str]:
+    """The `embank` command, with which the first trainer of a host starts its agent."""
+    return [sys.executable, "-S", os.path.join(os.path.dirname(__file__), "__main__.py")]
 
 
 def _check_shared(cache: CacheConfig) -> None:

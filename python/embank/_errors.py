@@ -26,8 +26,8 @@ class Error(Exception):
 class Unavailable(Error):
     """The cluster did not answer within the timeout. Try again.
 
-    An `update` or a job's `step` that raised this accepted none of its rows. Updates accepted earlier are kept,
-    and the client goes on retrying them. In a job, the message names the host or trainer that is late.
+    An `update` or a job's `step` that raised this accepted none of its rows. Updates accepted earlier
+    are kept, and the client goes on retrying them. In a job, the message names the late host or trainer.
     """
 
     shards: Sequence[int] = ()
@@ -86,7 +86,7 @@ class Full(Refused):
 
 
 class AgentLost(Refused):
-    """The process that held this host's shared cache has died. Connect again.
+    """The process that held this host's shared cache has died. Close the job, and declare a new one.
 
     The first call to notice raises `UpdatesLost` with this as its reason, and counts the updates in doubt.
     """
@@ -160,7 +160,7 @@ class HistoryChanged(Error):
 
 
 class UpdatesLost(Error):
-    """Updates that `update` had accepted will never be acknowledged. Each is reported once."""
+    """Updates that `update` or a job's `step` had accepted will never be acknowledged. Each is reported once."""
 
     refused: int
     """Updates that certainly were not applied."""

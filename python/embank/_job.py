@@ -59,15 +59,15 @@ class Job:
         if not synchronous and operator.index(hosts) > _MOST_FREE_RUNNING_HOSTS:
             for table in self.tables:
                 table._warn(
-                    f"its job has {hosts} hosts that run freely, and over {_MOST_FREE_RUNNING_HOSTS} train worse "
-                    "than a synchronous job. Make it synchronous, or let more trainers share a host"
+                    f"its job has {hosts} hosts that run freely, which is not reliable above "
+                    f"{_MOST_FREE_RUNNING_HOSTS}. Make it synchronous, or let more trainers share a host"
                 )
         self._client, self._step, self._is_closed = client, OpenStep(name), False
         self._native = client._connect().job(self, [table._open() for table in self.tables], first_step)
 
     @property
     def next_step(self) -> int:
-        """The number of the step that this trainer is in. A job that resumes here takes it as `first_step`."""
+        """The number of the step that this trainer is in. Give it as `first_step` to resume here."""
         return self._native.next_step()
 
     @property
@@ -78,9 +78,10 @@ class Job:
     def step(self, updates: Updates = (), *, lr: Sequence[float | None] | None = None) -> None:
         """End this trainer's current step, and hand over its gradients: all of them or, if this raises, none.
 
-        These are the gradients given to `update` since the last step, and any `updates` given here, which saves
-        a copy. A trainer that has none still calls it. The call waits only until the trainer's previous step is
-        complete. After an error the step is still open, with what was given to `update`, so call `step` again.
+        These are the gradients given to `update` since the last step, and any `updates` given here, which
+        saves a copy. A trainer that has none still calls it. The call waits only until the trainer's previous
+        step is complete. After an error the step is still open, with what was given to `update`, so the call
+        can be repeated.
 
         Args:
             updates: Triples of a table, ids and gradients, as for `Client.update_many`.
@@ -109,6 +110,8 @@ class Job:
                 f"the job {self.name!r} has updates in its current step: call step() before drain()"
             )
         self._native.drain()
+        for table in self.tables:
+            table._warn_of_harm()
 
     def close(self) -> None:
         """Leave the job and flush. Its tables go back to the client's own cache. Closing again does nothing.

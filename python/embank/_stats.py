@@ -59,8 +59,8 @@ class AgentStats:
 class Stats(Counters):
     """What a client's caches have done with one table, since it was opened. `print` it for a summary.
 
-    A job's counts are those of the whole host, so all of a host's trainers see the same numbers. To get a job's
-    totals, add up one trainer of each host.
+    A job's counts are those of the whole host, so all of a host's trainers see the same numbers. To get
+    a job's totals, add up one trainer of each host.
 
     Attributes:
         agent: The process that holds the cache, if several trainers share it.

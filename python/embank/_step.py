@@ -34,7 +34,7 @@ class OpenStep:
             self._entries += copies
 
     def hand_over(self, job: _native.Job, more: Sequence[Entry]) -> None:
-        """Take the job's step with what is buffered and `more`. What is buffered stays if it is not accepted."""
+        """Take the job's step with what is buffered and `more`. The buffer stays if that is refused."""
         with self._lock:
             updates, step = [_merge(it) for it in _by_table([*self._entries, *more])], job.next_step()
             try:
@@ -53,7 +53,7 @@ class OpenStep:
 def close_and_report(
     close: Callable[[], None], steps: Sequence[OpenStep], cause: BaseException | None
 ) -> None:
-    """Call `close`, and report the updates of `steps` as lost. `cause` is the exception on its way up, if any."""
+    """Call `close`, and report the updates of `steps` as lost. `cause` is any exception on its way up."""
     names = " or ".join(repr(step._job) for step in steps if step)
     count = sum(step.discard() for step in steps)
     why = f"they were given to `update`, but the job {names} was closed before its `step` had taken them"

@@ -76,9 +76,9 @@ class Table:
 
         Args:
             ids: The rows that will be wanted.
-            steps_ahead: In a job, how many calls of `step` will come before the lookup. The request goes out with
-                the next of them, and 2 hides the network best. Without a job it goes out at once, and batches
-                are taken to be looked up in the order in which they were announced.
+            steps_ahead: In a job, how many calls of `step` will come before the lookup. The request goes
+                out with the next of them, and 2 hides the network best. Without a job it goes out at once,
+                and batches are taken to be looked up in the order in which they were announced.
         """
         self._client.prefetch_many([(self, ids)], steps_ahead)
 
@@ -94,6 +94,9 @@ class Table:
         self, ids: Ids, versions: bool = False, *, out: Values | None = None
     ) -> Values | tuple[Values, Versions]:
         """Return rows for training: within the read bound, and with this worker's own updates.
+
+        In a job the updates of a step show once it is complete. If the job has several hosts, those of a row
+        with a lease show when the lease ends, which is within `write_bound` steps.
 
         Args:
             ids: The rows wanted.
@@ -114,7 +117,8 @@ class Table:
         """Accept one step's gradients: all of them or, if this raises, none.
 
         The gradients of equal ids are summed into one update. Each update reaches its shard exactly
-        once, in the background. The call waits only while a row is at its write bound or the buffers are full.
+        once, in the background. The call waits only while a row is at its write bound or the buffers
+        are full.
 
         In a job the gradients are only checked and added to the current step, which `Job.step` hands over.
 
@@ -135,6 +139,9 @@ class Table:
     def flush(self) -> None:
         """Return once every update accepted so far is acknowledged, and so held by two machines.
 
+        In a job that covers the steps of all the host's trainers, but not the current one. In a synchronous
+        job of several hosts prefer `Job.drain`, since a flush makes the result depend on timing.
+
         Raises:
             Unavailable: Some are still waiting after the timeout. They go on being retried.
             UpdatesLost: Some will never be acknowledged.
@@ -145,7 +152,7 @@ class Table:
         """Return `(values, versions)` as the shards hold them now, shaped as by `lookup`.
 
         This creates no rows and leaves the cache alone, so it suits evaluation. Updates that this
-        worker still buffers are not included: `flush` first.
+        worker still buffers are not included: `flush` first, or in a job `Job.drain`.
         """
         return self._client.read_many([(self, ids)])[0]
 
@@ -173,10 +180,18 @@ class Table:
         return self._open(), batch._native, flat, not isinstance(ids, Batch), self._lr if lr is None else lr
 
     def _warn_of_harm(self) -> None:
-        if self.name not in self._client._warned_tables and self.stats().foreign_writes:
+        if self.name in self._client._warned_tables:
+            return
+        stats = self.stats()
+        if stats.foreign_writes:
             self._warn(
-                "someone else is writing it too, so neither sees the other's latest steps. Workers that train one "
-                "model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
+                "someone else is writing it too, and neither sees the other's latest steps. All workers that "
+                "train one model should declare one job, with `Client.job` or `embank.torch.Optimizer`"
+            )
+        elif stats.oversized_rounds:
+            self._warn(
+                "a step had more gradients for one shard than fit in a round, so some rows took two optimizer "
+                "steps, and runs will not repeat. Use more shards, smaller batches or a smaller wire format"
             )
 
     def _warn(self, harm: str) -> None:

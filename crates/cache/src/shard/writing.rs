@@ -148,6 +148,7 @@ fn share_of_round(state: &State) -> usize {
 
 /// Rows that do not fit in their round take a step of their own, which an exact job cannot allow.
 fn report_excess(table: Handle, state: &mut State) {
+    state.reports.counts(table).oversized_rounds += 1;
     state.count_unrepeatable(table);
     if state.tables.values().any(|known| known.table.longest_lease == 0) {
         state.reports.add(Report::Broken(format!(

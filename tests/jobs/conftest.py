@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import pytest
-from trainers import Trainer
+from trainers import Trainer, declare_job
 
 import embank
 from harness import Cluster
@@ -19,24 +19,30 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 
 @pytest.fixture
 def name() -> str:
-    """For the test's table, and for its shared cache."""
+    """For the test's table, and for its job."""
     return f"t{uuid.uuid4().hex}"
 
 
 @pytest.fixture
-def connect(cluster: Cluster, name: str) -> Iterator[Callable[..., embank.Client]]:
-    """Connects another client of the test's shared cache, in this process."""
+def connect(cluster: Cluster) -> Iterator[Callable[..., embank.Client]]:
+    """Connects another client, given its timeout and the fields of its `CacheConfig`."""
     with ExitStack() as stack:
 
         def connect(timeout: float = 60, **cache: Any) -> embank.Client:
-            config = embank.CacheConfig(**{"shared": name} | cache)
+            config = embank.CacheConfig(**cache)
             return stack.enter_context(embank.connect(cluster.address, timeout=timeout, cache=config))
 
         yield connect
 
 
 @pytest.fixture
+def join(connect: Callable[..., embank.Client], name: str) -> Callable[..., embank.Table]:
+    """Adds a trainer in this process to the test's job, and returns its table."""
+    return lambda timeout=60, cache=None, **place: declare_job(connect(timeout, **cache or {}), name, **place)
+
+
+@pytest.fixture
 def start(cluster: Cluster, name: str) -> Iterator[Callable[..., Trainer]]:
-    """Starts another trainer of the test's shared cache, in a process of its own."""
+    """Adds a trainer in a process of its own to the test's job."""
     with ExitStack() as stack:
         yield lambda **options: stack.enter_context(Trainer(cluster.address, name, **options))

@@ -9,33 +9,50 @@ import signal
 import socket
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
+import model
 import numpy as np
 
 import embank
-from harness.process import PATIENCE_S
+from harness.process import PATIENCE_S, pause
 
 IDS = np.arange(1000, 1200)
 ONES = np.ones((len(IDS), 2), np.float32)
 
 
-def open_table(client: embank.Client, name: str) -> embank.Table:
-    """An update of `-ONES` adds one to each value, so a row counts its updates."""
-    return client.table(name, dim=2, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+def open_table(client: embank.Client, name: str, **settings) -> embank.Table:
+    """By default an update of `-ONES` adds one to each value, so a row counts its updates."""
+    return client.table(name, **{"dim": 2, "optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()} | settings)
+
+
+def declare_job(client: embank.Client, name: str, *, job=None, settings=None, **place) -> embank.Table:
+    """Opens a table with these `settings`, and takes this `place` in a job that trains it."""
+    table = open_table(client, name, **settings or {})
+    client.job(job or name, [table], **place)
+    return table
+
+
+def step(*tables: embank.Table, ids: Sequence[int] = IDS) -> None:
+    """Has the trainers of these tables look some rows up, and then add one to each."""
+    for table in tables:
+        table.lookup(ids)
+    for table in tables:
+        table.job.step([(table, ids, -np.ones((len(ids), 2), np.float32))])
 
 
 def agent_of(table: embank.Table) -> int:
-    return table.stats().host.pid
+    return table.stats().agent.pid
 
 
 class Trainer:
-    """Runs Python source in which `client`, `table` and this module's names are defined."""
+    """Runs Python source in which `client`, `table`, `job` and this module's names are defined."""
 
-    def __init__(self, address: str, name: str, timeout: float = 60) -> None:
+    def __init__(self, address: str, name: str, timeout: float = 60, cache=None, **place) -> None:
         context = multiprocessing.get_context("spawn")
         self._pipe, theirs = context.Pipe()
-        self._process = context.Process(target=_obey, args=(theirs, address, name, timeout))
+        self._process = context.Process(target=_obey, args=(theirs, address, name, timeout, cache, place))
         self._process.start()
         self.result()
 
@@ -61,15 +78,19 @@ class Trainer:
     def signal(self, number: signal.Signals) -> None:
         os.kill(self._process.pid, number)
 
+    def pause(self) -> None:
+        pause(self._process.pid)
+
     def kill(self) -> None:
         self._process.kill()
         self._process.join()
 
 
-def _obey(pipe, address: str, name: str, timeout: float) -> None:
+def _obey(pipe, address: str, name: str, timeout: float, cache, place) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A job in the background inherits "ignore".
-    client = embank.connect(address, timeout=timeout, cache=embank.CacheConfig(shared=name))
-    names = globals() | {"client": client, "table": open_table(client, name)}
+    client = embank.connect(address, timeout=timeout, cache=embank.CacheConfig(**cache or {}))
+    table = declare_job(client, name, **place)
+    names = globals() | {"client": client, "table": table, "job": table.job, "model": model}
     pipe.send(None)
     while True:
         try:
@@ -82,7 +103,7 @@ def train_for_ever(table: embank.Table, first_id: int) -> None:
     ids = np.arange(first_id, first_id + 20_000)
     while True:
         table.prefetch(ids)
-        table.update(ids, -np.ones_like(table.lookup(ids)))
+        step(table, ids=ids)
 
 
 def fork_a_sleeper() -> int:
@@ -126,7 +147,7 @@ def scribble_during_calls(table: embank.Table, calls: int) -> int:
     for _ in range(calls):
         try:
             table.lookup(ids)
-            table.update(ids, gradients)
+            table.job.step([(table, ids, gradients)])
         except ValueError:
             refused += 1
     done.set()

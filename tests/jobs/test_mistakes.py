@@ -1,0 +1,246 @@
+"""A job that is declared or stepped wrongly gets an error that names the culprit, and loses nothing."""
+
+import contextlib
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from trainers import IDS, ONES, open_table, step
+
+import embank
+
+
+def assert_saved(tables: list[embank.Table], updates: int) -> None:
+    """Once the trainers have closed, each row has exactly so many updates."""
+    with ThreadPoolExecutor(len(tables)) as pool:
+        list(pool.map(lambda table: table.job.close(), tables))
+    assert (tables[0].read(IDS)[0] == updates).all()
+    assert tables[0].client.table_stats(tables[0].name)[1] == updates * len(IDS)
+
+
+def step_until_it_fails(table: embank.Table) -> embank.Error:
+    """A step is accepted before any shard has seen it, so what a shard objects to comes with a later call."""
+    with pytest.raises(embank.Error) as raised:
+        for _ in range(2):
+            table.job.step()
+    return raised.value
+
+
+@pytest.mark.parametrize(
+    ("places", "culprit"),
+    [
+        ([{"host": host, "hosts": 3} for host in (0, 2, 1)], "step 3 still waits for host 1"),
+        ([{"trainer": it, "trainers": 3} for it in (0, 2, 1)], "step 3 still waits for trainer 1 of host 0"),
+    ],
+    ids=["hosts", "trainers"],
+)
+def test_whoever_takes_fewer_steps_is_named_and_may_still_catch_up(join, places, culprit):
+    *others, slow = tables = [join(timeout=3, **place) for place in places]
+    for _ in range(3):
+        step(*tables)
+    step(*others)
+    others[0].update(IDS, -ONES)
+    for call in others[0].job.step, lambda: others[1].lookup(IDS):
+        with pytest.raises(embank.Unavailable, match=culprit):
+            call()
+    assert others[0].job.next_step == 4
+    step(slow)
+    step(others[1], slow)
+    others[0].job.step()
+    assert (slow.lookup(IDS) == 15).all()
+    assert_saved(tables, 15)
+
+
+def test_a_host_that_never_comes_is_named_and_the_others_updates_are_saved(join):
+    tables = [join(timeout=3, host=host, hosts=4) for host in (0, 2)]
+    step(*tables)
+    with pytest.raises(embank.Unavailable, match="step 0 still waits for hosts 1, 3"):
+        tables[0].job.step()
+    assert_saved(tables, 2)
+
+
+def test_a_trainer_that_never_comes_is_named_and_the_others_update_is_saved(join):
+    table = join(timeout=3, trainer=1, trainers=2)
+    step(table)
+    with pytest.raises(embank.Unavailable, match="step 0 still waits for trainer 0 of host 0"):
+        table.job.step()
+    assert_saved([table], 1)
+
+
+@pytest.mark.parametrize(
+    ("place", "lr", "says"),
+    [
+        ({"host": 1, "hosts": 3}, 1, "host 1.* 3 hosts"),
+        ({"host": 1, "hosts": 2, "first_step": 7}, 1, "host 1.* step 7"),
+        ({"host": 1, "hosts": 2, "synchronous": False}, 1, "host 1.*synchronous"),
+        ({"host": 1, "hosts": 2}, 2, "host 1.* rate"),
+        ({"host": 0, "hosts": 2}, 1, "host 0.* name"),
+    ],
+    ids=["hosts", "first_step", "synchronous", "rate", "same number or name"],
+)
+def test_a_host_that_disagrees_with_the_first_is_told_how(join, place, lr, says):
+    first, second = join(timeout=3, host=0, hosts=2), join(timeout=3, **place)
+    step(first)
+    with pytest.raises(embank.Unavailable, match="waits for host 1"):
+        first.lookup(IDS)
+    second.job.step([(second, IDS, -ONES / lr)], lr=[lr])
+    with pytest.raises(embank.JobEnded, match=says) as raised:
+        while True:  # A free-running host takes a few steps before it hears.
+            second.job.step()
+    assert raised.value.job == first.job.name
+    assert_saved([first, second], 2)
+
+
+@pytest.mark.parametrize(
+    ("other", "says"),
+    [
+        ({"trainers": 3}, "trainer 1 of host 0 .*trainers=3.* but another declared .*trainers=2"),
+        ({"hosts": 2}, "trainer 1 of host 0 .*hosts=2.* but another declared hosts=1"),
+        ({"cache": {"wire": "int8"}}, "trainer 1 of host 0 .*wire int8"),
+        ({"trainer": 0}, "trainer 0 of host 0 has declared the job .* already"),
+    ],
+)
+def test_a_trainer_that_disagrees_with_its_host_is_refused_and_harms_nobody(join, other, says):
+    first = join(trainer=0, trainers=2)
+    with pytest.raises(ValueError, match=says):
+        join(**{"trainer": 1, "trainers": 2} | other)
+    second = join(trainer=1, trainers=2)
+    step(first, second)
+    assert_saved([first, second], 2)
+
+
+def test_a_trainer_with_another_rate_is_refused_and_its_step_stays_open(join):
+    first, second = (join(trainer=it, trainers=2) for it in range(2))
+    step(first)
+    with pytest.raises(ValueError, match=r"trainer 1 .* rate 0\.5, but trainer 0 .* gave 1"):
+        second.job.step([(second, IDS, -ONES)], lr=[0.5])
+    step(second)
+    assert_saved([first, second], 2)
+
+
+@pytest.mark.parametrize(
+    ("place", "error", "says"),
+    [
+        ({"name": ""}, ValueError, "name"),
+        ({"name": 7}, TypeError, "name"),
+        ({"host": 1}, ValueError, "host 1 of 1"),
+        ({"host": -1}, ValueError, "host"),
+        ({"hosts": 0}, ValueError, "host 0 of 0"),
+        ({"hosts": 2.0}, TypeError, "hosts"),
+        ({"hosts": 10**6}, ValueError, "at most"),
+        ({"trainer": 2, "trainers": 2}, ValueError, "trainer 2 of 2"),
+        ({"first_step": -1}, ValueError, "first_step"),
+        ({"first_step": 2**63}, ValueError, "first_step"),
+        ({"tables": ["ads"]}, TypeError, "tables"),
+    ],
+)
+def test_an_impossible_job_is_not_declared(connect, name, place, error, says):
+    table = open_table(connect(), name)
+    with pytest.raises(error, match=says):
+        table.client.job(**{"name": name, "tables": [table]} | place)
+    assert table.job is None
+    table.update(IDS, -ONES)
+    assert (table.lookup(IDS) == 1).all()
+
+
+def test_a_table_is_in_one_job_of_its_own_client_and_a_step_takes_no_other(join, connect, name):
+    table = join()
+    client, job = table.client, table.job
+    free, foreign = open_table(client, name + "b"), open_table(connect(), name)
+    for call, says in [
+        (lambda: client.job("other", [table]), "is in the job"),
+        (lambda: client.job(name, [free]), "already"),
+        (lambda: client.job("other", [foreign]), "opened by its client"),
+        (lambda: job.step([(table, IDS, ONES), (free, IDS, ONES)]), "not in the job"),
+        (lambda: job.step([(foreign, IDS, ONES)]), "not in the job"),
+        (lambda: client.update_many([(free, IDS, ONES), (table, IDS, ONES)]), "not in the job"),
+    ]:
+        with pytest.raises(ValueError, match=says):
+            call()
+    step(table)
+    assert free.stats().updates_accepted == 0
+    assert_saved([table], 1)
+
+
+@contextlib.contextmanager
+def staleness_warnings():
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always", embank.StalenessWarning)
+        yield caught
+
+
+def test_clients_that_train_one_table_without_a_job_are_each_warned_once(connect, name):
+    tables = [open_table(connect(max_read_delay=0), name) for _ in range(2)]
+    with staleness_warnings() as caught:
+        for _ in range(300):
+            for table in tables:
+                table.update(IDS, table.lookup(IDS) * 0)
+    assert [it.filename for it in caught] == [__file__] * 2
+    assert all(name in str(it.message) and "declare one job" in str(it.message) for it in caught)
+
+
+def test_a_job_whose_table_a_stranger_writes_is_warned_and_counts_it(join, connect, name):
+    tables, stranger = [join(host=host, hosts=2) for host in range(2)], open_table(connect(bytes=0), name)
+    with staleness_warnings() as caught:
+        for _ in range(130):
+            step(*tables)
+            for _ in range(3):
+                stranger.update(IDS, -ONES)
+            stranger.flush()
+    assert len(caught) >= 2 and all("someone else" in str(it.message) for it in caught)
+    assert all(table.stats().unrepeatable_events > 0 for table in tables)
+    assert_saved(tables, 130 * 5)
+
+
+def test_an_update_whose_warning_is_raised_is_not_accepted(connect, name):
+    table, other = (open_table(connect(max_read_delay=0), name) for _ in range(2))
+    accepted = 0
+    with warnings.catch_warnings(), pytest.raises(embank.StalenessWarning):
+        warnings.simplefilter("error", embank.StalenessWarning)
+        for _ in range(256):
+            table.update([7], table.lookup([7]) - 1)
+            accepted += 1
+            other.update([7], [[1, 1]])
+            other.flush()
+    assert table.stats().updates_accepted == accepted
+
+
+def test_a_client_that_trains_before_during_and_after_its_job_is_not_warned(connect, name):
+    tables = [open_table(connect(max_read_delay=0), name) for _ in range(2)]
+    with staleness_warnings() as caught:
+        for attempt in range(2):
+            for _ in range(70):
+                tables[0].update(IDS, tables[0].lookup(IDS) * 0)
+            jobs = [it.client.job(f"{name}-{attempt}", [it], host=n, hosts=2) for n, it in enumerate(tables)]
+            for _ in range(70):
+                step(*tables)
+            for job in jobs:
+                job.close()
+    assert not caught
+
+
+@pytest.mark.parametrize(("hosts", "synchronous", "count"), [(65, False, 1), (64, False, 0), (65, True, 0)])
+def test_a_free_running_job_of_over_64_hosts_is_warned(join, hosts, synchronous, count):
+    with staleness_warnings() as caught:
+        join(hosts=hosts, synchronous=synchronous)
+    assert ["65 hosts" in str(it.message) for it in caught] == [True] * count
+
+
+@pytest.mark.parametrize("slack", [None, 0])
+def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_is_saved(join, slack):
+    settings = {"dim": 1024, "staleness": embank.Staleness(slack, write_bound=4, adaptive=False)}
+    tables = [join(cache={"wire": "f32"}, host=host, hosts=2, settings=settings) for host in range(2)]
+    ids = np.arange(20_000)  # 20 MB for each shard.
+    tables[0].job.step([(tables[0], ids, -np.ones((len(ids), 1024), np.float32))])
+    tables[1].job.step()
+    if slack == 0:
+        assert "more shards" in str(step_until_it_fails(tables[0]))
+    else:
+        with staleness_warnings() as caught, ThreadPoolExecutor() as pool:
+            list(pool.map(lambda table: table.job.drain(), tables))
+        assert ["more shards" in str(it.message) for it in caught] == [True]
+    for table in tables:
+        table.job.close()
+    assert (tables[0].read(ids)[0] == 1).all()
+    tables[0].client.drop_table(tables[0].name)
