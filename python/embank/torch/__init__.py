@@ -10,7 +10,8 @@ them on the model's device; ``backward`` leaves their gradients with the module;
         optimizer.zero_grad()
         loss = loss_function(model(ids), labels)
         loss.backward()
-        optimizer.step(loss=loss)
+        optimizer.step()
+    optimizer.drain()
 """
 
 from embank.torch._anchor import WeightError

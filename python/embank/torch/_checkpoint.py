@@ -25,6 +25,7 @@ from torch import nn
 from embank import Table, prune_checkpoints
 from embank.torch import _fingerprint, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
+from embank.torch._job import between_jobs
 from embank.torch._ranks import Ranks
 from embank.torch._table_checkpoint import reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, table_modules
@@ -42,8 +43,8 @@ def save(
 ) -> None:
     """Saves ``state`` and its models' tables as of the same step. Every rank must call it.
 
-    All ranks wait until the tables are written, so the process group's timeout must allow for
-    that. The save replaces the folder's earlier one, and writes only the rows that changed since.
+    It drains the job first. All ranks wait until the tables are written, so the process group's timeout must
+    allow for that. The save replaces the folder's earlier one, and writes only the rows that changed since.
 
     Args:
         folder: Where rank 0 writes the dense state.
@@ -91,6 +92,9 @@ def resume(
     group: dist.ProcessGroup | None = None,
 ) -> dict[str, Any] | None:
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
+
+    After a roll-back, a synchronous job on the same hosts and shards gives the same bits as the job that
+    saved and went on.
 
     Args:
         folder: As given to :func:`save`. Only rank 0 reads it.
@@ -147,7 +151,8 @@ def resume(
         )
         ranks.on_first(lambda: restored.write(_fingerprint.origins(modules[0].tables[0].client)))
     else:
-        ranks.on_all(lambda: reopen(modules))
+        with between_jobs(modules, drain=True):
+            ranks.on_all(lambda: reopen(modules, saved["tables"]))
     return dict(saved["plain"])
 
 

@@ -121,9 +121,9 @@ def _options_of(module: Any) -> tuple[object, ...]:
 def revert(model: M) -> M:
     """Undoes :func:`convert`: the model gets PyTorch's own modules back, with the trained rows in them.
 
-    It flushes this worker, and reads the rows from 0 to each module's ``num_embeddings``, which must fit in
-    memory. On several ranks, have all of them flush and meet at a barrier first. The tables stay on the
-    cluster. Their optimizer's state does not come along, so make new optimizers to train on.
+    It reads the rows from 0 to each module's ``num_embeddings``, which must fit in memory. On several ranks,
+    have all of them call :meth:`Optimizer.drain` first. The tables stay on the cluster. Their optimizer's
+    state does not come along, so make new optimizers to train on.
 
     Args:
         model: It is changed in place, and returned. Unwrap it from DDP first.

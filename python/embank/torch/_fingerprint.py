@@ -21,6 +21,7 @@ from torch import Tensor
 
 import embank
 from embank import Batch, Table
+from embank.torch._job import flush_before_read
 
 # Loaders want every state dict of a model to have the same shapes.
 _BYTES_PER_TABLE = 2048
@@ -58,8 +59,8 @@ class Fingerprint:
 
 
 def take(table: Table, sample: Sequence[int]) -> Fingerprint:
-    """Flushes ``table``, and describes it as the servers hold it."""
-    table.flush()
+    """Describes ``table`` as evaluation would see it."""
+    flush_before_read([table])
     values, versions = table.read(list(sample))
     try:
         counts = list(table.client.table_stats(table.name))

@@ -18,7 +18,6 @@ from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
 from embank import Batch
-from embank.torch import _steps
 from embank.torch._anchor import (
     LEAVE_IT_OUT,
     AnchorGradient,
@@ -27,6 +26,7 @@ from embank.torch._anchor import (
     is_in_backward,
     refuse_changes,
 )
+from embank.torch._job import Membership
 from embank.torch._sharded import is_sharded
 
 # Optimizers that do not hold a module's anchor may well step more often than its rows do.
@@ -61,6 +61,10 @@ class PendingGradients:
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
         self.has_had_gradient = False
+        self.membership: Membership | None = None
+        """This rank's place in the job that takes these gradients, if there are several ranks."""
+        self.first_step = 0
+        """Where the next such job begins. A restore may come before the optimizer is made."""
         self.other_parts: str | None = None
         """Who else has a part of these tables' gradients, if anyone does."""
         self.early_push: RemovableHandle | None = None
@@ -190,14 +194,10 @@ class PendingGradients:
         gradient = anchor.grad  # It has none while FSDP accumulates without synchronising.
         if backward_pass in self._running_passes:  # If not, its gradients have been pushed already.
             self._running_passes.remove(backward_pass)
-            _steps.after_backward(module.tables[0].client, self._is_dropped)
             if not self._running_passes and gradient is not None:
                 self._anchor = _AsLeft(anchor, gradient)
         if gradient is not None:
             AnchorGradient.watch(gradient, self)
-
-    def _is_dropped(self) -> bool:
-        return self._anchor.was_cleared() if self._anchor else self not in WAITING
 
 
 class _AsLeft:
@@ -258,7 +258,7 @@ def merge(parts: Sequence[tuple[Batch, Tensor]]) -> tuple[Batch, Tensor]:
     """Sums gradients by row. Adagrad, Adam and norms are not linear, so they need that done first."""
     if len(parts) == 1:
         return parts[0]
-    # Ids are repeated as they occurred, because a row's staleness budget depends on its samples.
+    # Ids are repeated as they occurred, because a row's lease depends on its samples.
     merged = Batch(np.concatenate([np.repeat(batch.distinct, batch.counts) for batch, _ in parts]))
     counts = np.concatenate([batch.counts for batch, _ in parts])
     indices = torch.from_numpy(merged.inverse[np.cumsum(counts) - counts])

@@ -165,7 +165,7 @@ class FetchTogether:
             call.wait = wait
         if training and not all(call.was_prefetched for call in calls):
             # The rows then travel while the model computes whatever comes before its first table.
-            client.prefetch_many([(it.table, it.batch) for it in lookups])
+            client.prefetch_many([(it.table, it.batch) for it in lookups], steps_ahead=0)
         else:
             wait()
 

@@ -13,17 +13,13 @@ from embank.torch._table_module import TableModule
 
 
 class EarlyPush:
-    """Calls the method ``push`` with a loss, once a backward pass has computed all the modules' gradients."""
+    """Calls the method ``push`` once a backward pass has computed all the modules' gradients."""
 
-    def __init__(
-        self, model: nn.Module, modules: Sequence[TableModule], push: Callable[[float | None], None]
-    ) -> None:
+    def __init__(self, model: nn.Module, modules: Sequence[TableModule], push: Callable[[], None]) -> None:
         self._push = WeakMethod(push)
         self._gradients = [module._gradients for module in modules]
         self._has_pushed = False
         self._error: Exception | None = None
-        # The cache only averages the losses, so it gets each one with the next step's gradients.
-        self._last_loss: float | None = None
         anchors = list({id(module.anchor): module.anchor for module in modules}.values())
         # A frozen module may be trained later, and only a tensor that requires a gradient takes a hook.
         frozen = [anchor.requires_grad_() for anchor in anchors if not anchor.requires_grad]
@@ -34,10 +30,10 @@ class EarlyPush:
             module._gradients.early_push = hook
         _keep_out_of_ddp(model, modules)
 
-    def end_step(self, loss: float | None, is_scaled: bool) -> bool:
+    def end_step(self, is_scaled: bool) -> bool:
         """Says whether the step's gradients have been pushed, or raises the reason why not."""
         has_pushed, error = self._has_pushed, self._error
-        self._has_pushed, self._error, self._last_loss = False, None, loss
+        self._has_pushed, self._error = False, None
         if is_scaled:
             raise RuntimeError("in_backward=True pushes gradients before a GradScaler can unscale them")
         if error:
@@ -60,8 +56,12 @@ class EarlyPush:
             )
         self._has_pushed = True
         try:
-            push(self._last_loss)
-        except (Error, ValueError) as error:  # Raising here would leave DDP's all-reduce unfinished.
+            push()
+        except (
+            Error,
+            ValueError,
+            RuntimeError,
+        ) as error:  # Raising here would leave DDP's all-reduce unfinished.
             self._error = error
 
 

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from embank import Batch, Client, Table, _native
 from embank._batch import Values
-from embank.torch import _steps
+from embank.torch._job import flush_before_read
 
 Ids = NDArray[np.int64]
 Key = tuple[bytes, ...]
@@ -99,13 +99,11 @@ def deduplicate(wanted: Sequence[tuple[Sequence[Table], Key, int | None]]) -> li
 
 def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:
     """Fills in the rows of all the lookups, in one exchange with each server."""
-    _steps.before_fetch(client, for_training)
     wanted, out = [(it.table, it.batch) for it in lookups], [it.allocate(pinned) for it in lookups]
     if for_training:
         client.lookup_many(wanted, out=out)
     else:
-        # A read goes past the cache, so it would miss the updates that wait there.
-        client.flush([it.table for it in lookups])
+        flush_before_read([it.table for it in lookups])
         client.read_many(wanted, out=out)
 
 

@@ -9,26 +9,33 @@ from typing import Any
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
-from embank import Batch, Client, Table
-from embank._local import check_that_ranks_share
-from embank.torch import _steps
-from embank.torch._anchor import WeightError, is_in_backward, put_back
+from embank import Batch, Client, Job, Table
+from embank.torch._anchor import WeightError, put_back
 from embank.torch._converted import refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
 from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
+from embank.torch._job import Membership, first_step_of
+from embank.torch._join import EmptySteps
 from embank.torch._lookup import to_host
+from embank.torch._ranks import Ranks
 from embank.torch._sharded import gather, is_sharded, refuse_unsupported
 from embank.torch._table_module import identity, table_modules
 
 
-class Optimizer(torch.optim.Optimizer):
+class Optimizer(torch.optim.Optimizer, Joinable):
     """Pushes the gradients of every table in ``model``, and steps ``dense`` too if it is given one.
 
     The rule (SGD, Adagrad, ...) and its state belong to the table and run on the shards. Here each
     table has a parameter group whose ``lr`` goes out with every push, so schedulers work. Its momentum,
     which ``OneCycleLR`` sets, has no effect.
+
+    In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
+    **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
+    may run out of data, list it in PyTorch's ``Join`` after the model. A later optimizer over any of the same
+    tables ends this one's job.
 
     Args:
         model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
@@ -39,12 +46,14 @@ class Optimizer(torch.optim.Optimizer):
         average: Divides gradients by the number of ranks, as DDP does with the dense ones. Turn
             it off if the loss is already divided by the global batch size.
         group: The ranks that train together. By default, all of ``torch.distributed``.
+        synchronous: Turn it off for ranks that never wait for each other, and so do not use DDP. Each then
+            has a cache of its own and may take any number of steps. Training is neither exact nor repeatable.
         in_backward: Pushes the rows' gradients as soon as ``backward()`` has computed them, so that the
             cache and the network work on them during DDP's all-reduce and the dense optimizer's step. Every
             backward pass is then a step for the rows: their gradients cannot be accumulated, clipped, scaled
-            or dropped. Call :meth:`step` all the same. It takes the loss, and raises any error of the push.
-            Make the optimizer on every rank, and if you can, before wrapping ``model`` in DDP: the all-reduce
-            then starts without waiting for the rows' gradients.
+            or dropped. Call :meth:`step` all the same. It raises any error of the push. If you can, make the
+            optimizer before wrapping ``model`` in DDP: the all-reduce then starts without waiting for the
+            rows' gradients.
     """
 
     # GradScaler then calls step() after an overflow too, which lets it drop the bad gradients
@@ -59,6 +68,7 @@ class Optimizer(torch.optim.Optimizer):
         lr: float | None = None,
         average: bool = True,
         group: dist.ProcessGroup | None = None,
+        synchronous: bool = True,
         in_backward: bool = False,
     ) -> None:
         if lr is not None and not lr >= 0:
@@ -87,67 +97,70 @@ class Optimizer(torch.optim.Optimizer):
         betas = dense.defaults.get("betas") if dense else None
         defaults = {"betas": betas} if betas else {"momentum": 0.0}
         super().__init__([it.parameter_group(lr) for it in self._by_table], defaults)
+        Joinable.__init__(self)
         self.dense = dense
         if dense is not None:
             # GradScaler must unscale the dense gradients. Under in_backward, step() must see it to refuse it.
+            # After an overflow the scaler then skips step(), but on all ranks alike: see `anchor_gradient`.
             self._step_supports_amp_scaling = in_backward
             self._adopt(dense)
             dense.register_load_state_dict_post_hook(self._adopt)
-        self._average = average
-        self._group = group
+        self._ranks = Ranks(group)
+        self._divisor = self._ranks.size if average else 1
         self._settings, self._steered = Settings(), set[str]()
         self._first_rates = self._pushed_rates = self._rates()
         numbers = {key: number for number, key in enumerate(by_identity)}
         self._numbers = [[numbers[identity(table)] for table in it.tables] for it in self._owners]
         for module, its in zip(self._owners, self._numbers, strict=True):
             is_shared = any(len(self._by_table[number].parts) > 1 for number in its)
-            others = "other ranks" if self._ranks() > 1 else "other modules" if is_shared else None
+            others = "other ranks" if self._ranks.size > 1 else "other modules" if is_shared else None
             module._gradients.other_parts = others
         self._early = EarlyPush(model, self._table_modules, self._push_early) if in_backward else None
-        if self._ranks() > 1:
-            for client in self._clients:
-                check_that_ranks_share(client)
-                _steps.join(client, self, model, group)
-        for client in self._clients if in_backward else ():
-            client._connect().look_ahead()
-            client._connect().claim_always()
-        if in_backward and self._ranks() > 1:
-            dist.barrier(group)  # The first rank to push must find the others in its group.
+        self._membership = None
+        if self._ranks.size > 1:
+            self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+        for module in self._owners:
+            module._gradients.membership = self._membership
+
+    @property
+    def job(self) -> Job | None:
+        """The job that the ranks are in, if there are several. A save or a restore begins a new one."""
+        return self._membership.job if self._membership else None
 
     @torch.no_grad()
-    def step(self, closure: Callable[[], Any] | None = None, *, loss: Tensor | float | None = None) -> Any:
+    def step(self, closure: Callable[[], Any] | None = None) -> Any:
         """Hands the pending gradients to their tables, which send them in the background.
 
+        In a job each call is one step, even with no gradients or after an overflow. It waits only for this
+        rank's previous step.
+
         A gradient is pushed once and then forgotten. If this raises, no table has accepted its gradient,
-        and all are kept: call it again, or drop them with :meth:`zero_grad`. After Ctrl-C, drop them:
-        it may strike between a gradient's being accepted and forgotten.
+        and all are kept: call it again, after :meth:`zero_grad` if you want to drop them. After Ctrl-C, drop
+        them: it may strike between a gradient's being accepted and forgotten.
 
         Args:
-            closure: Computes the loss and its gradients, as for any optimizer. That loss is used as ``loss``.
-            loss: This rank's loss, as it was differentiated: summed if gradients were accumulated, and not
-                scaled by a ``GradScaler``. With it, the caches measure what staleness costs and save as much
-                traffic as ``Staleness.max_cost`` allows. Without it, they stay cautious.
+            closure: Computes the loss and its gradients, as for any optimizer.
+
+        Raises:
+            Unavailable: The previous step was not complete within the timeout. It names who is missing.
+            JobEnded: Another rank of this host has closed its client, or has died.
         """
         result = None
         if closure is not None:
             with torch.enable_grad():
                 result = closure()
-        if loss is None and isinstance(result, Tensor) and result.numel() == 1:
-            loss = result
-        share = None if loss is None else float(loss) / self._divisor()
+        Join.notify_join_context(self)
         found_inf = getattr(self, "found_inf", None)  # GradScaler sets it for the length of the call.
-        has_pushed = self._early is not None and self._early.end_step(share, is_scaled=found_inf is not None)
+        has_pushed = self._early is not None and self._early.end_step(is_scaled=found_inf is not None)
         if found_inf or self._has_overflowed():
             self.zero_grad()
+            self._push(1)  # Other ranks may have had no overflow, and would wait for this step.
             return result
         check_anchors(self._owners)
         self._check_settings(has_pushed)
-        if has_pushed:
-            for client in self._clients:
-                _steps.after_step(client)
-        else:
+        if not has_pushed:
             unscale_as_asked(self, self._owners)
-            self._push(self._divisor(), share)
+            self._push(self._divisor)
         self._advance_anchors()
         if self.dense is not None:
             step_dense(self.dense, self._table_modules)
@@ -157,8 +170,6 @@ class Optimizer(torch.optim.Optimizer):
         """Drops the gradients that have not been pushed."""
         for module in self._table_modules:
             module._gradients.clear()
-        for client in self._clients:
-            _steps.after_zero_grad(client)
         super().zero_grad(set_to_none)
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -181,11 +192,40 @@ class Optimizer(torch.optim.Optimizer):
         for ours, theirs in zip(self._table_groups(), saved, strict=True):
             ours.update({key: value for key, value in theirs.items() if key not in ("params", "table")})
 
+    def drain(self) -> None:
+        """Returns once every update so far is acknowledged. Every rank must call it.
+
+        Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
+        steps until no host holds a gradient back, so it stays repeatable.
+        """
+        if self._membership:
+            self._membership.open_job().drain()
+        else:
+            self.flush()
+
     def flush(self) -> None:
-        """Returns once every update that this worker has pushed is acknowledged."""
+        """Sends at once all that this host holds back, and returns when that is acknowledged.
+
+        One rank may call it alone, but a job of several hosts is then no longer repeatable. Prefer
+        :meth:`drain`.
+        """
         for client in self._clients:
-            with _steps.flushing(client):
-                client.flush([table for table in self.tables if table.client is client])
+            client.flush([table for table in self.tables if table.client is client])
+
+    def join_hook(self, **_options: Any) -> JoinHook:
+        """For PyTorch's ``Join``: a rank that has run out of data goes on taking empty steps."""
+        is_awaited = self._membership and self._membership.job.synchronous
+        return EmptySteps(self._membership) if self._membership and is_awaited else JoinHook()
+
+    @property
+    def join_device(self) -> torch.device:
+        """For PyTorch's ``Join``: the device of its collective operations."""
+        return self._owners[0].anchor.device
+
+    @property
+    def join_process_group(self) -> Any:
+        """For PyTorch's ``Join``: the ranks that train together."""
+        return self._ranks.group or dist.group.WORLD
 
     def _adopt(self, dense: torch.optim.Optimizer) -> None:
         """Shares the very objects, so that whatever a scheduler sets here reaches ``dense``."""
@@ -233,27 +273,32 @@ class Optimizer(torch.optim.Optimizer):
             put_back(trained)
 
     @torch.no_grad()
-    def _push_early(self, loss: float | None) -> None:
+    def _push_early(self) -> None:
         self._pushed_rates = self._rates()
         # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
         gradients = [gradient for it in self._by_table for part in it.parts for _, gradient in part.get()]
-        divisor = self._divisor()
+        divisor = self._divisor
         for gradient in gradients:
             gradient.div_(divisor)
         try:
-            self._push(1, loss)
+            self._push(1)
         except BaseException:
             for gradient in gradients:
                 gradient.mul_(divisor)
             raise
 
-    def _push(self, divisor: float, loss: float | None) -> None:
+    def _push(self, divisor: float) -> None:
+        if not self._membership and Ranks(self._ranks.group).size > 1:
+            raise RuntimeError(
+                "this optimizer was made before init_process_group(), so the ranks have declared no job. "
+                "Make it afterwards."
+            )
         for module in self._table_modules:
             module._calls.ready = []  # Rows that were fetched ahead would lack this step.
         for client in self._clients:
-            self._push_to(client, divisor, loss)
+            self._push_to(client, divisor)
 
-    def _push_to(self, client: Client, divisor: float, loss: float | None) -> None:
+    def _push_to(self, client: Client, divisor: float) -> None:
         due = [
             (it.table, *merged, float(group["lr"]))
             for it, group in zip(self._by_table, self._table_groups(), strict=True)
@@ -263,17 +308,14 @@ class Optimizer(torch.optim.Optimizer):
         updates = [
             (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
         ]
-        with _steps.handing_over(client, is_in_backward()) as number:
-            client.update_many(updates, lr=[lr for *_, lr in due], loss=loss, step=number)
-            for module in self._table_modules:
-                if module.tables[0].client is client:
-                    module._gradients.clear()
-
-    def _ranks(self) -> int:
-        return dist.get_world_size(self._group) if dist.is_initialized() else 1
-
-    def _divisor(self) -> int:
-        return self._ranks() if self._average else 1
+        rates = [lr for *_, lr in due]
+        if self._membership:
+            self._membership.open_job().step(updates, lr=rates)
+        elif updates:
+            client.update_many(updates, lr=rates)
+        for module in self._table_modules:
+            if module.tables[0].client is client:
+                module._gradients.clear()
 
 
 @dataclass
@@ -321,9 +363,9 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
         return norm.to(device, torch.float32).square()
 
     rows = [merged[1] for it in sparse._by_table if (merged := it.merged())]
-    of_rows = squared_norm(rows) / sparse._divisor() ** 2
-    if sparse._ranks() > 1:
-        dist.all_reduce(of_rows, group=sparse._group)
+    of_rows = squared_norm(rows) / sparse._divisor**2
+    if sparse._ranks.size > 1:
+        dist.all_reduce(of_rows, group=sparse._ranks.group)
     norm = (of_rows + sum(squared_norm([it.grad for it in group]) for group in (sharded, plain))).sqrt()
     for group in sharded, plain:
         nn.utils.clip_grads_with_norm_(group, max_norm, norm)

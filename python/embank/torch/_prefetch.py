@@ -4,21 +4,35 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from torch import nn
 
+from embank import Job
 from embank.torch._guess import Guesser
-from embank.torch._lookup import Ids, key_of
-from embank.torch._table_module import MAX_PREFETCH_DEPTH, Request, TableModule, prefetch_calls, table_modules
+from embank.torch._lookup import Call, Ids, key_of
+from embank.torch._table_module import (
+    MAX_BATCHES_AHEAD,
+    Request,
+    TableModule,
+    announce,
+    expect_calls,
+    table_modules,
+)
 
 T = TypeVar("T")
 M = TypeVar("M", bound=TableModule)
 
+_MAX_DEPTH = 8
+
 
 def prefetch(
-    loader: Iterable[T], inputs: nn.Module | Mapping[M, Callable[[T], Any]], *, depth: int = 1
+    loader: Iterable[T],
+    inputs: nn.Module | Mapping[M, Callable[[T], Any]],
+    *,
+    depth: int = 2,
+    batches_per_step: int = 1,
 ) -> Prefetching[T]:
     """Yields ``loader``'s batches unchanged, having asked for the rows of the next ones.
 
@@ -28,53 +42,87 @@ def prefetch(
             in a row or some columns of one, perhaps plus constants. If the model computes its ids in another
             way, give for each module a function from a batch to that module's first argument. A wrong
             guess costs time, never correctness.
-        depth: How many batches to look ahead. One is enough unless a step is shorter than a
-            round trip; each adds a step of staleness, within the table's bounds.
+        depth: How many steps to look ahead. With 2, a job reads a step's rows while the step before it
+            computes. With 1, a job of several hosts reads them between the two steps.
+        batches_per_step: How many batches make one ``step()``, if gradients are accumulated. A wrong
+            number only costs time.
 
     Example::
 
         for ids, labels in embank.torch.prefetch(loader, model):
             ...
     """
-    if not 0 <= depth <= MAX_PREFETCH_DEPTH:
-        raise ValueError(f"depth must be from 0 to {MAX_PREFETCH_DEPTH}, not {depth}")
+    if not 0 <= depth <= _MAX_DEPTH:
+        raise ValueError(f"depth must be from 0 to {_MAX_DEPTH}, not {depth}")
+    if batches_per_step < 1:
+        raise ValueError(f"batches_per_step must be at least 1, not {batches_per_step}")
     if isinstance(inputs, nn.Module):
-        return Prefetching(loader, {}, Guesser(table_modules(inputs)), depth)
+        return Prefetching(loader, table_modules(inputs), {}, depth, batches_per_step)
     if not isinstance(inputs, Mapping) or not all(isinstance(key, TableModule) for key in inputs):
         raise TypeError("inputs must be the model, or like {model.bag: lambda batch: batch[0]}")
-    return Prefetching(loader, inputs, Guesser([]), depth)
+    return Prefetching(loader, list(inputs), inputs, depth, batches_per_step)
 
 
 class Prefetching(Generic[T]):
     """Like the loader that it wraps, it has a length and can be iterated once for each epoch."""
 
     def __init__(
-        self, loader: Iterable[T], inputs: Mapping[M, Callable[[T], Any]], guesser: Guesser, depth: int
+        self,
+        loader: Iterable[T],
+        modules: list[TableModule],
+        inputs: Mapping[M, Callable[[T], Any]],
+        depth: int,
+        batches_per_step: int,
     ) -> None:
         self.loader = loader
-        self._inputs, self._guesser, self._depth = inputs, guesser, depth
+        self._modules, self._inputs, self._guesser = modules, inputs, Guesser([] if inputs else modules)
+        self._batches_ahead = min(depth * batches_per_step, MAX_BATCHES_AHEAD)
+        self._batches_per_step = batches_per_step
 
     def __iter__(self) -> Iterator[T]:
-        if not self._depth:
+        if not self._batches_ahead:
             yield from self.loader
             return
         ahead: deque[_Ahead[T]] = deque()
+        place = _Place()
         for batch in self.loader:
-            ahead.append(self._prefetch(batch))
-            if len(ahead) > self._depth:
+            ahead.append(_Ahead(batch))
+            self._find_ids(ahead[-1])
+            if len(ahead) > self._batches_ahead:
+                self._announce(ahead, place)
                 yield from self._use(ahead.popleft())
-        for rest in ahead:
-            yield from self._use(rest)
+        while ahead:
+            self._announce(ahead, place)
+            yield from self._use(ahead.popleft())
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
 
-    def _prefetch(self, batch: T) -> _Ahead[T]:
+    def _find_ids(self, ahead: _Ahead[T]) -> None:
+        batch = ahead.batch
         given = [(it, it._ids_by_table(select(batch))) for it, select in self._inputs.items() if it.training]
         requests = [(module, ids) for module, ids in given or self._guesser.guess(batch) if module.training]
-        copies = [(module, key_of(ids)) for module, ids in requests]
-        prefetch_calls(copies)
-        return _Ahead(batch, copies, requests[0][1][0] if requests else None)
+        if requests:
+            ahead.requests, ahead.first_ids = [(it, key_of(ids)) for it, ids in requests], requests[0][1][0]
+            ahead.calls = expect_calls(ahead.requests)
+
+    def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
+        """Tells the cache which step will use each batch. The first of them is about to be used."""
+        job = next((job for module in self._modules if (job := module.tables[0].job)), None)
+        is_new_job = place.advance(job)
+        # In its first step a job that resumes has yet to learn where a batch keeps its ids. The job that
+        # saved knows that, but must read its rows at the same moments, or the two would part ways.
+        if is_new_job:
+            return
+        for distance, ahead in enumerate(batches):
+            if not ahead.calls:
+                self._find_ids(ahead)
+            steps_ahead = (place.batches % self._batches_per_step + distance) // self._batches_per_step
+            # A drain, or a step that a GradScaler skips, moves a batch to another step than was announced.
+            wanted = (job.name, job.next_step + steps_ahead) if job else ("", 0)
+            if ahead.calls and ahead.announced_for != wanted:
+                announce(ahead.calls, steps_ahead)
+                ahead.announced_for = wanted
 
     def _use(self, ahead: _Ahead[T]) -> Iterator[T]:
         if ahead.first_ids is not None and ahead.first_ids.tobytes() != ahead.requests[0][1][0]:
@@ -94,7 +142,27 @@ class _Ahead(Generic[T]):
     """A batch that has been taken from the loader early."""
 
     batch: T
-    requests: list[Request]
-    """Copies of the ids that were prefetched for it."""
-    first_ids: Ids | None
-    """The first of those in the batch's own memory, where they are contiguous."""
+    requests: list[Request] = field(default_factory=list)
+    """Copies of the ids that it is expected to look up."""
+    calls: list[Call] = field(default_factory=list)
+    first_ids: Ids | None = None
+    """The first of those ids in the batch's own memory, where they are contiguous."""
+    announced_for: tuple[str, int] | None = None
+    """The job's name and the step. Without a job, a batch is announced just once."""
+
+
+@dataclass
+class _Place:
+    """Where the training loop is in its job."""
+
+    job: Job | None = None
+    step: int = 0
+    batches: int = 0
+    """How many batches the step has had before this one."""
+
+    def advance(self, job: Job | None) -> bool:
+        """Moves on to the next batch, and says whether that is the first in this job."""
+        is_new_job, step = job is not None and job is not self.job, job.next_step if job else 0
+        self.batches = 0 if is_new_job or step != self.step else self.batches + 1
+        self.job, self.step = job, step
+        return is_new_job

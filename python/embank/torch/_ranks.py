@@ -14,7 +14,8 @@ class Ranks:
     """Runs steps in lockstep, so that a failure raises on every rank and hangs none."""
 
     def __init__(self, group: dist.ProcessGroup | None) -> None:
-        self._group = group
+        self.group = group
+        self.size = dist.get_world_size(group) if dist.is_initialized() else 1
         self.rank = dist.get_rank(group) if dist.is_initialized() else 0
         self.is_first = self.rank == 0
 
@@ -22,8 +23,8 @@ class Ranks:
         """Every rank's ``value``."""
         if not dist.is_initialized():
             return [value]
-        values: list[Any] = [None] * dist.get_world_size(self._group)
-        dist.all_gather_object(values, value, group=self._group)
+        values: list[Any] = [None] * self.size
+        dist.all_gather_object(values, value, group=self.group)
         return values
 
     def on_first(self, action: Callable[[], T]) -> T | None:
@@ -36,7 +37,7 @@ class Ranks:
             result[0] = action() if self.is_first else None
 
         self.on_all(keep_result)
-        dist.broadcast_object_list(result, group=self._group, group_src=0)
+        dist.broadcast_object_list(result, group=self.group, group_src=0)
         return result[0]
 
     def on_all(self, action: Callable[[], None]) -> None:

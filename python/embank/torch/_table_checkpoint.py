@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import torch.distributed as dist
@@ -11,6 +11,7 @@ from torch import nn
 
 from embank import Checkpoint, Table, list_checkpoints
 from embank.torch._fingerprint import RowsMismatch
+from embank.torch._job import between_jobs, first_step_of, set_first_step
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, table_modules
 
@@ -18,7 +19,7 @@ from embank.torch._table_module import TableModule, table_modules
 def save_tables(
     model: nn.Module, url: str | os.PathLike[str], *, group: dist.ProcessGroup | None = None
 ) -> dict[str, Any]:
-    """Flushes every rank, and then checkpoints the cluster. Every rank must call it.
+    """Drains the job, and checkpoints the cluster at that exact step. Every rank must call it.
 
     Use it with ``torch.distributed.checkpoint`` or Lightning; :func:`save` does all of it for you. Take the
     model's state dict *after* this call, so that it describes the rows that were saved.
@@ -30,17 +31,20 @@ def save_tables(
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
-        A few strings and numbers that name the checkpoint. Keep them with the dense state, for
-        :func:`restore_tables`.
+        A few strings and numbers that name the checkpoint and its step. Keep them with the dense state,
+        for :func:`restore_tables`.
     """
-    tables, ranks = _tables_of(table_modules(model)), Ranks(group)
+    modules, ranks = table_modules(model), Ranks(group)
+    tables = _tables_of(modules)
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
         location = os.path.abspath(location)
-    ranks.on_all(lambda: client.flush(tables))
-    checkpoint = ranks.on_first(lambda: client.checkpoint(location))
+    with between_jobs(modules, drain=True):
+        ranks.on_all(lambda: client.flush(tables))
+        checkpoint = ranks.on_first(lambda: client.checkpoint(location))
     assert checkpoint is not None
-    return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint)}
+    step = first_step_of(modules)
+    return {"url": location, "checkpoint": checkpoint.id, "details": _details(checkpoint), "step": step}
 
 
 def restore_tables(
@@ -48,6 +52,7 @@ def restore_tables(
 ) -> None:
     """Rolls the model's tables back to what :func:`save_tables` saved. Every rank must call it.
 
+    The job goes on from the step that was saved, whether its optimizer is made before this call or after.
     Load the model's state dict afterwards, which checks that the rows are its own. Other workers of these
     tables, such as survivors of a crashed job, get an error. Other tables and their workers are left alone.
 
@@ -70,11 +75,13 @@ def restore_tables(
         is_alone = found and names == found.tables.keys() | {it.name for it in client.tables()}
         client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
 
-    ranks.on_first(restore)
-    ranks.on_all(lambda: reopen(modules))
+    with between_jobs(modules, drain=False):
+        ranks.on_first(restore)
+        ranks.on_all(lambda: reopen(modules, saved))
 
 
-def reopen(modules: Iterable[TableModule]) -> None:
+def reopen(modules: Sequence[TableModule], saved: Mapping[str, Any]) -> None:
+    set_first_step(modules, saved.get("step", 0))
     for module in modules:
         module._gradients.clear()
         for table in module.tables:

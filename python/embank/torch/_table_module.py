@@ -22,7 +22,7 @@ from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
 from embank.torch._pooling import Rows
 from embank.torch._weight import cannot_write
 
-MAX_PREFETCH_DEPTH = 8
+MAX_BATCHES_AHEAD = 32
 # Reentrant activation checkpointing runs its first pass without a graph that could keep the rows.
 _CALLS_KEPT_WITHOUT_GRAPH = 8
 
@@ -82,13 +82,13 @@ class TableModule(nn.Module):
     def weight(self, _value: object) -> None:
         raise cannot_write(self.tables[0].name)
 
-    def prefetch(self, input: Any) -> None:
-        """Starts to fetch the rows of a later ``forward(input)``, and returns at once.
+    def prefetch(self, input: Any, steps_ahead: int = 1) -> None:
+        """Announces a later ``forward(input)``, as :meth:`embank.Table.prefetch` does, and returns at once.
 
         Does nothing in evaluation mode, which leaves the cache alone.
         """
         if self.training:
-            prefetch_calls([(self, key_of(self._ids_by_table(input)))])
+            announce(expect_calls([(self, key_of(self._ids_by_table(input)))]), steps_ahead)
 
     def reset_parameters(self) -> None:
         """Does nothing to rows that still have the first values of their table's ``init``, or else raises."""
@@ -263,7 +263,7 @@ class _Calls(threading.local):
         self._lock = threading.Lock()
         self.recent: list[Batch | None] = [None] * tables
         """For each table, ids that are in use, for its fingerprint."""
-        self._expected: deque[Call] = deque(maxlen=MAX_PREFETCH_DEPTH + 1)
+        self._expected: deque[Call] = deque(maxlen=MAX_BATCHES_AHEAD + 1)
         self._earlier: list[ref[Call]] = []
         self._without_graph: deque[Call] = deque(maxlen=_CALLS_KEPT_WITHOUT_GRAPH)
 
@@ -323,13 +323,18 @@ def begin_calls(requests: Sequence[Request]) -> list[Call]:
     return [call or next(made) for call in found]
 
 
-def prefetch_calls(requests: Sequence[Request]) -> None:
+def expect_calls(requests: Sequence[Request]) -> list[Call]:
+    """Makes calls ahead of time. Each module keeps its own until it is given those ids."""
     calls = new_calls(requests)
     for (module, _), call in zip(requests, calls, strict=True):
         module._calls.expect(call)
         call.was_prefetched = True
+    return calls
+
+
+def announce(calls: Sequence[Call], steps_ahead: int) -> None:
     if wanted := [(it.table, it.batch) for call in calls for it in call.lookups]:
-        wanted[0][0].client.prefetch_many(wanted)
+        wanted[0][0].client.prefetch_many(wanted, steps_ahead=steps_ahead)
 
 
 def table_modules(model: nn.Module) -> list[TableModule]:

@@ -17,6 +17,7 @@ from torch.utils._pytree import tree_leaves, tree_map
 
 from embank import Table
 from embank.torch._anchor import WeightError, is_about_layout, name_of
+from embank.torch._job import flush_before_read
 
 _LEAVE_DENSE = "leave the table dense: convert(..., include=lambda name, module: name != ...)"
 _OF_THE_ANCHOR = {"dtype", "device", "is_cpu", "is_cuda", "is_meta", "element_size", "get_device"}
@@ -64,7 +65,7 @@ class Weight(nn.Parameter):
         """The rows as evaluation would see them, on the module's device and in its dtype."""
         owner = self.owner()
         owner._before_lookup(training=False)
-        self.table.flush()
+        flush_before_read([self.table])
         rows = torch.from_numpy(self.table.read(np.arange(len(self)))[0])
         if owner._pads_with_zeros and owner.padding_idx is not None and isinstance(owner, nn.Embedding):
             rows[owner.padding_idx] = 0

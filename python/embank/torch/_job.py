@@ -1,0 +1,160 @@
+"""How the ranks of a process group declare a job, and end it.
+
+The ranks tell each other which of them can share a cache. Nothing else is inferred: from then on the job only
+counts each rank's calls of ``step()``.
+"""
+
+from __future__ import annotations
+
+import uuid
+import warnings
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING
+
+import embank
+from embank import Job, Table
+from embank._launcher import cache_identity
+from embank._local import check_that_ranks_share
+from embank.torch._ranks import Ranks
+
+if TYPE_CHECKING:
+    from embank.torch._table_module import TableModule
+
+
+class Membership:
+    """One rank's place in its optimizer's job. Every rank of the group must make it at the same point.
+
+    A save or a restore ends the job and declares the next, so look ``job`` up each time that it is needed.
+    """
+
+    job: Job
+
+    def __init__(self, tables: Sequence[Table], ranks: Ranks, synchronous: bool, first_step: int) -> None:
+        self.ranks, self._tables, self._synchronous = ranks, tables, synchronous
+        # Ranks that run freely would wait for each other in a shared cache.
+        self._may_share = synchronous
+        ranks.on_all(self._check_tables)
+        earlier = list(dict.fromkeys(table.job for table in tables if table.job))
+        self.declare(max(first_step, _end_jobs(earlier, ranks, drain=True)))
+
+    def declare(self, first_step: int) -> None:
+        """Declares a job under a new name. If that fails on any rank, it raises on all of them."""
+        if why_not := self._try_to_declare(first_step):
+            self._may_share = False
+            self._try_to_declare(first_step)
+            warnings.warn(
+                f"the ranks of a host cannot share a cache, so each keeps its own: {why_not}",
+                RuntimeWarning,
+                stacklevel=4,
+            )
+
+    def open_job(self) -> Job:
+        if self.job.closed and not self._tables[0].client.closed:
+            raise RuntimeError(
+                "this optimizer's job is over. A table is in one job at a time, so a later "
+                "embank.torch.Optimizer over the same table takes it over. Use one for all of its modules."
+            )
+        return self.job
+
+    def _check_tables(self) -> None:
+        if len({table.client for table in self._tables}) > 1:
+            raise ValueError(
+                "in a process group, an optimizer's tables make one job, and so must be opened on one "
+                "client. Give each client's modules an embank.torch.Optimizer of their own."
+            )
+        check_that_ranks_share(self._tables[0].client)
+
+    def _try_to_declare(self, first_step: int) -> str | None:
+        """Returns the reason, on every rank, if some could not share a cache."""
+        client, ranks = self._tables[0].client, self.ranks
+        # Ranks that have tables of their own have nothing to share.
+        own = cache_identity(client.cache), *sorted(table.name for table in self._tables)
+        offers = ranks.gather((uuid.uuid4().hex, own if self._may_share else ranks.rank, first_step))
+        names, caches, first_steps = zip(*offers, strict=True)
+        hosts, cache = list(dict.fromkeys(caches)), caches[ranks.rank]
+        declared: list[Job] = []
+        why_not: list[str] = []
+
+        def declare() -> None:
+            try:
+                job = client.job(
+                    f"torch-{names[0]}",
+                    self._tables,
+                    host=hosts.index(cache),
+                    hosts=len(hosts),
+                    trainer=caches[: ranks.rank].count(cache),
+                    trainers=caches.count(cache),
+                    synchronous=self._synchronous,
+                    first_step=max(first_steps),
+                )
+                declared.append(job)
+            except embank.CannotShare as error:
+                why_not.append(str(error))
+
+        try:
+            ranks.on_all(declare)
+            reasons = [reason for theirs in ranks.gather(why_not) for reason in theirs]
+            if reasons:
+                return reasons[0]
+            self.job = declared.pop()
+            return None
+        finally:
+            for job in declared:
+                job.close()
+
+
+@contextmanager
+def between_jobs(modules: Sequence[TableModule], *, drain: bool) -> Iterator[None]:
+    """Ends the modules' jobs for the length of a save or a restore. Every rank must do this.
+
+    The next jobs begin at the modules' ``first_step``, which the block may set. A job that has saved thus
+    goes on from the same state as one that resumes: the same step, and an empty cache.
+    """
+    everyone = dict.fromkeys(module._gradients.membership for module in modules)
+    members = [it for it in everyone if it and not it.job.closed]
+    reached = [_end_jobs([it.job], it.ranks, drain) for it in members]
+    set_first_step(modules, max([first_step_of(modules), *reached]))
+    try:
+        yield
+    finally:
+        for member in members:
+            member.declare(first_step_of(modules))
+
+
+def first_step_of(modules: Sequence[TableModule]) -> int:
+    return max(module._gradients.first_step for module in modules)
+
+
+def set_first_step(modules: Sequence[TableModule], step: int) -> None:
+    for module in modules:
+        module._gradients.first_step = step
+
+
+def flush_before_read(tables: Sequence[Table]) -> None:
+    """A read goes past the cache, so it would miss the updates that wait there.
+
+    A job of several hosts accepts that. A flush would not bring the other hosts' updates, and training would
+    then depend on whether and when a rank had evaluated.
+    """
+    if alone := [table for table in tables if table.job is None or table.job.hosts == 1]:
+        alone[0].client.flush(alone)
+
+
+def _end_jobs(jobs: Sequence[Job], ranks: Ranks, drain: bool) -> int:
+    """Closes jobs once every rank is done with them, and returns the step that they had reached."""
+
+    def drain_all() -> None:
+        for job in jobs if drain else ():
+            with suppress(embank.JobEnded, embank.HistoryChanged):  # Closing delivers whatever still can be.
+                job.drain()
+
+    def close_all() -> None:
+        for job in jobs:
+            with suppress(*() if drain else (embank.UpdatesLost,)):  # A restore undoes them in any case.
+                job.close()
+
+    ranks.on_all(drain_all)
+    reached = max(ranks.gather(max((job.next_step for job in jobs), default=0)))
+    ranks.on_all(close_all)
+    return reached

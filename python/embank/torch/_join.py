@@ -1,0 +1,52 @@
+"""What a rank does for its job once it has run out of data, under PyTorch's ``Join``."""
+
+from __future__ import annotations
+
+import threading
+from contextlib import suppress
+
+from torch.distributed.algorithms.join import JoinHook
+
+import embank
+from embank.torch._job import Membership
+
+
+class EmptySteps(JoinHook):
+    """Takes an empty step for each step of the ranks that still have data.
+
+    ``Join`` calls a hook once for each of their batches, and not every batch ends in a step: they may
+    accumulate gradients, or a ``GradScaler`` may skip one. So a thread takes empty steps as fast as the job
+    accepts them, which is one ahead of the other ranks, and all ranks even out at the end.
+    """
+
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._thread: threading.Thread | None = None
+        self._is_over = threading.Event()
+        self._error: Exception | None = None
+
+    def main_hook(self) -> None:
+        if self._error:
+            raise self._error
+        if self._thread is None:
+            self._is_over.clear()
+            self._thread = threading.Thread(target=self._keep_stepping, name="embank-join", daemon=True)
+            self._thread.start()
+
+    def post_hook(self, is_last_joiner: bool) -> None:
+        job, thread, self._thread = self._membership.open_job(), self._thread, None
+        self._is_over.set()
+        # A thread may have handed over one step more than the last ranks, and be waiting with another.
+        last_step = max(self._membership.ranks.gather(job.next_step + (2 if is_last_joiner else 1)))
+        if thread:
+            thread.join()
+        while job.next_step < last_step:
+            job.step()
+
+    def _keep_stepping(self) -> None:
+        try:
+            while not self._is_over.is_set():
+                with suppress(embank.Unavailable):  # Only the ranks with data know if this takes too long.
+                    self._membership.open_job().step()
+        except Exception as error:
+            self._error = error
