@@ -71,8 +71,9 @@ def show(report: dict[str, Any], dim: int) -> None:
     uncached = (distinct + updates) * (8 + 4 * dim)
     seconds = max(rank["seconds"] for rank in report["ranks"])
     stall = max(rank["longest_step"] for rank in report["ranks"])
+    samples = sum(rank["samples"] for rank in report["ranks"])
     lines = {
-        "Trained on": f"{total('samples'):,.0f} samples, {total('samples') / seconds:,.0f} a second",
+        "Trained on": f"{samples:,} samples, {samples / seconds:,.0f} a second",
         "Held-out AUC": f"{report['auc']:.4f}",
         "Held-out log loss": f"{report['log_loss']:.4f}",
         "Lookups kept local": f"{1 - total('rows_pulled') / total('lookups'):.1%}"
@@ -85,14 +86,19 @@ def show(report: dict[str, Any], dim: int) -> None:
 
 
 def check_updates(table: embank.Table, options: argparse.Namespace, report: dict[str, Any]) -> bool:
-    """Replays the data: each row's version must be the number of batches that held its id."""
+    """Replays the data. A row's version must be the number of steps that used it, and the servers must have
+    applied one update for each distinct row of each worker's batches."""
     workers = len(report["ranks"])
-    batches = (batch for rank in range(workers) for batch in train.training_data(options, rank, workers))
-    updated = embank.Batch(np.concatenate([embank.Batch(batch.ids).distinct for batch in batches]))
-    _, versions = table.read(updated)
-    wrong = np.count_nonzero(versions != updated.counts)
-    acknowledged, applied = int(launch.total(report, "updates_acknowledged")), int(versions.sum())
-    exact = wrong == 0 and acknowledged == applied
+    rows_of_steps, made = [], 0
+    for batches in zip(*(train.training_data(options, it, workers) for it in range(workers)), strict=True):
+        rows = np.concatenate([embank.Batch(batch.ids).distinct for batch in batches])
+        rows_of_steps.append(embank.Batch(rows).distinct)
+        made += len(rows)
+    updated = embank.Batch(np.concatenate(rows_of_steps))
+    wrong = np.count_nonzero(table.read(updated)[1] != updated.counts)
+    acknowledged = int(launch.total(report, "updates_acknowledged"))
+    _, applied = table.client.table_stats(table.name)
+    exact = wrong == 0 and made == acknowledged == applied
     print(
         f"{'Exactly once':20}{'yes' if exact else 'NO'}: {acknowledged:,} updates acknowledged, "
         f"{applied:,} applied; {wrong:,} of {len(updated):,} rows have a wrong count"

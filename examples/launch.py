@@ -77,5 +77,5 @@ class Job:
 
 
 def total(report: dict[str, Any], count: str) -> float:
-    """One of a report's counts, summed over the ranks."""
-    return float(sum(rank[count] for rank in report["ranks"]))
+    """One of the caches' counts in a report, summed over the hosts."""
+    return float(sum(host[count] for host in report["hosts"]))

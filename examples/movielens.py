@@ -76,6 +76,7 @@ def main() -> None:
         model = embank.torch.convert(model, client, optimizer=embank.Adagrad(LR))
         optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adagrad(model.parameters(), LR))
         train(model, optimizer, embank.torch.prefetch(loader, model), options.epochs)
+        optimizer.drain()
         report("embank", model)
 
 

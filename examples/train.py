@@ -9,6 +9,7 @@ of --standalone. With --checkpoints, and torchrun's --max-restarts, the job outl
 
 import argparse
 import dataclasses
+import inspect
 import json
 import math
 import os
@@ -59,15 +60,16 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
         help="on each host, like 8GiB; 0 turns the cache off",
     )
     add("--no-sharing", action="store_true", help="give each rank a cache of its own")
-    add("--wire", choices=["f32", "int8", "compact"], default="f32")
+    add("--wire", choices=["f32", "int8", "compact"], help="default: f32 on one host, and else compact")
+    add("--slack", type=float, help="how stale rows may get on several hosts; 0 is exact")
     add("--all-reduce", choices=["f16", "f32"], default="f16", help="how the dense gradients travel")
     add("--no-overlap", action="store_true", help="push the rows' gradients in step(), not in backward()")
-    add("--prefetch", type=int, default=1, help="batches to look ahead (default: %(default)s)")
+    add("--prefetch", type=int, default=2, help="steps to look ahead (default: %(default)s)")
     add("--checkpoints", type=Path, help="save in this folder, and resume from it")
     add("--tables-url", help="where servers save the rows, never pruned (default: inside that folder)")
     add("--save-every", type=int, default=1000, help="steps (default: %(default)s)")
     add("--on-restart", choices=["roll back", "keep going"], default="roll back", help="the table")
-    add("--report", type=Path, help="write the scores and every rank's counts here, as JSON")
+    add("--report", type=Path, help="write the scores and the counts of every rank and host here, as JSON")
     options = parser.parse_args(arguments)
     if options.data and has_bags(options):
         parser.error("--workload is for generated data, and cannot go with --data")
@@ -92,7 +94,7 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
 
         state = {"model": model, "dense": dense, "sparse": sparse}
         step = resume(options, state)
-        progress = Progress(options, step, device, table)
+        progress = Progress(options, step, device)
         loader = training_data(options, dist.get_rank(), dist.get_world_size(), first_step=step)
         inputs = {embedding: lambda batch: batch.ids}
         for batch in embank.torch.prefetch(loader, inputs, depth=options.prefetch):
@@ -100,25 +102,28 @@ def train(options: argparse.Namespace, device: torch.device) -> dict[str, Any] |
             dense.zero_grad()
             loss.backward()
             dense.step()
-            sparse.step(loss=loss)
+            sparse.step()
 
             step += 1
             if step % options.save_every == 0:
                 save(options, state, step)
             if not progress.advance(len(batch.labels), loss):
                 break
-        sparse.flush()
-        counts = progress.finish() | dataclasses.asdict(table.stats())
+        sparse.drain()
+        # The ranks that share a cache all see its counts, so only the first of them reports those.
+        is_first_of_host = sparse.job is None or sparse.job.trainer == 0
+        counts = progress.finish(), dataclasses.asdict(table.stats()) if is_first_of_host else None
         if step % options.save_every:
             save(options, state, step)
 
-        ranks: list[Any] = [None] * dist.get_world_size()
-        dist.all_gather_object(ranks, counts)
+        gathered: list[Any] = [None] * dist.get_world_size()
+        dist.all_gather_object(gathered, counts)
         if dist.get_rank() != 0:
             return None
         heldout = list(heldout_data(options))
         scores = evaluate(model, heldout, device)._asdict() if heldout else {}
-        return {"steps": step, "ranks": ranks} | scores
+        ranks, hosts = zip(*gathered, strict=True)
+        return {"steps": step, "ranks": ranks, "hosts": [it for it in hosts if it]} | scores
 
 
 def has_bags(options: argparse.Namespace) -> bool:
@@ -132,10 +137,12 @@ def make_model(options: argparse.Namespace, embedding: nn.Module) -> nn.Module:
 
 def distribute(options: argparse.Namespace, model: nn.Module) -> nn.Module:
     """With the rows out of the all-reduce, that is most of what a rank sends, so it pays to halve it."""
+    ddp = nn.parallel.DistributedDataParallel
+    # The models' buffers never change, so DDP need not send them. PyTorch has renamed that option.
+    is_renamed = "forward_sync_buffers" in inspect.signature(ddp).parameters
+    no_buffers: dict[str, Any] = {"forward_sync_buffers" if is_renamed else "broadcast_buffers": False}
     # Without device_ids DDP leaves the inputs where they are, and ids belong on the CPU.
-    parallel = nn.parallel.DistributedDataParallel(
-        model, broadcast_buffers=False, gradient_as_bucket_view=True
-    )
+    parallel = ddp(model, gradient_as_bucket_view=True, **no_buffers)
     if options.all_reduce == "f16" and dist.get_world_size() > 1:
         parallel.register_comm_hook(None, fp16_compress_hook)
     return parallel
@@ -159,6 +166,7 @@ def open_table(client: embank.Client, options: argparse.Namespace) -> embank.Tab
         dim=options.dim,
         optimizer=embank.RowwiseAdagrad(lr=options.lr),
         init=embank.Uniform(-0.01, 0.01, seed=options.seed),
+        staleness=None if options.slack is None else embank.Staleness(slack=options.slack),
     )
 
 
@@ -203,10 +211,8 @@ class Progress:
 
     REPORT_EVERY = 16
 
-    def __init__(
-        self, options: argparse.Namespace, step: int, device: torch.device, table: embank.Table | None
-    ) -> None:
-        self.limit, self.device, self.table = options.seconds, device, table
+    def __init__(self, options: argparse.Namespace, step: int, device: torch.device) -> None:
+        self.limit, self.device = options.seconds, device
         self.steps = self.samples = 0
         self.longest_step = 0.0
         self.laps: list[tuple[int, float]] = []
@@ -232,9 +238,7 @@ class Progress:
         mean_loss, seconds = (totals / dist.get_world_size()).tolist()
         self.laps.append((self.steps, seconds))
         speed = self.samples * dist.get_world_size() / seconds
-        cost = (self.table and self.table.stats().staleness_cost) or 0
-        figures = f"loss {mean_loss:.4f} ({cost:+.3%} from staleness), {speed:,.0f} samples/s"
-        self.bar.set_postfix_str(figures, refresh=False)
+        self.bar.set_postfix_str(f"loss {mean_loss:.4f}, {speed:,.0f} samples/s", refresh=False)
         self.bar.update(min(seconds, self.limit) - self.bar.n if self.limit else self.REPORT_EVERY)
         return self.limit is None or bool(seconds < self.limit)
 
