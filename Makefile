@@ -149,9 +149,9 @@ test-torchrec: setup .venv/test.installed ## Convert and train models of the rea
 	PYTHONPATH=.tools/torchrec $(PY) -m pytest tests/pytorch/with_torchrec.py
 
 .PHONY: test-ray
-test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real Ray, through one shared cache
+test-ray: setup .venv/test.installed ## Train two DDP jobs at once on the real Ray, each through a shared cache
 	$(PY) -m pip install --quiet --upgrade --target .tools/ray ray
-	PYTHONPATH=$(CURDIR)/.tools/ray $(PY) -m pytest tests/shared_cache/with_ray.py
+	PYTHONPATH=$(CURDIR)/.tools/ray $(PY) -m pytest tests/pytorch/with_ray.py
 
 # No sanitizer, since no decoder has unsafe code; so a stable compiler will do. libFuzzer needs a C++ one.
 .PHONY: fuzz

@@ -298,7 +298,7 @@ def test_a_converted_model_compiles_to_one_graph_and_is_prefetched(client, devic
     compiled = torch.compile(model, backend=backend, fullgraph=True)
     train(compiled, optimizer, prefetch(batches, compiled))
     assert_same_weights(model, plain)
-    assert prefetches == [8] * 9
+    assert prefetches == [8] * 10
     with torch.no_grad():
         assert_close(compiled(batches[0]), plain(batches[0]))
 
@@ -316,8 +316,7 @@ def convert_and_train_under_ddp(table, rank):
         optimizer.zero_grad()
         parallel(ids.chunk(4)[rank]).square().mean().backward()
         optimizer.step()
-        optimizer.flush()
-        dist.barrier()
+    optimizer.drain()
     return model.eval()(batches[0])
 
 

@@ -76,14 +76,16 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
     arguments = [cluster.address, "--steps", "600", "--batch", "64", "--heldout-samples", "0"]
     arguments += ["--device", "cpu", "--checkpoints", str(tmp_path / "run"), "--save-every", "200"]
     options = train.parse(arguments)
-    batches = [batch.ids for rank in range(2) for batch in train.training_data(options, rank, 2)]
-    expected = embank.Batch(np.concatenate([embank.Batch(ids).distinct for ids in batches]))
+    steps = list(zip(*(train.training_data(options, rank, 2) for rank in range(2)), strict=True))
+    updates = sum(len(embank.Batch(batch.ids)) for step in steps for batch in step)
+    rows = [embank.Batch(np.concatenate([batch.ids for batch in step])).distinct for step in steps]
+    expected = embank.Batch(np.concatenate(rows))  # A row's version counts the steps that use it.
     in_every_batch = expected.distinct[expected.counts.argmax()]
 
     with embank.connect(cluster.address) as client, launch.Job(2, arguments) as job:
         table = train.open_table(client, options)
         # Past the first save, so that the cluster holds updates that must be rolled back.
-        wait_until(lambda: table.read([in_every_batch])[1][0] > 2 * 220, "step 220")
+        wait_until(lambda: table.read([in_every_batch])[1][0] > 220, "step 220")
         [victim] = set(processes_with(f"MARK={mark}")) & set(processes_with("LOCAL_RANK=1"))
         os.kill(victim, signal.SIGKILL)
         assert job.report()["steps"] == 600
@@ -93,3 +95,4 @@ def test_a_job_that_torchrun_restarts_trains_on_each_batch_once(cluster, tmp_pat
 
     with embank.connect(cluster.address) as client:
         assert client.table(options.table).read(expected)[1].tolist() == expected.counts.tolist()
+        assert client.table_stats(options.table)[1] == updates

@@ -115,7 +115,7 @@ def train_with_distributed_checkpoint(folder, is_first_run, table, rank):
         }
 
     if not is_first_run:
-        dcp.load(saved := state(tables={"url": "", "checkpoint": 0, "details": ""}), checkpoint_id=folder)
+        dcp.load(saved := state(tables={"url": "", "checkpoint": 0, "details": "", "step": 0}), checkpoint_id=folder)
         load = partial(
             set_state_dict, model, dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"]
         )
@@ -130,8 +130,6 @@ def train_with_distributed_checkpoint(folder, is_first_run, table, rank):
         nn.functional.mse_loss(model(ids[step]), targets[step]).backward()
         for it in dense, sparse, schedule:
             it.step()
-        sparse.flush()
-        dist.barrier()
         if step == 4:
             dcp.save(state(embank.torch.save_tables(model, folder / "tables")), checkpoint_id=folder)
     with torch.no_grad():

@@ -82,8 +82,7 @@ def test_a_model_under_ddp_learns_every_ranks_rows(torchrun, tmp_path):
                 loss(parallel(ids[rank::3]), labels[rank::3]).backward()
                 dense.step()
                 sparse.step()
-            sparse.flush()
-            dist.barrier()
+            sparse.drain()
             with torch.no_grad():
                 tell(f"loss{rank}", loss(model(ids), labels).item())
         dist.destroy_process_group()

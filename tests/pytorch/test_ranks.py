@@ -42,8 +42,7 @@ def train_half_of_each_batch(table, rank):
         dense.step()
         sparse.step()
         dense.zero_grad()
-        sparse.flush()
-        dist.barrier()
+    sparse.drain()
     return model.module[1].weight
 
 
@@ -108,9 +107,7 @@ def train_steps(state, steps):
         nn.functional.mse_loss(model(ids.chunk(ranks)[rank]), targets.chunk(ranks)[rank]).backward()
         for name in "dense", "sparse", "schedule":
             state[name].step()
-        state["sparse"].flush()
-        if ranks > 1:
-            dist.barrier()
+    state["sparse"].drain()
 
 
 def save_at_step_10_of_20(folder, table, rank):

@@ -50,13 +50,6 @@ def dense_weights(model):
     return torch.cat([(it.full_tensor() if isinstance(it, DTensor) else it).flatten() for it in weights])
 
 
-def finish_step(sparse):
-    sparse.step()
-    sparse.flush()
-    if dist.is_initialized():
-        dist.barrier()
-
-
 def train_and_save_or_resume(folder, is_first_run, table, _rank=0):
     model = new_model(embank.torch.EmbeddingBag(table), "fsdp" if dist.is_initialized() else None)
     dense, sparse = torch.optim.Adam(model.parameters(), 0.01), embank.torch.Optimizer(model)
@@ -67,7 +60,7 @@ def train_and_save_or_resume(folder, is_first_run, table, _rank=0):
         dense.zero_grad()
         loss_of_batch(model, step).backward()
         dense.step()
-        finish_step(sparse)
+        sparse.step()
         if step == 4:
             embank.torch.save(folder, state)
     return weight_of(table), dense_weights(model)
@@ -100,7 +93,7 @@ def accumulate_skip_and_clip(wrapper, table, _rank):
         scaler.step(dense)
         scaler.step(sparse)
         scaler.update()
-        finish_step(sparse)
+    sparse.drain()
     return torch.stack(norms), dense_weights(model)
 
 

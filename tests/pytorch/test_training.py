@@ -204,8 +204,8 @@ def test_prefetching_changes_no_result_under_sgd(make_table, device, workers, de
 def test_prefetching_asks_for_the_next_batchs_rows(make_table, monkeypatch):
     table = make_table()
     embedding, asked = Embedding(table), []
-    monkeypatch.setattr(table.client, "prefetch_many", lambda pairs: asked.extend(pairs[0][1].distinct))
+    monkeypatch.setattr(table.client, "prefetch_many", lambda pairs, **_: asked.extend(pairs[0][1].distinct))
     loader = prefetch(torch.arange(4).view(4, 1), {embedding: lambda ids: ids})
-    assert [len(asked) for _ in loader] == [2, 3, 4, 4]
+    assert [len(asked) for _ in loader] == [3, 4, 4, 4]
     embedding.eval()
     assert [len(asked) for _ in loader] == [4] * 4

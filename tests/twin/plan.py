@@ -1,6 +1,6 @@
 """What a seed decides: the tables, the features that use them, the cache, and every batch."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -77,9 +77,12 @@ def pick(rng: Generator, *choices):
     return choices[rng.integers(len(choices))]
 
 
-def draw_features(rng: Generator, optimizers: list[str]) -> list[FeaturePlan]:
+def draw_features(
+    rng: Generator, optimizers: list[str], staleness: embank.Staleness | None = None
+) -> list[FeaturePlan]:
     """A model with a table for each of `optimizers`, and up to three more features that share them."""
     tables = [_draw_table(rng, f"{rule}-{index}", rule) for index, rule in enumerate(optimizers)]
+    tables = [replace(it, staleness=staleness or it.staleness) for it in tables]
     features = []
     for index, table in enumerate([*tables, *(pick(rng, *tables) for _ in range(rng.integers(4)))]):
         module = pick(rng, "embedding", "bag", "collection")

@@ -46,7 +46,7 @@ class RemoteTrainer:
                 pooled[feature.name] = self.model[feature.name](_ids(feature, batch), *pooling)
         return self.head(pooled)
 
-    def prefetching(self, batches: list[Batch], depth: int) -> Iterable[Batch]:
+    def prefetching(self, batches: list[Batch], depth: int, batches_per_step: int = 1) -> Iterable[Batch]:
         """It guesses wrong for a feature that a batch lacks, which may cost time and nothing else."""
 
         def guess(feature: FeaturePlan, batch: Batch) -> Tensor:
@@ -56,7 +56,7 @@ class RemoteTrainer:
         inputs = {self.model[it.name]: partial(guess, it) for it in self._separate}
         if self._collected:
             inputs[self.model["collection"]] = self._collection_input
-        return embank.torch.prefetch(batches, inputs, depth=depth)
+        return embank.torch.prefetch(batches, inputs, depth=depth, batches_per_step=batches_per_step)
 
     def set_lr(self, table: TablePlan, lr: float) -> None:
         [group] = (group for group in self.sparse.param_groups if group["table"] == table.name)

@@ -96,7 +96,7 @@ class Session:
         # A loop that ends early leaves behind rows that were prefetched and never used.
         unused = [self.traffic.batch(16) for _ in range(rng.integers(3))]
         depth = pick(rng, 1, 1, 3) * self.switches.prefetch
-        for count, batch in enumerate(self.remote.prefetching(batches + unused, depth), 1):
+        for count, batch in enumerate(self.remote.prefetching(batches + unused, depth, accumulated), 1):
             self._backward(batch, 1 / accumulated)
             if rng.random() < 0.03:
                 self.do(pick(rng, Session.evaluate, Session.log_a_gradient, Session.evict, Session.flush))
@@ -252,7 +252,7 @@ class Session:
 
     @action(1)
     def compare_weights(self) -> None:
-        self.remote.sparse.flush()
+        self.remote.sparse.drain()
         for plan, table in self.plain.tables.items():
             values, versions = self._read(plan)
             self._compare(f"the rows of {plan.name}", table.weight[:-1], values)

@@ -25,9 +25,9 @@ PLANTED = Path(__file__).parents[2] / "target" / "planted"
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning", "ignore:Sparse invariant checks")
 
 
-def seeds() -> range:
+def seeds(default: str = "0-11") -> range:
     """`TWIN_SEEDS` is one seed, or the first and the last, as in `0-999`."""
-    first, _, last = os.environ.get("TWIN_SEEDS", "0-11").partition("-")
+    first, _, last = os.environ.get("TWIN_SEEDS", default).partition("-")
     return range(int(first), int(last or first) + 1)
 
 

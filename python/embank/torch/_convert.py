@@ -303,7 +303,7 @@ def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
     table.flush()
     with suppress(embank.Denied):
         rows = 0 if weight.is_meta else len(weight)
-        if table.client.table_stats(table.name) != (rows, rows):
+        if table.client.table_stats(table.name) != (rows, 0):
             return False
         if weight.is_meta:
             return True

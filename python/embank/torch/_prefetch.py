@@ -87,24 +87,27 @@ class Prefetching(Generic[T]):
         place = _Place()
         for batch in self.loader:
             ahead.append(_Ahead(batch))
-            self._find_ids(ahead[-1])
+            self._find_ids(ahead)
             if len(ahead) > self._batches_ahead:
                 self._announce(ahead, place)
                 yield from self._use(ahead.popleft())
         while ahead:
+            self._find_ids(ahead)
             self._announce(ahead, place)
             yield from self._use(ahead.popleft())
 
     def __len__(self) -> int:
         return len(self.loader)  # type: ignore[arg-type]
 
-    def _find_ids(self, ahead: _Ahead[T]) -> None:
-        batch = ahead.batch
-        given = [(it, it._ids_by_table(select(batch))) for it, select in self._inputs.items() if it.training]
-        requests = [(module, ids) for module, ids in given or self._guesser.guess(batch) if module.training]
-        if requests:
-            ahead.requests, ahead.first_ids = [(it, key_of(ids)) for it, ids in requests], requests[0][1][0]
-            ahead.calls = expect_calls(ahead.requests)
+    def _find_ids(self, batches: Iterable[_Ahead[T]]) -> None:
+        """Batches that were taken before the first step have to wait for what that shows."""
+        for ahead in (it for it in batches if not it.calls):
+            inputs = ((module, select) for module, select in self._inputs.items() if module.training)
+            given = [(module, module._ids_by_table(select(ahead.batch))) for module, select in inputs]
+            found = [(it, ids) for it, ids in given or self._guesser.guess(ahead.batch) if it.training]
+            if found:
+                ahead.requests, ahead.first_ids = [(it, key_of(ids)) for it, ids in found], found[0][1][0]
+                ahead.calls = expect_calls(ahead.requests)
 
     def _announce(self, batches: deque[_Ahead[T]], place: _Place) -> None:
         """Tells the cache which step will use each batch. The first of them is about to be used."""
@@ -115,8 +118,6 @@ class Prefetching(Generic[T]):
         if is_new_job:
             return
         for distance, ahead in enumerate(batches):
-            if not ahead.calls:
-                self._find_ids(ahead)
             steps_ahead = (place.batches % self._batches_per_step + distance) // self._batches_per_step
             # A drain, or a step that a GradScaler skips, moves a batch to another step than was announced.
             wanted = (job.name, job.next_step + steps_ahead) if job else ("", 0)

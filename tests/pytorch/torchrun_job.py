@@ -1,6 +1,7 @@
-"""A job for `torchrun`, with nothing set up for sharing. It leaves what each rank saw in the folder given.
+"""A job for `torchrun`, which leaves what each rank saw in the folder given.
 
-It trains one table under each optimizer. Ranks sleep before `step()`, skip steps, and accumulate gradients.
+It trains one table under each optimizer. Ranks sleep before `step()`, drop gradients, and accumulate them.
+On one host nothing is set up. To play two hosts, the last rank names a cache of its own, and `slack` is 0.
 """
 
 import contextlib
@@ -53,9 +54,9 @@ def batches(rank: int) -> list[tuple[int, bool, torch.Tensor, torch.Tensor]]:
     ]
 
 
-def open_tables(client: embank.Client, name: str) -> list[embank.Table]:
-    init = embank.Normal(0, 0.5, seed=0)
-    return [client.table(f"{name}-{key}", dim=DIM, optimizer=rule, init=init) for key, rule in RULES.items()]
+def open_tables(client: embank.Client, name: str, **options) -> list[embank.Table]:
+    options |= {"dim": DIM, "init": embank.Normal(0, 0.5, seed=0)}
+    return [client.table(f"{name}-{key}", optimizer=rule, **options) for key, rule in RULES.items()]
 
 
 def train(client: embank.Client, name: str, depth: int) -> dict:
@@ -73,22 +74,20 @@ def train(client: embank.Client, name: str, depth: int) -> dict:
             with torch.no_grad():
                 model.module(ids)
         dense.step()
-        if SKIPS.get(step) != rank:
-            sparse.step()
-        elif step in (11, 17):
+        if SKIPS.get(step) == rank:
             sparse.zero_grad()
-        # In the other skipped steps this drops the gradient, and only the next call shows the skip.
+        sparse.step()
         dense.zero_grad()
-    sparse.flush()
-    dist.barrier()
-    host = tables[0].stats().host
-    return {"head": model.module.head.weight, "agent": host.pid, "overdue": host.overdue_steps}
+    sparse.drain()
+    agent = tables[0].stats().agent
+    return {"head": model.module.head.weight, "agent": agent and agent.pid, "hosts": sparse.job.hosts}
 
 
 if __name__ == "__main__":
-    address, name, folder, depth = sys.argv[1:]
+    address, name, folder, depth, hosts = sys.argv[1:]
     torch.set_num_threads(1)
     dist.init_process_group("gloo")
-    with embank.connect(address) as client:
+    is_apart = int(hosts) == 2 and dist.get_rank() == RANKS - 1
+    with embank.connect(address, cache=embank.CacheConfig(shared="apart") if is_apart else None) as client:
         torch.save(train(client, name, int(depth)), Path(folder) / f"result-{dist.get_rank()}")
     dist.destroy_process_group()

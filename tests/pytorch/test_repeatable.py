@@ -1,0 +1,119 @@
+"""A job of several hosts with default settings gives the same bits, whatever else its ranks do."""
+
+import random
+import time
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from torch import nn
+
+import embank
+import embank.torch
+
+ROWS, STEPS, SAVED_AT = 500, 150, 100
+HOST_OF_RANK = "a", "a", "b"
+# The first gives its rows leases. By default the second gets none, but its wire is lossy all the same.
+RULES = {"users": embank.RowwiseAdagrad(0.05), "items": embank.Sgd(0.5)}
+
+
+class Towers(nn.Module):
+    def __init__(self):
+        super().__init__()
+        torch.manual_seed(0)
+        self.users, self.items, self.top = nn.Embedding(ROWS, 8), nn.Embedding(ROWS, 8), nn.Linear(8, 1)
+
+    def forward(self, ids):
+        return self.top(self.users(ids[:, 0]) * self.items(ids[:, 1])).squeeze(1)
+
+
+def batches(rank):
+    generator = torch.Generator().manual_seed(rank)
+    draws = [torch.rand(256, 3, generator=generator) for _ in range(STEPS)]
+    return [((it[:, :2] ** 4 * ROWS).long(), it[:, 2]) for it in draws]
+
+
+def train(address, rank, folder, *, saves=False, resumes=False, meddles=False, depth=2):
+    """Returns all the weights, and the host's counts for the table with leases."""
+    with embank.connect(address, cache=embank.CacheConfig(shared=HOST_OF_RANK[rank])) as client:
+        model = Towers()
+        for name, rule in RULES.items():
+            only = partial(lambda wanted, name, _module: name == wanted, name)
+            embank.torch.convert(model, client, optimizer=rule, include=only, if_exists="replace")
+        optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
+        parallel, state = nn.parallel.DistributedDataParallel(model), {"model": model, "optimizer": optimizer}
+        # DDP reorders its bucket after the first step, and with it the terms of a sum over three ranks.
+        parallel.register_comm_hook(None, sum_by_rank)
+        first = embank.torch.resume(folder, state, tables="roll back")["step"] if resumes else 0
+        for step, (ids, targets) in enumerate(
+            embank.torch.prefetch(batches(rank)[first:], model, depth=depth), first + 1
+        ):
+            optimizer.zero_grad()
+            nn.functional.mse_loss(parallel(ids), targets).backward()
+            if meddles:
+                meddle(model, ids)
+            optimizer.step()
+            if meddles:
+                meddle(model, ids)
+            if saves and step == SAVED_AT:
+                embank.torch.save(folder, state | {"step": step})
+        optimizer.drain()
+        weights = torch.cat(
+            [it.detach().flatten() for it in (model.users.weight, model.items.weight, model.top.weight)]
+        )
+        stats = model.users.table.stats()
+        assert stats.unrepeatable_events == model.items.table.stats().unrepeatable_events == 0
+        dist.barrier()
+        return weights, optimizer.job.next_step, stats.rows_pushed / stats.host_rows, stats.rows_peeked
+
+
+def sum_by_rank(_state, bucket):
+    parts = [torch.empty_like(bucket.buffer()) for _ in HOST_OF_RANK]
+    dist.all_gather(parts, bucket.buffer())
+    future = torch.futures.Future()
+    future.set_result(sum(parts) / len(parts))
+    return future
+
+
+@torch.no_grad()
+def meddle(model, ids):
+    """What one rank may do alone, and at any time, without changing the result."""
+    habits = [lambda: model(ids), model.state_dict, model.users.weight.sum, lambda: time.sleep(0.02)]
+    if random.random() < 0.1:
+        random.choice(habits)()
+
+
+RUNS = {
+    "calm": {},
+    "meddled with": {"meddles": True},
+    "saved": {"saves": True},
+    "resumed": {"resumes": True},
+    "without prefetch": {"depth": 0},
+}
+
+
+def train_each_way(folder, table, rank):
+    random.seed(rank)
+    return {key: train(table.client.address, rank, folder, **options) for key, options in RUNS.items()}
+
+
+@pytest.fixture(scope="module")
+def runs(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("runs")
+    with embank.local() as client:
+        return on_ranks(3, partial(train_each_way, folder / "save"), client.table("unused", 1), folder)[0]
+
+
+def test_the_same_bits_come_twice_and_after_a_resume(runs):
+    weights, next_step, pushed_share, peeked = (
+        dict(zip(runs, it, strict=True)) for it in zip(*runs.values(), strict=True)
+    )
+    np.testing.assert_array_equal(weights["meddled with"], weights["calm"])
+    np.testing.assert_array_equal(weights["resumed"], weights["saved"])
+    assert next_step["resumed"] == next_step["saved"] > next_step["calm"] > STEPS
+    # None of that would mean much if no gradient were held, or if no row were read early.
+    assert pushed_share["calm"] < 0.95 and peeked["calm"] > 0 == peeked["without prefetch"]
+    assert not torch.equal(weights["saved"], weights["calm"])
