@@ -14,17 +14,16 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-import compat
 import numpy as np
-from runner import ROOT, Options, bench, load, print_table, save, spread, unknown_flags
-from traces import news, search
+from runner import ROOT, Options, bench, load, print_table, save, spread
+from traces import news, rides, search
 
 import embank
 
 MAX_MEAN, MAX_UPPER_LIMIT = 0.0005, 0.001
 # Student's t for a one-sided 95% limit, by the number of pairs. One in between gets the larger value.
 T_95 = {2: 6.314, 3: 2.920, 4: 2.353, 5: 2.132, 6: 2.015, 8: 1.895, 12: 1.796, 24: 1.714, 48: 1.678}
-GENERATORS = {"news": news, "search": search}
+GENERATORS = {"news": news, "rides": rides, "search": search}
 REAL_DATA = "movielens", "movielens-plain", "frappe"
 # The best rate is sought on other seeds than those that are judged, in steps of this factor.
 RATE_SEEDS, RATE_FACTOR = range(1000, 1002), 2**0.5
@@ -76,6 +75,7 @@ def plain_lines():
         yield Line("clicks", "clicks", hosts, batch, 0.04, "--samples 32M --warmup 75%", min_saving=saving)
     yield Line("Frappe", "frappe", 8, 64, 0.28, seeds=96, epochs=2)
     yield replace(movielens, name="MovieLens, fields repeated", lr=0.01, min_saving=None, repeats=4)
+    yield Line("rides", "rides", 8, 512, 0.05)
 
 
 def all_lines():
@@ -195,10 +195,6 @@ def judge(runs, line, slack, options):
     own += f" --slack {slack}" * (slack is not None)
     if line.data in REAL_DATA and not (options.data and (options.data / line.data).is_dir()):
         return Outcome(line, slack, why_not_run=f"--data has no {line.data}")
-    if slack is not None and not compat.HAS_SLACK:
-        return Outcome(line, slack, why_not_run="no --slack")
-    if not line.is_deepfm and (unknown := unknown_flags(f"{line.flags} {own}")):
-        return Outcome(line, slack, why_not_run=f"no {unknown[0]}")
     lr = line.lr
     if line.finds_rate and not options.keep_rates:
         lr = best_rate(lr, lambda it: sum(loss for loss, _ in runs.synchronous(line, it, RATE_SEEDS)))
@@ -240,30 +236,32 @@ class Runs:
         key = f"{'DeepFM' if line.is_deepfm else 'FM'} on {line.data} {line.epochs}x{line.repeats} {flags}"
         if not (reuse and key in self.known):
             report = train(line, seed, flags, self.data)
-            moved = 0 if "--peer" in more else report["rows_pulled"] + report["rows_pushed"]
             # JSON has no number for the loss of a run that diverged.
             loss = report["heldout_log_loss"]
             loss = loss if loss is not None and math.isfinite(loss) else math.inf
-            saving = 2 * report["distinct_rows"] / moved if moved else 1.0
+            saving, peeked = 1.0, 0.0
+            if "--peer" not in more:
+                saving = 2 * report["host_rows"] / (report["rows_pulled"] + report["rows_pushed"])
+                peeked = report["rows_peeked"] / report["host_rows"]
             with self.lock:
                 self.known[key] = loss, saving
-                save("gate", {"run": key, "log_loss": loss, "saving": saving})
+                save("gate", {"run": key, "log_loss": loss, "saving": saving, "peeked": peeked})
         return self.known[key]
 
 
 def train(line, seed, flags, data):
     """Runs `embank bench` or `deepfm.py`, and returns its report."""
-    # Many caches of the default size would not fit on one machine.
-    cache = f"--cache-bytes {min(512, 16_000 // line.hosts)}MiB"
+    # Many caches of the default size would not fit on one machine. A second server would only cost time.
+    setup = f"--cache-bytes {min(512, 16_000 // line.hosts)}MiB --servers 1 --shards 2 --durability memory"
     if line.data not in (*REAL_DATA, *GENERATORS):
-        return bench(f"--workload {line.data} {cache} {flags}")
+        return bench(f"--workload {line.data} {setup} {flags}")
     with tempfile.TemporaryDirectory() as trace:
         if line.data in GENERATORS:
             GENERATORS[line.data].write(Path(trace), line.hosts, seed)
         else:
             deal(data / line.data, Path(trace), line, seed)
         if not line.is_deepfm:
-            return bench(f"--trace {trace} {cache} {flags}")
+            return bench(f"--trace {trace} {setup} {flags}")
         command = [sys.executable, ROOT / "benchmarks/deepfm.py", "--trace", trace, *flags.split()]
         return json.loads(subprocess.check_output(command))
 
@@ -319,9 +317,9 @@ def labels():
         "longtail": "800k",
     }
     common = "--workers 8 --dim 16 --barrier --servers 1 --durability memory --heldout 200k"
-    honest = "--no-cache --prefetch 0"
+    honest = "--slack 0"
     cheats = {
-        "an unbounded cache": "--no-adaptive --read-bound 1000000 --write-bound 10000 --flush-interval 3600",
+        "an unbounded cache": "--no-adaptive --read-bound 1000000 --write-bound 10000",
         "cold rows' updates dropped": f"{honest} --drop-cold-updates 1",
     }
     parser = Options(labels)

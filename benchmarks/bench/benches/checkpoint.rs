@@ -184,7 +184,7 @@ impl Bench {
         let (mut batch, mut values) = (draw()?, Vec::new());
         while !stop.load(Relaxed) {
             let next = draw()?;
-            table.prefetch(&next)?;
+            table.prefetch(&next, 1)?;
             values.resize(batch.distinct().len() * self.args.dim, 0.0);
             table.lookup(&batch, &mut values, None)?;
             values.iter_mut().for_each(|value| *value += 0.01);
