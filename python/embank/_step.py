@@ -80,6 +80,7 @@ def _by_table(entries: Sequence[Entry]) -> list[list["_native._Update"]]:
     tables: dict[str, tuple[float, list[_native._Update]]] = {}
     for info, update in entries:
         rate = info.optimizer.lr if update[4] is None else update[4]
+        _native.check_lr(rate)
         first_rate, updates = tables.setdefault(info.name, (rate, []))
         if updates and np.float32(rate) != np.float32(first_rate):
             raise ValueError(

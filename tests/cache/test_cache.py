@@ -71,7 +71,7 @@ def test_hits_put_less_than_a_byte_a_row_on_the_wire(worker: embank.Client) -> N
         table.lookup(ids)
         table.update(ids, gradients)
     after = table.stats()
-    assert after.hits - before.hits == 100_000
+    assert (after.distinct_rows - before.distinct_rows, after.rows_requested) == (100_000, before.rows_requested)
     assert after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received < 10_000
 
 
@@ -84,7 +84,7 @@ def test_an_idle_worker_sends_what_it_buffered_with_no_flush(worker: embank.Clie
     table.lookup(ids)
     table.update(ids, np.ones((1000, 4), np.float32))
     wait_until(lambda: table.stats().updates_acknowledged == 1000, "the gradients age out")
-    assert table.stats().pushed_aged == 1000
+    assert table.stats().rows_pushed == 1000
 
 
 def growth_and_evictions(script: str, address: str, timeout: float) -> tuple[int, int]:

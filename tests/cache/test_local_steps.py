@@ -59,10 +59,10 @@ def test_copies_of_imported_rows_follow_them_when_they_turn_hot(client, name, wo
     client.import_table(name, np.zeros((4, 16), np.float32), optimizer=OPTIMIZERS[0])
     random, ids = np.random.default_rng(0), np.tile(np.arange(4), 512)
     with ExitStack() as stack:
-        # So that each lookup hears the feed, and the lag does not depend on this machine's speed.
-        cache, staleness = embank.CacheConfig(max_read_delay=0), embank.Staleness(staleness_scale=5.5)
+        # So that each lookup hears the table's clock, and the lag does not depend on this machine's speed.
+        cache = embank.CacheConfig(max_read_delay=0)
         clients = [stack.enter_context(embank.connect(client.address, cache=cache)) for _ in range(workers)]
-        tables = [it.table(name, staleness=staleness) for it in clients]
+        tables = [it.table(name) for it in clients]
         # An imported row counts as rare too, until it fills every batch.
         version = 1
         for batch in [ids[:4]] * rare_rounds + [ids] * 300:

@@ -30,7 +30,7 @@ IDS = np.random.default_rng(0).integers(2**64, size=64, dtype=np.uint64)
 # The table's bounds, and the workers' `max_read_delay`.
 TIGHT = embank.Staleness(read_bound=0, write_bound=1), 0.0
 WATCHED = embank.Staleness(read_bound=24, write_bound=4, adaptive=False), 0.02
-LOOSE = embank.Staleness(read_bound=500, write_bound=64, staleness_scale=10.0), 0.5
+LOOSE = embank.Staleness(read_bound=500, write_bound=64), 0.5
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
 
@@ -183,7 +183,7 @@ def test_calls_block_and_fail_at_the_bounds_while_nothing_answers(tmp_path: Path
 @pytest.mark.parametrize(
     ("bug", "test", "complaint"),
     [
-        ("skipped-announcement", "calm_cluster", "the read bound is broken"),
+        ("ignores-clock", "calm_cluster", "the read bound is broken"),
         ("stale-after-read-delay", "calm_cluster", "the read bound is broken"),
         ("own-gradient-twice", "calm_cluster", "own updates are not read once"),
         ("in-flight-uncounted", "block_and_fail", "the write bound is broken"),

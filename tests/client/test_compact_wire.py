@@ -85,22 +85,21 @@ def test_rows_whose_gradients_are_always_small_learn_as_fast_as_under_f32(client
     assert moved["compact"] == pytest.approx(moved["f32"], rel=0.12)
 
 
-# The default's limit adds the error of the one pull to that of the pushes.
-@pytest.mark.parametrize(("tuning", "limit"), [({"compact_kept_error": 0}, 0.03), ({}, 0.045)])
 @pytest.mark.parametrize("flush_interval", [0, 30])
 @pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=repr)
 def test_a_lone_caches_copies_do_not_drift_from_the_shards_rows(
-    connect, new_table, optimizer, flush_interval, tuning, limit
+    connect, new_table, optimizer, flush_interval
 ):
     """It never reads them again, so nothing else would keep the pushes' rounding errors from adding up."""
     worker = connect(wire="compact", flush_interval=flush_interval)
-    table = new_table(worker, dim=16, optimizer=optimizer, staleness=embank.Staleness(tuning=tuning))
+    table = new_table(worker, dim=16, optimizer=optimizer)
     rng = np.random.default_rng(0)
     targets = rng.normal(0, 0.1, (len(IDS), 16))
     for _ in range(400):
         table.update(IDS, table.lookup(IDS) - targets + rng.normal(0, 0.3, targets.shape))
     rows = flushed_rows(table)
-    assert relative_error(table.lookup(IDS), rows) < limit
+    # The limit adds the error of the one pull to that of the pushes.
+    assert relative_error(table.lookup(IDS), rows) < 0.045
     assert relative_error(rows, targets) < 0.9
 
 

@@ -152,12 +152,14 @@ def test_settings_that_are_left_out_stay_and_bounds_can_change(client, new_table
     assert (changed.read_bound, changed.write_bound) == (7, 3)
 
 
-@pytest.mark.parametrize("shared", [False, True])
+@pytest.mark.parametrize("in_job", [False, True])
 def test_opening_a_table_does_not_undo_a_change_that_is_made_meanwhile(
-    connect, new_table, name, shared, monkeypatch
+    connect, new_table, name, in_job, monkeypatch
 ):
-    worker, bounds = connect(shared=shared and name), iter(range(1, 10))
+    worker, bounds = connect(), iter(range(1, 10))
     table, read_settings = new_table(worker), embank.Client._existing
+    if in_job:
+        worker.job(name, [table], trainers=2)
 
     def read_settings_just_before_a_change(self, name):
         info = read_settings(self, name)
@@ -192,8 +194,9 @@ def test_a_table_can_be_reopened_with_another_rate(new_table):
         new_table(optimizer=embank.Sgd(lr=-1))
 
 
-def test_a_changed_constant_stays_with_the_table(client, new_table, name):
-    staleness = embank.Staleness(tuning={"constant_lr_scale": 0.7})
+@pytest.mark.parametrize("slack", [None, 0, 0.7])
+def test_the_slack_stays_with_the_table(client, new_table, name, slack):
+    staleness = embank.Staleness(slack=slack)
     new_table(staleness=staleness)
     assert client.table(name).info.staleness == staleness
 

@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from typing import Any
 
 import pytest
-from trainers import Trainer, declare_job
+from trainers import EXACT_WIRE, Trainer, declare_job
 
 import embank
 from harness import Cluster
@@ -29,7 +29,7 @@ def connect(cluster: Cluster) -> Iterator[Callable[..., embank.Client]]:
     with ExitStack() as stack:
 
         def connect(timeout: float = 60, **cache: Any) -> embank.Client:
-            config = embank.CacheConfig(**cache)
+            config = embank.CacheConfig(**EXACT_WIRE | cache)
             return stack.enter_context(embank.connect(cluster.address, timeout=timeout, cache=config))
 
         yield connect

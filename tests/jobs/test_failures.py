@@ -165,7 +165,8 @@ def test_when_the_agent_dies_each_trainer_is_told_how_many_of_its_updates_are_in
         step(busy)
         step(closing, ids=ids)
         flushed.job.step()
-    os.kill(agent_of(busy), signal.SIGKILL)
+    last_told = busy.stats()
+    os.kill(last_told.agent.pid, signal.SIGKILL)
 
     for call, in_doubt in (busy.flush, 3 * len(IDS)), (flushed.flush, 0), (closing.client.close, 7):
         with pytest.raises(embank.UpdatesLost, match=r"shared cache.* has died") as raised:
@@ -174,7 +175,7 @@ def test_when_the_agent_dies_each_trainer_is_told_how_many_of_its_updates_are_in
         assert isinstance(raised.value.reason, embank.AgentLost)
     with pytest.raises(embank.AgentLost):
         busy.lookup(IDS)
-    assert busy.stats().updates_pending == 0
+    assert (busy.stats().updates_unknown, busy.stats().updates_pending) == (last_told.updates_pending, 0)
     busy.job.close()
     assert (busy.read(IDS)[0] >= 21).all()
 
@@ -211,6 +212,19 @@ def test_a_blocked_call_times_out_or_is_interrupted_and_the_trainer_goes_on(tmp_
         cluster.servers[0].resume()
         assert not patient.run("table.lookup(IDS)").any()
         assert not hasty.run("table.lookup(IDS)").any()
+
+
+def test_ctrl_c_saves_the_gradients_of_a_host_that_is_a_step_ahead_of_the_others(join):
+    """Its client closes within two seconds, and not within the timeout."""
+    settings = {"staleness": embank.Staleness(adaptive=False)}
+    ahead, behind = (join(timeout=600, host=host, hosts=2, settings=settings) for host in range(2))
+    for _ in range(10):
+        step(ahead, behind)
+    with pytest.raises(KeyboardInterrupt), ahead.client:
+        step(ahead)
+        raise KeyboardInterrupt
+    behind.job.close()
+    assert (behind.read(IDS)[0] == 21).all()
 
 
 def test_a_step_is_taken_at_once_without_a_trainer_that_dies(start, join):
@@ -260,7 +274,7 @@ def test_a_host_that_dies_is_named_by_the_others_whose_updates_are_all_saved(sta
 @pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
 @pytest.mark.parametrize("steps_before", [0, 30])
 def test_free_running_hosts_go_on_beside_one_that_is_paused_or_dead(start, join, harm, steps_before):
-    job = {"hosts": 3, "synchronous": False, "cache": {"wire": "f32"}}
+    job = {"hosts": 3, "synchronous": False}
     tables, victim = [join(host=host, **job) for host in range(2)], start(host=2, **job)
     victim.begin(f"[step(table) for _ in range({steps_before})] + [table.flush()]")
     for _ in range(steps_before):
@@ -384,7 +398,7 @@ def test_the_agent_s_log_tells_of_a_dead_trainer_s_updates_that_were_refused(tmp
     log.unlink()
 
 
-def test_ctrl_c_is_not_swallowed_by_a_step_that_the_agent_accepts_all_the_same(start):
+def test_ctrl_c_is_not_swallowed_by_a_step_that_the_agent_accepts_all_the_same(start, join):
     trainer = start(trainers=2)
     agent = trainer.run("table.lookup(IDS) is None or agent_of(table)")
     trainer.run("table.update(IDS, -ONES)")
@@ -397,5 +411,7 @@ def test_ctrl_c_is_not_swallowed_by_a_step_that_the_agent_accepts_all_the_same(s
     with pytest.raises(KeyboardInterrupt):
         trainer.result()
     assert trainer.run("table.stats().updates_accepted, job.next_step") in [(0, 0), (len(IDS), 1)]
-    trainer.run("job.next_step or job.step(), job.close()")
+    trainer.run("job.next_step or job.step()")
+    join(trainer=1, trainers=2).job.step()
+    trainer.run("table.flush()")
     assert (trainer.run("table.read(IDS)[0]") == 1).all()

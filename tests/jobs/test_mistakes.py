@@ -60,6 +60,14 @@ def test_a_host_that_never_comes_is_named_and_the_others_updates_are_saved(join)
     assert_saved(tables, 2)
 
 
+def test_a_trainer_that_closes_waits_for_a_missing_host_only_within_its_own_timeout(join):
+    """The agent was started by a trainer with more patience."""
+    patient, hasty = (join(it, hosts=2, trainer=n, trainers=2) for n, it in enumerate([600, 4]))
+    step(patient, hasty)
+    hasty.job.close()
+    assert (hasty.read(IDS)[0] == 2).all()
+
+
 def test_a_trainer_that_never_comes_is_named_and_the_others_update_is_saved(join):
     table = join(timeout=3, trainer=1, trainers=2)
     step(table)
@@ -75,21 +83,36 @@ def test_a_trainer_that_never_comes_is_named_and_the_others_update_is_saved(join
         ({"host": 1, "hosts": 2, "first_step": 7}, 1, "host 1.* step 7"),
         ({"host": 1, "hosts": 2, "synchronous": False}, 1, "host 1.*synchronous"),
         ({"host": 1, "hosts": 2}, 2, "host 1.* rate"),
-        ({"host": 0, "hosts": 2}, 1, "host 0.* name"),
+        ({"host": 0, "hosts": 2}, 1, "two hosts .* number 0"),
     ],
     ids=["hosts", "first_step", "synchronous", "rate", "same number or name"],
 )
-def test_a_host_that_disagrees_with_the_first_is_told_how(join, place, lr, says):
+def test_a_host_that_disagrees_with_the_first_is_told_how_and_only_its_step_is_refused(join, place, lr, says):
     first, second = join(timeout=3, host=0, hosts=2), join(timeout=3, **place)
     step(first)
     with pytest.raises(embank.Unavailable, match="waits for host 1"):
         first.lookup(IDS)
     second.job.step([(second, IDS, -ONES / lr)], lr=[lr])
-    with pytest.raises(embank.JobEnded, match=says) as raised:
+    with pytest.raises(embank.UpdatesLost, match=says) as raised:
         while True:  # A free-running host takes a few steps before it hears.
             second.job.step()
-    assert raised.value.job == first.job.name
-    assert_saved([first, second], 2)
+    refused = raised.value.refused
+    try:
+        second.job.close()
+    except embank.UpdatesLost as later:  # Each shard answers in its own time.
+        refused += later.refused
+    assert refused == len(IDS)
+    assert_saved([first], 1)
+
+
+def test_a_host_that_disagrees_in_a_step_without_gradients_is_told_too(join):
+    first, second = join(timeout=3, host=0, hosts=2), join(host=1, hosts=3)
+    step(first)
+    with pytest.raises(embank.Unavailable):
+        first.lookup(IDS)
+    error = step_until_it_fails(second)
+    assert isinstance(error, embank.JobEnded) and "3 hosts" in str(error) and error.job == first.job.name
+    assert_saved([first, second], 1)
 
 
 @pytest.mark.parametrize(
@@ -230,7 +253,7 @@ def test_a_free_running_job_of_over_64_hosts_is_warned(join, hosts, synchronous,
 @pytest.mark.parametrize("slack", [None, 0])
 def test_a_step_too_large_for_a_round_brings_a_warning_or_if_exact_an_error_and_is_saved(join, slack):
     settings = {"dim": 1024, "staleness": embank.Staleness(slack, write_bound=4, adaptive=False)}
-    tables = [join(cache={"wire": "f32"}, host=host, hosts=2, settings=settings) for host in range(2)]
+    tables = [join(host=host, hosts=2, settings=settings) for host in range(2)]
     ids = np.arange(20_000)  # 20 MB for each shard.
     tables[0].job.step([(tables[0], ids, -np.ones((len(ids), 1024), np.float32))])
     tables[1].job.step()

@@ -57,6 +57,7 @@ class Team:
 
 @contextmanager
 def team_of(sizes: list[int], address: str, name: str, cache=None, first_step=0, **settings) -> Iterator[Team]:
+    cache = {"wire": None} | (cache or {})
     settings = {"dim": model.DIM, "init": embank.Normal(std=0.1), **settings}
     job = {"job": uuid.uuid4().hex, "hosts": len(sizes), "first_step": first_step, "settings": settings}
     with ExitStack() as stack, ThreadPoolExecutor(sum(sizes)) as pool:
@@ -184,7 +185,7 @@ def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(cluster, name)
 
 def hosts_with_long_leases(join) -> list[embank.Table]:
     settings = {"staleness": embank.Staleness(adaptive=False, write_bound=18)}
-    return [join(host=host, hosts=2, settings=settings, cache={"wire": "f32"}) for host in range(2)]
+    return [join(host=host, hosts=2, settings=settings) for host in range(2)]
 
 
 def test_held_gradients_show_within_the_write_bound_and_a_drain_saves_the_rest(join):
@@ -206,7 +207,7 @@ def test_held_gradients_show_within_the_write_bound_and_a_drain_saves_the_rest(j
 
 def test_a_drain_that_timed_out_goes_on_from_where_it_stopped(join):
     settings = {"staleness": embank.Staleness(adaptive=False)}
-    early, late = (join(2, {"wire": "f32"}, host=host, hosts=2, settings=settings) for host in range(2))
+    early, late = (join(2, host=host, hosts=2, settings=settings) for host in range(2))
     step(early, late)
     with pytest.raises(embank.Unavailable, match="host 1"):
         early.job.drain()

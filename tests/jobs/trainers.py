@@ -20,6 +20,8 @@ from harness.process import PATIENCE_S, pause
 
 IDS = np.arange(1000, 1200)
 ONES = np.ones((len(IDS), 2), np.float32)
+# Several hosts would otherwise round their gradients, and rows could not count updates.
+EXACT_WIRE = {"wire": "f32"}
 
 
 def open_table(client: embank.Client, name: str, **settings) -> embank.Table:
@@ -88,7 +90,7 @@ class Trainer:
 
 def _obey(pipe, address: str, name: str, timeout: float, cache, place) -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A job in the background inherits "ignore".
-    client = embank.connect(address, timeout=timeout, cache=embank.CacheConfig(**cache or {}))
+    client = embank.connect(address, timeout=timeout, cache=embank.CacheConfig(**EXACT_WIRE | (cache or {})))
     table = declare_job(client, name, **place)
     names = globals() | {"client": client, "table": table, "job": table.job, "model": model}
     pipe.send(None)

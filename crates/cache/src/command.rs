@@ -50,6 +50,8 @@ pub(crate) enum Order {
     Settle(Ticket),
     /// Ends the job once its open round is over, or has had its time. The host is solo from then on.
     Leave,
+    /// Ends the wait that [`Self::Leave`] began.
+    LeaveNow,
     /// Gives up on all that is pending, and reports when the writer is closed.
     Stop { ticket: Ticket, reason: Error },
 }

@@ -102,6 +102,13 @@ impl Group {
         self.take_step_if_due(now);
     }
 
+    /// Stops waiting for the other trainers and hosts, on behalf of a trainer that is leaving and has no more time.
+    /// What was handed over is still delivered, though not as part of a joint step or a round.
+    pub fn leave_now(&mut self, now: Time, rank: Rank) {
+        self.end_job(now, format!("trainer {rank} left it without waiting any longer for the others"));
+        self.out.send(Order::LeaveNow);
+    }
+
     /// Takes the cluster's current history, which ends all tables of an older one.
     pub fn handle_history(&mut self, history: History) {
         if history > self.tables.history {

@@ -148,7 +148,14 @@ impl Tables {
 
     pub fn lose(&mut self, handle: Handle, lost: Lost) {
         let open = &mut self.all[handle.0 as usize];
-        let lost = Lost { reason: open.failure.clone().map_or(lost.reason, Box::new), ..lost };
+        let reason = match *lost.reason {
+            // A shard no longer knows the name of a table that was dropped.
+            Error::Refused(Cause::TableDropped { .. }) => {
+                Cause::TableDropped { table: Some(open.table.info.name.clone()) }.into()
+            }
+            reason => reason,
+        };
+        let lost = Lost { reason: open.failure.clone().unwrap_or(reason).into(), ..lost };
         open.stats.updates_refused += lost.refused;
         open.stats.updates_unknown += lost.unknown;
         self.pending -= lost.refused + lost.unknown;

@@ -79,7 +79,7 @@ impl ShardCache {
         // These must not queue behind a round that may never close.
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
-            Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
+            Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             _ => {}
         }
         self.orders.push_back(order.clone());
@@ -259,7 +259,7 @@ impl ShardCache {
                 });
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
-            Order::Leave => {}
+            Order::Leave | Order::LeaveNow => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));

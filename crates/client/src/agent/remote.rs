@@ -236,6 +236,9 @@ impl AgentSession {
         };
         let reason = Error::from(Cause::AgentLost { pid: self.pid, detail });
         (state.ended, state.idle) = (Some(reason.clone()), Vec::new());
+        for Counts { table, .. } in state.counts.values_mut() {
+            table.updates_unknown += table.updates_pending();
+        }
         Lost { refused: 0, unknown: state.in_doubt + updates, reason: reason.into() }.into()
     }
 }

@@ -82,6 +82,11 @@ impl RunningHost {
     /// Waits until every update is acknowledged or lost, and returns how many were lost meanwhile.
     #[cfg(target_os = "linux")]
     pub fn deliver(&self, timeout: Duration) -> Result<u64> {
+        // The open step may lack a trainer that never came, and none can come now.
+        let (shared, trainers) = (&self.shared, self.shared.config.job.as_ref().map_or(1, |job| job.trainers));
+        for rank in (0..trainers).map(embank_cache::Rank) {
+            shared.change(|state| state.group.handle_departure(shared.now(), rank));
+        }
         match self.shared.call(ONLY_RANK, Call::Leave, timeout) {
             Err(Error::UpdatesLost(lost)) => Ok(lost.refused + lost.unknown),
             ended => ended.map(|_| 0),

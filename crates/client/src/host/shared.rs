@@ -84,10 +84,15 @@ impl Shared {
     pub fn call(&self, rank: Rank, call: Call, timeout: Duration) -> Result<Outcome> {
         let mut state = self.state.lock();
         let began = self.now();
+        // A trainer that leaves keeps half of its own time for delivering what the others have held up.
+        let mut stops_waiting_at = matches!(call, Call::Leave).then(|| began + timeout / 2);
         let (mut pending, mut next_check) =
             (PendingCall::new(began, rank, call), began + INTERRUPT_CHECK_INTERVAL);
         loop {
             let now = self.now();
+            if stops_waiting_at.take_if(|at| *at <= now).is_some() {
+                state.group.leave_now(now, rank);
+            }
             let polled = state
                 .check()
                 .map_or_else(|error| Poll::Ready(Err(error)), |()| state.group.poll(now, &mut pending));
