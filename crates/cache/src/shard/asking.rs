@@ -47,6 +47,7 @@ pub(super) struct Arrived {
     was_for_later: bool,
     clock: u64,
     pub slots: Vec<Slot>,
+    held_until: Vec<(usize, u64)>,
     /// It is empty if the shard no longer answers for the table.
     rows: Vec<Answer>,
 }
@@ -130,7 +131,18 @@ impl Wanted {
             for slots in chunks.chain(slots.is_empty().then_some(&[][..])) {
                 let rows = describe(&table, slots, format, state);
                 let to = if self.is_for_later { Destination::LaterCopies } else { Destination::Copies };
-                questions.add(&table, rows, to(slots.to_vec()));
+                let held = slots
+                    .iter()
+                    .map(|&slot| state.copies[slot].held)
+                    .enumerate()
+                    .filter(|(_, held)| held.exists());
+                let held_until = held.map(|(i, held)| (i, state.copies.held.note(held).due)).collect();
+                questions.add(Section {
+                    table: table.clone(),
+                    rows,
+                    destination: to(slots.to_vec()),
+                    held_until,
+                });
             }
         }
         questions.send(state);
@@ -146,7 +158,9 @@ pub(super) fn ask_exactly(ticket: Ticket, batch: &SplitBatch, state: &mut State)
     for (i, ids) in ids.chunks(most).enumerate() {
         let mut rows = WantedRowsBuilder::new(ids.len());
         ids.iter().for_each(|&id| rows.add_id(id));
-        questions.add(&table, rows.finish(Format::F32), Destination::Trainer { ticket, offset: i * most });
+        let (rows, destination) =
+            (rows.finish(Format::F32), Destination::Trainer { ticket, offset: i * most });
+        questions.add(Section { table: table.clone(), rows, destination, held_until: Vec::new() });
     }
     questions.send(state);
 }
@@ -176,7 +190,8 @@ impl Questions {
         Self(vec![Question { number, kind, after, confirm, step, sections: Vec::new(), answer_bytes: 0 }])
     }
 
-    fn add(&mut self, table: &Arc<Table>, rows: WantedRows, destination: Destination) {
+    fn add(&mut self, section: Section) {
+        let Section { table, rows, .. } = &section;
         let row_bytes = WantedRows::max_row_bytes(rows.format(), table.spec());
         let bytes = rows.ids().len() * row_bytes + BlockBuilder::MAX_HEADER_BYTES;
         let mut last = self.0.last_mut().expect("there is always one");
@@ -185,7 +200,7 @@ impl Questions {
             last = self.0.push_mut(next);
         }
         last.answer_bytes += bytes;
-        last.sections.push(Section { table: table.clone(), rows, destination });
+        last.sections.push(section);
     }
 
     fn send(self, state: &mut State) {
@@ -202,7 +217,7 @@ impl Arrived {
         found: Option<(u64, &FoundRows)>,
         state: &mut State,
     ) -> Self {
-        let Section { table, rows: wanted, destination } = section;
+        let Section { table, rows: wanted, destination, held_until } = section;
         let (was_for_later, slots) = match destination {
             Destination::Copies(slots) => (false, slots),
             Destination::LaterCopies(slots) => (true, slots),
@@ -238,14 +253,25 @@ impl Arrived {
             wanted.iter().zip(found.into_iter().flat_map(|(_, rows)| rows.iter(format, spec))).map(decode),
         );
         let clock = found.map_or(0, |(clock, _)| clock);
-        Self { table, read: question.number, step: question.step, was_for_later, clock, slots, rows }
+        Self {
+            table,
+            read: question.number,
+            step: question.step,
+            was_for_later,
+            clock,
+            slots,
+            held_until,
+            rows,
+        }
     }
 
     /// Puts the rows in their entries, and adds to `deferred` those that must be peeked at.
     pub fn install(self, deferred: Option<&mut Wanted>, state: &mut State) {
         let is_valid = state.tables.get(&self.table.handle).is_some_and(|known| known.void_reads < self.read);
         let (mut rows, mut to_peek) = (self.rows.into_iter(), Vec::new());
+        let mut held_until = self.held_until.iter().peekable();
         for (i, &slot) in self.slots.iter().enumerate() {
+            let pushed_in = held_until.next_if(|held| held.0 == i).map_or(u64::MAX, |held| held.1);
             self.slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
             let Copies { entries, values, .. } = &mut state.copies;
             let entry = &mut entries[slot as usize];
@@ -277,10 +303,12 @@ impl Arrived {
             let due_in = lease.due_in.min(self.table.longest_lease.saturating_sub(1) as u16);
             (entry.clock, entry.max_occurrences) = (self.clock, lease.max_occurrences);
             entry.flags.set(Flags::URGENT, lease.is_urgent);
+            // A copy that lacks gradients which the host was holding ends when those are pushed, whatever its lease.
+            let lasts =
+                if lease.is_lasting { pushed_in.saturating_sub(self.step).min(due_in.into()) } else { 0 };
             (entry.expires, entry.lease_beyond_copy) = match state.mode {
                 Mode::Solo => (if is_late { self.step + 1 } else { u64::MAX }, 0),
-                _ if lease.is_lasting => (self.step + 1 + u64::from(due_in), 0),
-                _ => (self.step + 1, due_in),
+                Mode::Synchronous | Mode::FreeRunning => (self.step + 1 + lasts, due_in - lasts as u16),
             };
         }
         if let Some(deferred) = deferred.filter(|_| !to_peek.is_empty()) {

@@ -37,6 +37,8 @@ pub(crate) struct Section {
     pub table: Arc<Table>,
     pub rows: WantedRows,
     pub destination: Destination,
+    /// The places of the rows whose gradients the host is holding back, each with the step in which it pushes those.
+    pub held_until: Vec<(usize, u64)>,
 }
 
 /// Where the rows of an answer go.
