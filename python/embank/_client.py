@@ -383,9 +383,11 @@ class Client:
 
     def _close(self, cause: BaseException | None) -> None:
         connection, self._connection, self._closed = self._connection, None, True
-        self._jobs = {}
-        if connection is not None:
-            connection.close(cause)
+        try:
+            if connection is not None:
+                connection.close(cause)
+        finally:
+            self._jobs = {}  # Not sooner: a job that is dropped closes by itself, and cannot raise.
 
     def _connect(self) -> _native.Client:
         if (connection := self._connection) is not None:

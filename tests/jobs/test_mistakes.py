@@ -93,13 +93,14 @@ def test_a_host_that_disagrees_with_the_first_is_told_how_and_only_its_step_is_r
     with pytest.raises(embank.Unavailable, match="waits for host 1"):
         first.lookup(IDS)
     second.job.step([(second, IDS, -ONES / lr)], lr=[lr])
-    with pytest.raises(embank.UpdatesLost, match=says) as raised:
+    with pytest.raises((embank.JobEnded, embank.UpdatesLost), match=says) as raised:
         while True:  # A free-running host takes a few steps before it hears.
             second.job.step()
-    refused = raised.value.refused
+    # Each shard answers in its own time, so the loss may be reported by either call, or in two parts.
+    refused = getattr(raised.value, "refused", 0)
     try:
         second.job.close()
-    except embank.UpdatesLost as later:  # Each shard answers in its own time.
+    except embank.UpdatesLost as later:
         refused += later.refused
     assert refused == len(IDS)
     assert_saved([first], 1)

@@ -31,7 +31,7 @@ pub(crate) enum News {
     Waiting(Vec<u32>),
     Dropped(TableId),
     HistoryOver,
-    /// A read can never be answered.
+    /// A read can never be answered, or a push is refused for good. That push may hold no update to report as lost.
     Invalid(String),
 }
 
@@ -84,6 +84,7 @@ impl Stream {
                 return match refusal {
                     Refusal::HistoryChanged => Some(News::HistoryOver),
                     Refusal::Dropped(table) => Some(News::Dropped(table)),
+                    Refusal::Invalid(why) => Some(News::Invalid(why)),
                     _ => None,
                 };
             }
