@@ -4,7 +4,7 @@
 
 **The problem.** In version 0.1 the cache did all its work on the trainer's thread, under one lock, and each of a host's trainers had its own.
 [At 120 servers](scale.md) the frames cost more than the rows. And eight ranks on one host made eight stale copies of each other's hot rows, where one cache could be exact.
-[docs/jobs.md](../docs/shared-cache.md) describes what was built. This page says why, and what it measured.
+[docs/jobs.md](../docs/jobs.md) describes what was built. This page says why, and what it measured.
 
 ## The choices
 

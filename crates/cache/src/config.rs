@@ -223,7 +223,8 @@ impl Table {
     }
 }
 
-/// The most memory that a cached row costs: a copy of so many `floats`, and as many for what it holds back.
+/// The most memory that a cached row costs: a copy of so many `floats`, as many for what it holds back, and as many
+/// again for the push in which a flush sends that, since it sends all rows at once.
 fn row_bytes(floats: usize) -> u32 {
-    (ROW_OVERHEAD_BYTES + 2 * floats * size_of::<f32>()) as u32
+    (ROW_OVERHEAD_BYTES + 3 * floats * size_of::<f32>()) as u32
 }

@@ -25,6 +25,8 @@ const FIRST_BYTES: usize = 256 << 10;
 /// larger one would pause the trainer, and for a moment hold it twice. From then on it asks for huge pages, without
 /// which finding a row's page takes longer than reading the row.
 const LARGE_BYTES: usize = 2 << 20;
+/// A huge page takes all of its 2 MiB at once. An array that will stay smaller than this would waste too much of one.
+const HUGE_PAGES_FROM_BYTES: usize = 16 << 20;
 
 /// An array that is expected to reach some length, and may go beyond it.
 pub(crate) struct Pages<T> {
@@ -86,7 +88,7 @@ impl<T: Copy> Pages<T> {
         let mut map = map.expect("out of address space");
         // Either kind of page works, so the advice may fail.
         #[cfg(target_os = "linux")]
-        let _ = map.advise(if needed > LARGE_BYTES {
+        let _ = map.advise(if needed > LARGE_BYTES && needed.max(expected) >= HUGE_PAGES_FROM_BYTES {
             memmap2::Advice::HugePage
         } else {
             memmap2::Advice::NoHugePage
