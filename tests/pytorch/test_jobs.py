@@ -57,7 +57,7 @@ def train_tables_of_their_own(table, rank):
     return (weight_of(embedding.table) - before).sum()
 
 
-def test_ranks_may_have_tables_of_their_own(table, tmp_path):
+def test_ranks_with_tables_of_their_own_train_them_exactly(table, tmp_path):
     assert_close(torch.stack(on_ranks(2, train_tables_of_their_own, table, tmp_path)), torch.ones(2))
 
 

@@ -8,9 +8,10 @@ from __future__ import annotations
 
 import uuid
 import warnings
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import embank
 from embank import Job, Table
@@ -68,25 +69,30 @@ class Membership:
     def _try_to_declare(self, first_step: int) -> str | None:
         """Returns the reason, on every rank, if some could not share a cache."""
         client, ranks = self._tables[0].client, self.ranks
-        # Ranks that have tables of their own have nothing to share.
-        own = cache_identity(client.cache), *sorted(table.name for table in self._tables)
-        offers = ranks.gather((uuid.uuid4().hex, own if self._may_share else ranks.rank, first_step))
-        names, caches, first_steps = zip(*offers, strict=True)
-        hosts, cache = list(dict.fromkeys(caches)), caches[ranks.rank]
+        tables = frozenset(table.name for table in self._tables)
+        identity = cache_identity(client.cache) if self._may_share else ranks.rank
+        offers = ranks.gather(_Offer(ranks.rank, uuid.uuid4().hex, (identity, tables), first_step))
+        users = Counter(table for offer in offers for table in offer.cache[1])
+        # A rank whose tables are all its own, as in a model-parallel job, trains them alone and exactly.
+        sharing = [it for it in offers if any(users[table] > 1 for table in it.cache[1])]
+        own = offers[ranks.rank]
+        members = sharing if own in sharing else [own]
+        hosts = list(dict.fromkeys(it.cache for it in members))
+        trainers = [it.rank for it in members if it.cache == own.cache]
         declared: list[Job] = []
         why_not: list[str] = []
 
         def declare() -> None:
             try:
                 job = client.job(
-                    f"torch-{names[0]}",
+                    f"torch-{members[0].job_name}",
                     self._tables,
-                    host=hosts.index(cache),
+                    host=hosts.index(own.cache),
                     hosts=len(hosts),
-                    trainer=caches[: ranks.rank].count(cache),
-                    trainers=caches.count(cache),
+                    trainer=trainers.index(own.rank),
+                    trainers=len(trainers),
                     synchronous=self._synchronous,
-                    first_step=max(first_steps),
+                    first_step=max(it.first_step for it in offers),
                 )
                 declared.append(job)
             except embank.CannotShare as error:
@@ -102,6 +108,16 @@ class Membership:
         finally:
             for job in declared:
                 job.close()
+
+
+class _Offer(NamedTuple):
+    """What a rank tells the others before they declare a job."""
+
+    rank: int
+    job_name: str
+    cache: tuple[object, frozenset[str]]
+    """Equal for ranks that can share a cache: where they are, and their tables' names."""
+    first_step: int
 
 
 @contextmanager

@@ -28,7 +28,8 @@ class EmptySteps(JoinHook):
     def main_hook(self) -> None:
         if self._error:
             raise self._error
-        if self._thread is None:
+        job = self._membership.open_job()
+        if self._thread is None and (job.hosts > 1 or job.trainers > 1):
             self._is_over.clear()
             self._thread = threading.Thread(target=self._keep_stepping, name="embank-join", daemon=True)
             self._thread.start()
