@@ -25,7 +25,6 @@ from embank._table import Output, Table
 _Path = str | os.PathLike[str]
 
 
-
 def connect(
     address: str | Sequence[str],
     *,

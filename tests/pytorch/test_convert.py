@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 import torch
-import torch.distributed as dist
 from ranks import on_ranks
 from torch import nn
 from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids

@@ -115,7 +115,10 @@ def train_with_distributed_checkpoint(folder, is_first_run, table, rank):
         }
 
     if not is_first_run:
-        dcp.load(saved := state(tables={"url": "", "checkpoint": 0, "details": "", "step": 0}), checkpoint_id=folder)
+        dcp.load(
+            saved := state(tables={"url": "", "checkpoint": 0, "details": "", "step": 0}),
+            checkpoint_id=folder,
+        )
         load = partial(
             set_state_dict, model, dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"]
         )

@@ -8,10 +8,11 @@ import pytest
 import torch
 import torch.distributed as dist
 from ranks import on_ranks
+from torch import nn
 from twins import assert_close, weight_of
 
 import embank
-from embank.torch import Embedding, Optimizer
+from embank.torch import Embedding, Optimizer, convert, prefetch
 from harness.process import PATIENCE_S
 
 
@@ -108,6 +109,64 @@ def test_a_later_optimizer_takes_the_tables_over(table, tmp_path):
     assert weight_of(table)[0] == 2
 
 
+class Pair(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first, self.second = (nn.Embedding.from_pretrained(torch.zeros(2, 1), False) for _ in range(2))
+
+    def forward(self, ids):
+        return self.first(ids) + self.second(ids)
+
+
+def start_afresh_with_a_job_for_each_table(table, rank):
+    results = []
+    for _ in range(2):
+        model = convert(
+            Pair(), table.client, optimizer=table.optimizer, prefix=table.name, if_exists="replace"
+        )
+        optimizers = [Optimizer(it) for it in model.children()]
+        for ids in prefetch([torch.tensor([0])] * 5, model):
+            (-model(ids)).sum().backward()
+            for optimizer in optimizers:
+                optimizer.step()
+        with torch.no_grad():
+            results.append(model(ids).item())
+        dist.barrier()
+    return results
+
+
+def test_a_model_may_be_in_two_jobs_and_be_replaced_while_they_are_open(table, tmp_path):
+    assert on_ranks(2, start_afresh_with_a_job_for_each_table, table, tmp_path) == [[10, 10]] * 2
+
+
+def test_without_a_process_group_the_optimizer_steps_a_job_of_the_users(table, name):
+    embedding = Embedding(table)
+    with table.client.job(name, [table], first_step=7) as job:
+        sparse = Optimizer(embedding)
+        add_one(embedding, sparse)
+        sparse.step()
+        sparse.drain()
+        assert (job.next_step, table.read([0])[0].item()) == (9, 1)
+
+
+@pytest.mark.parametrize("batches_per_step", [1, 3])
+def test_prefetch_announces_a_batch_two_steps_before_its_use(table, name, batches_per_step):
+    embedding, announced, used = Embedding(table), {}, {}
+
+    def note(wanted, steps_ahead):
+        announced[int(wanted[0][1].distinct[0])] = job.next_step, job.next_step + steps_ahead
+
+    with table.client.job(name, [table]) as job, patch.object(table.client, "prefetch_many", note):
+        loader, inputs = torch.arange(12 * batches_per_step).view(-1, 1), {embedding: lambda ids: ids}
+        for ids in prefetch(loader, inputs, batches_per_step=batches_per_step):
+            used[int(ids)] = job.next_step
+            # As after an overflow, the sixth step is left out, so what was announced comes a step early.
+            if (len(used) % batches_per_step) == 0 and len(used) != 6 * batches_per_step:
+                job.step()
+    assert all(announced[batch][1] == step for batch, step in used.items() if batch > 0)
+    assert {step - announced[batch][0] for batch, step in used.items() if step in (3, 4, 8, 9)} == {2}
+
+
 def leave_out_a_step(table, rank):
     errors = []
     for shared in None, False:
@@ -196,7 +255,7 @@ class Module(lightning.LightningModule):
 
 
 loader = torch.utils.data.DataLoader(torch.zeros(8, dtype=torch.int64))
-options = {"accelerator": "cpu", "devices": 2, "strategy": "ddp", "logger": False, "enable_progress_bar": False}
+options = {"accelerator": "cpu", "devices": 2, "strategy": "ddp", "logger": False}
 saves = lightning.pytorch.callbacks.ModelCheckpoint(folder, "{epoch}", save_top_k=-1)
 lightning.Trainer(max_epochs=2, callbacks=[saves], **options).fit(Module(), loader)
 again = lightning.Trainer(max_epochs=3, enable_checkpointing=False, **options)

@@ -45,8 +45,6 @@ def train(address, rank, folder, *, saves=False, resumes=False, meddles=False, d
             embank.torch.convert(model, client, optimizer=rule, include=only, if_exists="replace")
         optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
         parallel, state = nn.parallel.DistributedDataParallel(model), {"model": model, "optimizer": optimizer}
-        # DDP reorders its bucket after the first step, and with it the terms of a sum over three ranks.
-        parallel.register_comm_hook(None, sum_by_rank)
         first = embank.torch.resume(folder, state, tables="roll back")["step"] if resumes else 0
         for step, (ids, targets) in enumerate(
             embank.torch.prefetch(batches(rank)[first:], model, depth=depth), first + 1
@@ -68,14 +66,6 @@ def train(address, rank, folder, *, saves=False, resumes=False, meddles=False, d
         assert stats.unrepeatable_events == model.items.table.stats().unrepeatable_events == 0
         dist.barrier()
         return weights, optimizer.job.next_step, stats.rows_pushed / stats.host_rows, stats.rows_peeked
-
-
-def sum_by_rank(_state, bucket):
-    parts = [torch.empty_like(bucket.buffer()) for _ in HOST_OF_RANK]
-    dist.all_gather(parts, bucket.buffer())
-    future = torch.futures.Future()
-    future.set_result(sum(parts) / len(parts))
-    return future
 
 
 @torch.no_grad()

@@ -1,4 +1,4 @@
-"""Under Ray the ranks of each trial share a cache with nothing set up, and are exact. `make test-ray` runs it."""
+"""Under Ray each trial shares a cache with nothing set up, and is exact. `make test-ray` runs it."""
 
 import os
 from pathlib import Path

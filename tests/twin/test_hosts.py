@@ -37,7 +37,8 @@ class Plan:
     batches: list[list[Batch]]
     """For each rank. So many `passes` make a step."""
     passes: int
-    depth: int
+    prefetch: tuple[int, int]
+    """Its depth, and how many batches it is told make a step, which may be wrong."""
     fatal_step: int
 
     def rate(self, table, step: int) -> float:
@@ -56,8 +57,9 @@ def draw_plan(seed: int) -> Plan:
     caches = [replace(draw_cache(rng), shared=f"host-{host}") for host in range(hosts)]
     traffic, passes = Traffic(rng, features), pick(rng, 1, 1, 2)
     batches = [[traffic.batch(pick(rng, 1, 16, 64)) for _ in range(STEPS * passes)] for _ in host_of_rank]
-    depth, fatal_step = pick(rng, 0, 1, 2, 2, 3), int(rng.integers(2, STEPS - 4))
-    return Plan(seed, features, host_of_rank, caches, batches, passes, depth, fatal_step)
+    prefetch = pick(rng, 0, 1, 2, 2, 3), pick(rng, passes, passes, 1, 3)
+    fatal_step = int(rng.integers(2, STEPS - 4))
+    return Plan(seed, features, host_of_rank, caches, batches, passes, prefetch, fatal_step)
 
 
 def dense_gradients(head: torch.nn.Module) -> list[Tensor]:
@@ -75,7 +77,7 @@ def train_rank(rank: int, seed: int, address: str, folder: Path) -> None:
     torch.manual_seed(seed)
     trainer, predictions = RemoteTrainer(plan.features, address, plan.caches[plan.host_of_rank[rank]]), []
     with trainer.client:
-        for count, batch in enumerate(trainer.prefetching(plan.batches[rank], plan.depth, plan.passes)):
+        for count, batch in enumerate(trainer.prefetching(plan.batches[rank], *plan.prefetch)):
             step, is_last = count // plan.passes, (count + 1) % plan.passes == 0
             predictions.append(trainer.predict(batch))
             torch.nn.functional.mse_loss(predictions[-1], batch.targets).backward()

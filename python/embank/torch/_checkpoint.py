@@ -151,7 +151,7 @@ def resume(
         )
         ranks.on_first(lambda: restored.write(_fingerprint.origins(modules[0].tables[0].client)))
     else:
-        with between_jobs(modules, drain=True):
+        with between_jobs(modules):
             ranks.on_all(lambda: reopen(modules, saved["tables"]))
     return dict(saved["plain"])
 

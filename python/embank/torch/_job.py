@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, NamedTuple
+from weakref import WeakSet
 
 import embank
 from embank import Job, Table
@@ -21,6 +22,9 @@ from embank.torch._ranks import Ranks
 
 if TYPE_CHECKING:
     from embank.torch._table_module import TableModule
+
+# A job that the user has declared with `Client.job` is theirs to close.
+_OF_OPTIMIZERS: WeakSet[Job] = WeakSet()
 
 
 class Membership:
@@ -36,8 +40,7 @@ class Membership:
         # Ranks that run freely would wait for each other in a shared cache.
         self._may_share = synchronous
         ranks.on_all(self._check_tables)
-        earlier = list(dict.fromkeys(table.job for table in tables if table.job))
-        self.declare(max(first_step, _end_jobs(earlier, ranks, drain=True)))
+        self.declare(max(first_step, end_earlier_jobs(tables, ranks)))
 
     def declare(self, first_step: int) -> None:
         """Declares a job under a new name. If that fails on any rank, it raises on all of them."""
@@ -104,6 +107,7 @@ class Membership:
             if reasons:
                 return reasons[0]
             self.job = declared.pop()
+            _OF_OPTIMIZERS.add(self.job)
             return None
         finally:
             for job in declared:
@@ -120,8 +124,15 @@ class _Offer(NamedTuple):
     first_step: int
 
 
+def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
+    """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached."""
+    jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
+    # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
+    return _end_jobs(list(jobs), ranks, drain=ranks.size > 1)
+
+
 @contextmanager
-def between_jobs(modules: Sequence[TableModule], *, drain: bool) -> Iterator[None]:
+def between_jobs(modules: Sequence[TableModule], *, rolls_back: bool = False) -> Iterator[None]:
     """Ends the modules' jobs for the length of a save or a restore. Every rank must do this.
 
     The next jobs begin at the modules' ``first_step``, which the block may set. A job that has saved thus
@@ -129,7 +140,7 @@ def between_jobs(modules: Sequence[TableModule], *, drain: bool) -> Iterator[Non
     """
     everyone = dict.fromkeys(module._gradients.membership for module in modules)
     members = [it for it in everyone if it and not it.job.closed]
-    reached = [_end_jobs([it.job], it.ranks, drain) for it in members]
+    reached = [_end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in members]
     set_first_step(modules, max([first_step_of(modules), *reached]))
     try:
         yield
@@ -157,7 +168,7 @@ def flush_before_read(tables: Sequence[Table]) -> None:
         alone[0].client.flush(alone)
 
 
-def _end_jobs(jobs: Sequence[Job], ranks: Ranks, drain: bool) -> int:
+def _end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool = False) -> int:
     """Closes jobs once every rank is done with them, and returns the step that they had reached."""
 
     def drain_all() -> None:
@@ -167,8 +178,11 @@ def _end_jobs(jobs: Sequence[Job], ranks: Ranks, drain: bool) -> int:
 
     def close_all() -> None:
         for job in jobs:
-            with suppress(*() if drain else (embank.UpdatesLost,)):  # A restore undoes them in any case.
+            try:
                 job.close()
+            except embank.UpdatesLost:
+                if not may_lose:
+                    raise
 
     ranks.on_all(drain_all)
     reached = max(ranks.gather(max((job.next_step for job in jobs), default=0)))

@@ -17,7 +17,7 @@ from embank.torch._converted import refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
 from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
-from embank.torch._job import Membership, first_step_of
+from embank.torch._job import Membership, end_earlier_jobs, first_step_of
 from embank.torch._join import EmptySteps
 from embank.torch._lookup import to_host
 from embank.torch._ranks import Ranks
@@ -35,7 +35,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     In a process group of several ranks it declares a job, in which the ranks of each host share a cache.
     **Every rank must then make it, and call** :meth:`step` **and** :meth:`drain` **equally often.** If ranks
     may run out of data, list it in PyTorch's ``Join`` after the model. A later optimizer over any of the same
-    tables ends this one's job.
+    tables ends this one's job. Without a process group, it steps the job that you have declared, if any.
 
     Args:
         model: Any module that holds ``embank.torch`` modules, wrapped in DDP or compiled or not.
@@ -119,6 +119,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         self._membership = None
         if self._ranks.size > 1:
             self._membership = Membership(self.tables, self._ranks, synchronous, first_step_of(self._owners))
+        else:
+            end_earlier_jobs(self.tables, self._ranks)
         for module in self._owners:
             module._gradients.membership = self._membership
 
@@ -198,10 +200,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         Call it before the final evaluation, and before the client is closed. A synchronous job takes empty
         steps until no host holds a gradient back, so it stays repeatable.
         """
-        if self._membership:
-            self._membership.open_job().drain()
-        else:
-            self.flush()
+        for client in self._clients:
+            if job := self._job_on(client):
+                job.drain()
+            else:
+                client.flush([table for table in self.tables if table.client is client])
 
     def flush(self) -> None:
         """Sends at once all that this host holds back, and returns when that is acknowledged.
@@ -298,6 +301,11 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         for client in self._clients:
             self._push_to(client, divisor)
 
+    def _job_on(self, client: Client) -> Job | None:
+        if self._membership:
+            return self._membership.open_job()
+        return next((table.job for table in self.tables if table.client is client and table.job), None)
+
     def _push_to(self, client: Client, divisor: float) -> None:
         due = [
             (it.table, *merged, float(group["lr"]))
@@ -309,8 +317,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
         ]
         rates = [lr for *_, lr in due]
-        if self._membership:
-            self._membership.open_job().step(updates, lr=rates)
+        if job := self._job_on(client):
+            job.step(updates, lr=rates)
         elif updates:
             client.update_many(updates, lr=rates)
         for module in self._table_modules:

@@ -39,7 +39,7 @@ def save_tables(
     client, location = tables[0].client, os.fspath(url)
     if "://" not in location:
         location = os.path.abspath(location)
-    with between_jobs(modules, drain=True):
+    with between_jobs(modules):
         ranks.on_all(lambda: client.flush(tables))
         checkpoint = ranks.on_first(lambda: client.checkpoint(location))
     assert checkpoint is not None
@@ -75,7 +75,7 @@ def restore_tables(
         is_alone = found and names == found.tables.keys() | {it.name for it in client.tables()}
         client.restore(url, checkpoint=wanted, tables=None if is_alone else sorted(names), overwrite=True)
 
-    with between_jobs(modules, drain=False):
+    with between_jobs(modules, rolls_back=True):
         ranks.on_first(restore)
         ranks.on_all(lambda: reopen(modules, saved))
 
