@@ -95,7 +95,8 @@ impl<'a> Collector<'a> {
     /// Runs the job to its end. `cluster` is `None` if the servers are somebody else's.
     pub(crate) async fn train(&mut self, cluster: Option<&Cluster>) -> Result<Record> {
         let bar = bar("training", 1000);
-        let mut record = Record::new(self.workers.len(), Totals::of(cluster)?);
+        let hosts = (0..self.job.training.workers).map(|worker| self.job.host_of(worker).unwrap_or(worker));
+        let mut record = Record::new(&Vec::from_iter(hosts), Totals::of(cluster)?);
         let mut has_warmup = !self.job.schedule(0, None).is_warm(0, 0.0);
         let mut must_kill_server = self.job.faults.kill_server;
         let mut shown = Instant::now();

@@ -7,6 +7,7 @@
 mod cluster;
 mod collector;
 mod collector_link;
+mod handover;
 mod interface;
 mod job;
 mod local_table;

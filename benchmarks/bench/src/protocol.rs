@@ -7,6 +7,7 @@ use anyhow::Result;
 use embank_link::{Security, SecurityArgs};
 use serde::{Deserialize, Serialize};
 
+use crate::handover::Handover;
 use crate::job::Job;
 use crate::network;
 use crate::score::Score;
@@ -108,6 +109,8 @@ pub(crate) struct Step {
     pub wait_us: u32,
     /// The part of it in lookup.
     pub lookup_us: u32,
+    /// From the previous step's update to the end of this one's lookup.
+    pub handover: Option<Handover>,
     pub is_measured: bool,
     /// With `--per-step`.
     pub moved: Option<RowsMoved>,

@@ -11,6 +11,7 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 
 use crate::cluster::Cluster;
+use crate::handover::Handovers;
 use crate::network::ByteCounts;
 use crate::protocol::{Counters, Cpu, Examination, Outcome, RowsMoved, Step};
 use crate::update_counts::ExpectedVersions;
@@ -25,6 +26,8 @@ pub(crate) struct Record {
     steps_done: Vec<usize>,
     pub waits_us: Histogram<u64>,
     pub lookups_us: Histogram<u64>,
+    handovers: Handovers,
+    pub handovers_us: Histogram<u64>,
     /// The training loss summed over the measured steps, and their samples.
     pub loss: (f64, u64),
     pub timeline: Vec<Second>,
@@ -72,7 +75,9 @@ impl Totals {
 }
 
 impl Record {
-    pub(crate) fn new(workers: usize, opening: Totals) -> Self {
+    /// Takes each worker's host.
+    pub(crate) fn new(hosts: &[u32], opening: Totals) -> Self {
+        let workers = hosts.len();
         Self {
             started: Instant::now(),
             opening,
@@ -82,6 +87,8 @@ impl Record {
             steps_done: vec![0; workers],
             waits_us: histogram(3),
             lookups_us: histogram(3),
+            handovers: Handovers::new(hosts),
+            handovers_us: histogram(3),
             loss: (0.0, 0),
             timeline: Vec::new(),
             rows_by_step: Vec::new(),
@@ -108,6 +115,10 @@ impl Record {
             if is_healthy && step.is_measured {
                 self.waits_us += u64::from(step.wait_us);
                 self.lookups_us += u64::from(step.lookup_us);
+            }
+            let path = step.handover.and_then(|own| self.handovers.add(worker, self.steps_done[worker], own));
+            if let Some(path) = path.filter(|_| is_healthy && step.is_measured) {
+                self.handovers_us += path.as_micros() as u64;
             }
             if let Some(loss) = step.loss.filter(|_| step.is_measured) {
                 self.loss = (self.loss.0 + loss, self.loss.1 + u64::from(step.samples));

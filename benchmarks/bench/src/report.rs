@@ -22,6 +22,8 @@ pub(crate) struct Report {
     pub warmup_s: f64,
     pub wait_ms: Percentiles,
     pub lookup_ms: Percentiles,
+    /// From when a host's last worker starts to hand over its gradients until all have their next rows.
+    pub handover_ms: Percentiles,
     pub lookups: u64,
     pub distinct_rows: u64,
     /// Each host's distinct rows of each step. With no cache, so many would be pulled and so many pushed.
@@ -139,6 +141,7 @@ impl Report {
             warmup_s: opening.seconds,
             wait_ms: Percentiles::of(&record.waits_us),
             lookup_ms: Percentiles::of(&record.lookups_us),
+            handover_ms: Percentiles::of(&record.handovers_us),
             lookups: count("lookups"),
             distinct_rows: count("distinct_rows"),
             rows_pulled: count("rows_pulled"),
@@ -193,6 +196,11 @@ impl fmt::Display for Report {
         line("speed", format_args!("{rate} samples/s ({samples} in {:.1} s)", self.seconds))?;
         let Percentiles { p50, p99, max, .. } = self.wait_ms;
         line("wait", format_args!("p50 {p50:.2} ms, p99 {p99:.2} ms, longest {max:.2} ms a step"))?;
+        let Percentiles { p50, p99, .. } = self.handover_ms;
+        line(
+            "handover",
+            format_args!("p50 {p50:.2} ms, p99 {p99:.2} ms from a host's gradients to its next rows"),
+        )?;
         let [distinct, pulled, pushed] = [self.distinct_rows, self.rows_pulled, self.rows_pushed]
             .map(|rows| rows as f64 / self.lookups as f64);
         line(

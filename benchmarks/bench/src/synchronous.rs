@@ -32,7 +32,7 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
     let steps = (0..training.workers).try_fold(None, |most, index| steps_of(index).map(|it| it.max(most)))?;
     let mut update_counter = UpdateCounter::new(1);
     let mut table = LocalTable::new(job.spec());
-    let mut record = Record::new(1, Totals::default());
+    let mut record = Record::new(&[0], Totals::default());
     let mut model = Model::new(job.table.dim, 0);
     std::thread::scope(|scope| {
         let (sender, rounds) = mpsc::sync_channel(1);

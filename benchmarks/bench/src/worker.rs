@@ -13,6 +13,7 @@ use hashbrown::HashMap;
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::collector_link::CollectorLink;
+use crate::handover::{Handover, machine_time};
 use crate::interface::Store;
 use crate::job::{Job, Schedule, WorkerFault};
 use crate::model::{Input, Model};
@@ -62,6 +63,8 @@ struct Worker<'a> {
     /// The step under way, and those that have been prefetched.
     queue: VecDeque<(Samples, Arc<Batch>)>,
     drawn: u64,
+    /// When the latest update began.
+    handed_over_at: Option<Duration>,
     update_counter: UpdateCounter,
     updates: u64,
     /// With `--drop-cold-updates`: how many steps of this worker have used each row.
@@ -83,6 +86,7 @@ impl<'a> Worker<'a> {
             model: Model::new(job.table.dim, index.into()),
             queue: VecDeque::new(),
             drawn: 0,
+            handed_over_at: None,
             update_counter: UpdateCounter::new(job.training.workers),
             updates: 0,
             uses: HashMap::new(),
@@ -194,6 +198,7 @@ impl<'a> Worker<'a> {
         self.count_lookup(&samples, &batch);
         let mut lookup = Duration::ZERO;
         let values = timed(&mut lookup, || store.lookup(&batch))?;
+        let handover = self.handed_over_at.map(|began| Handover { began, ended: machine_time() });
         self.draw()?;
 
         let cpu_before = usage::thread_cpu_s();
@@ -220,6 +225,7 @@ impl<'a> Worker<'a> {
             let ToWorker::Go { share_done: agreed } = answer else { bail!("the collector said {answer:?}") };
             *share_done = agreed;
         }
+        self.handed_over_at = Some(machine_time());
         timed(&mut wait, || store.update(&batch, gradients, lr))?;
         self.count_updates(&batch);
 
@@ -229,6 +235,7 @@ impl<'a> Worker<'a> {
             loss,
             wait_us: microseconds(wait + lookup),
             lookup_us: microseconds(lookup),
+            handover,
             is_measured: false,
             moved: moved_before.map(|before| store.moved().combine(&before, u64::saturating_sub)),
         })
