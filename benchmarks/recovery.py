@@ -32,7 +32,8 @@ ROW_BYTES = 36 + 4 * DIM + 4
 SCATTER = 1_000_000_007
 
 FAILOVER_LOAD = (
-    "--workload standin --rows 2000000 --fill --no-labels --no-cache --workers 4 --seconds 16 --warmup 20%"
+    "--workload standin --rows 2000000 --fill --no-labels --no-cache --wire f32"
+    " --workers 4 --seconds 16 --warmup 20%"
 )
 FAULT_AFTER_S = 6
 MARK_MS = 3000

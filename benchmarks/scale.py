@@ -46,9 +46,12 @@ def storm(workers):
 
 
 def flushes(workers):
-    """All workers start together, in lockstep and with equal bounds. Does their traffic come in waves?"""
+    """All workers start together, with equal bounds. Does their traffic come in waves?
+
+    A synchronous job sends rows as their leases end. Only free-running hosts also have a timer.
+    """
     common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += " --barrier --per-step --cache-bytes 2MiB"
+    common += " --per-step --cache-bytes 2MiB"
     common += " --steps 220 --warmup 70 --step-ms 110"
 
     flush_interval = 36.0
@@ -72,13 +75,14 @@ def flushes(workers):
         return (rows.max(axis=0) / np.median(rows, axis=0)).max()
 
     one_timer = peak("by_shard", planted="flushes-in-lockstep")
-    forgetful = peak("pulled", "--kill-server", planted="failover-forgets-copies")
+    forgetful = peak("pulled", "--barrier --kill-server", planted="failover-forgets-copies")
     return [
+        mark("leases: a shard's busiest step over its median", peak("by_shard", "--barrier"), at_most=1.25),
         mark("flushes: a shard's busiest step over its median", peak("by_shard"), at_most=1.25),
         mark("flushes control: one timer for all rows", one_timer, above=1.25),
         mark(
             "failover: the step with most pulls over the median",
-            peak("pulled", "--kill-server"),
+            peak("pulled", "--barrier --kill-server"),
             at_most=1.25,
         ),
         mark("failover control: copies are forgotten", forgetful, above=1.25),
@@ -90,21 +94,22 @@ def stragglers(workers):
     common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
     # The sleep leaves cores free, so that waits are for servers and not for the scheduler.
     common += " --step-ms 200 --steps 150 --warmup 75"
-    faults = "--pause-workers 0.1 --kill-workers 0.1 --pause-seconds 12 --faults-at 0.5"
+    pauses = "--pause-workers 0.1 --pause-seconds 12 --faults-at 0.5"
 
     def p99(flags):
         return bench(f"{common} {flags}")["wait_ms"]["p99"]
 
-    def rise(flags):
+    def rise(flags, faults):
         calm, disturbed = p99(flags), p99(f"{flags} {faults}")
         print(f"p99 {calm} ms undisturbed, {disturbed} ms with faults")
         return disturbed / calm
 
+    free = rise("", f"{pauses} --kill-workers 0.1")
+    # A synchronous job does not outlive a host.
+    synchronous = rise("--barrier --steps 60 --warmup 30", pauses)
     return [
-        mark("stragglers: the others' p99 wait over an undisturbed run's", rise(""), at_most=1.2),
-        mark(
-            "stragglers control: the same with a barrier", rise("--barrier --steps 60 --warmup 30"), above=1.2
-        ),
+        mark("stragglers: the others' p99 wait over an undisturbed run's", free, at_most=1.2),
+        mark("stragglers control: the same with a barrier", synchronous, above=1.2),
     ]
 
 

@@ -155,6 +155,7 @@ def figures(report):
         "k_samples_per_s": report["samples_per_s"] / 1e3,
         # JSON has no number for the loss of a run that diverged.
         "log_loss": float("inf") if loss is None and "heldout_log_loss" in report else loss,
+        "saving": report.get("saving"),
         "pulled": report["rows_pulled"] / report["lookups"],
         "pushed": report["rows_pushed"] / report["lookups"],
         "bytes": report["bytes_per_sample"],
@@ -165,6 +166,7 @@ def figures(report):
         "worker_us": report["worker_cpu_s"] / samples * 1e6,
         "wait_mean_ms": report["wait_ms"]["mean"],
         "wait_p99_ms": report["wait_ms"]["p99"],
+        "handover_p50_ms": report.get("handover_ms", {}).get("p50"),
     }
 
 
@@ -185,6 +187,7 @@ def describe(job, arm, first, runs):
         "k samples/s": spread(values("k_samples_per_s"), "{:.1f}"),
         f"Over {first}": spread(ratios("k_samples_per_s", first), "{:.2f}"),
         f"Loss over {loss_over}": spread([it - 1 for it in ratios("log_loss", loss_over)], "{:+.3%}"),
+        "Fewer rows": median(values("saving"), "{:.2f}"),
         "Bytes a sample": median(values("bytes"), "{:.0f}"),
         "On the servers' busier side": median(values("busier_bytes"), "{:.0f}"),
         "To disk": median(values("disk_bytes"), "{:.0f}"),
@@ -192,4 +195,5 @@ def describe(job, arm, first, runs):
         "CPU-us: servers": median(values("server_us")),
         "Workers": median(values("worker_us")),
         "p99 wait, ms": median(values("wait_p99_ms"), "{:.1f}"),
+        "Median handover, ms": median(values("handover_p50_ms"), "{:.1f}"),
     }

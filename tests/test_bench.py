@@ -42,12 +42,13 @@ def test_an_uncached_run_counts_exactly_what_the_workload_holds():
     distinct = np.array([[len(np.unique(stream.take(64)[0])) for _ in range(20)] for stream in streams])
     assert figures["lookups"] == 3 * 15 * 64 * 26
     assert figures["distinct_rows"] == figures["rows_pulled"] == distinct[:, 5:].sum()
-    assert figures["check"]["sum_of_versions"] == distinct.sum()
+    assert figures["check"]["updates_applied"] == distinct.sum()
     assert figures["check"]["rows_read_back"] == figures["check"]["rows_in_table"]
 
 
 def test_bytes_include_replication():
-    figures = report("--workload standin --rows 20k --fill --workers 2 --steps 30 --no-cache --no-labels")
+    flags = "--workload standin --rows 20k --fill --workers 2 --steps 30 --no-cache --no-labels --wire f32"
+    figures = report(flags)
     assert figures["check"]["rows_in_table"] == 20_000
     payload = 256 * (figures["rows_pulled"] + 2 * figures["rows_pushed"])
     assert figures["bytes_per_sample"] * figures["samples"] > 0.98 * payload
@@ -78,10 +79,58 @@ def test_the_loss_exposes_a_worker_that_drops_the_updates_of_cold_rows():
     )
 
 
-def test_a_constant_of_the_staleness_rules_can_be_changed():
-    flags = "--workload clicks --workers 1 --batch 64 --dim 8 --steps 200 --heldout 1k"
-    assert report(f"{flags} --tune write_bound_share=0")["rows_pushed"] > 1.3 * report(flags)["rows_pushed"]
-    assert "no constant" in run(f"{flags} --tune nonsense=1").stderr
+@pytest.mark.parametrize("schedule", ["", "--lr-warmup 30", "--lr-decay"])
+def test_hosts_without_slack_learn_what_the_synchronous_reference_learns(schedule):
+    flags = f"--workload shop {SMALL} --hosts 2 --barrier --steps 60"
+    real, reference = (report(f"{flags} {schedule} {it}") for it in ("--slack 0", "--peer synchronous"))
+    assert real["heldout_log_loss"] == pytest.approx(reference["heldout_log_loss"], rel=1e-5)
+    assert real["saving"] == 1
+    assert (reference["digest"] == report(f"{flags} --peer synchronous")["digest"]) == (not schedule)
+
+
+@pytest.mark.parametrize("wire", ["f32", "int8", "compact"])
+def test_a_synchronous_job_ends_with_the_same_bits_whatever_its_threads_and_timing(wire):
+    flags = f"--workload shop {SMALL} --shards 4 --hosts 2 --barrier --steps 150 --slack 0.3 --wire {wire}"
+    first = report(flags)
+    assert first["saving"] > 1.1
+    assert first["rows_peeked"] > 0
+    for timing in [
+        "",
+        "--cache-threads 1 --threads 1 --step-ms 2",
+        "--pause-workers 0.5 --pause-seconds 1.5",
+    ]:
+        again = report(f"{flags} {timing}")
+        assert (again["digest"], again["unrepeatable_events"]) == (first["digest"], 0), timing
+    assert report(f"{flags} --slack 0.31")["digest"] != first["digest"]
+
+
+def test_a_killed_server_does_not_change_a_synchronous_job_s_bits():
+    flags = f"--workload shop {SMALL} --servers 3 --shards 6 --hosts 2 --barrier --steps 200 --step-ms 2"
+    calm, disturbed = report(flags), report(f"{flags} --kill-server")
+    assert disturbed["server_killed_at_s"] > 0
+    assert disturbed["digest"] == calm["digest"]
+
+
+def test_more_slack_moves_fewer_rows():
+    flags = f"--workload clicks {SMALL} --barrier --steps 200"
+    default, loose = report(flags), report(f"{flags} --slack 1")
+    assert default["host_rows"] == loose["host_rows"] == loose["distinct_rows"]
+    assert 1 < default["saving"] < 0.9 * loose["saving"]
+
+
+@pytest.mark.parametrize("meeting", ["", "--barrier"])
+def test_workers_that_share_a_cache_agree_on_the_end_of_a_timed_run(meeting):
+    figures = report(f"--workload shop {SMALL} --workers 4 --hosts 2 --seconds 1 {meeting}")
+    assert figures["samples"] % (4 * 64 if meeting else 2 * 64) == 0
+    assert figures["handover_ms"]["p50"] > 0
+
+
+@pytest.mark.parametrize("meeting", ["", "--barrier"])
+def test_a_worker_with_a_short_trace_does_not_hold_up_the_others(tmp_path, meeting):
+    write_trace(tmp_path, workers=3, samples=1000)
+    for path in tmp_path.glob("worker-00001.*"):
+        np.save(path, np.load(path)[:100])
+    assert report(f"--trace {tmp_path} {SMALL} --hosts 2 --lr-decay {meeting}")["samples"] == 2100
 
 
 def test_a_trace_is_replayed_once_and_scored(tmp_path):
@@ -99,7 +148,7 @@ def test_a_bad_trace_file_is_named(tmp_path):
     assert "worker-00002.labels.npy" in result.stderr
 
 
-def test_versions_add_up_through_slow_paused_and_killed_workers_and_a_killed_server():
+def test_updates_add_up_through_slow_paused_and_killed_workers_and_a_killed_server():
     faults = "--slow-workers 0.2 --pause-workers 0.2 --pause-seconds 1 --kill-workers 0.2 --kill-server"
     flags = "--workload visits --servers 3 --workers 5 --batch 64 --dim 8 --heldout 1k"
     figures = report(f"{flags} --steps 200 --step-ms 5 {faults}")
@@ -118,7 +167,7 @@ def test_the_check_catches_a_shard_that_drops_updates():
         f"--workload standin {SMALL} --steps 100", EMBANK_PLANTED="acknowledged-but-dropped", **planted
     )
     assert result.returncode != 0
-    assert "the version check failed" in result.stderr
+    assert "the updates do not add up" in result.stderr
 
 
 def test_the_torch_rpc_peer_gets_the_same_batches():
@@ -151,7 +200,7 @@ def test_embank_refuses_the_wire_format_that_only_the_peer_has():
 
 
 def test_each_host_is_behind_its_own_capped_link_and_the_second_copy_is_counted():
-    links = "--hosts 2 --link-mbit 10000 --host-link-mbit 20"
+    links = "--hosts 2 --link-mbit 10000 --host-link-mbit 20 --wire f32"
     figures = report(f"--workload standin --workers 4 --batch 64 --steps 15 --heldout 1k --no-cache {links}")
     pushed = 256 * figures["rows_pushed"]
     assert figures["seconds"] > 0.9 * pushed / 2 / (20e6 / 8)
@@ -165,6 +214,8 @@ def test_the_workers_of_a_host_share_a_cache_and_so_move_fewer_rows():
     assert (shared["setting"]["caches"], separate["setting"]["caches"]) == (1, 3)
     assert shared["verified"]
     assert shared["lookups"] == separate["lookups"]
+    assert shared["counters"]["updates_acknowledged"] == shared["distinct_rows"]
+    assert shared["host_rows"] < separate["host_rows"] == separate["distinct_rows"]
     assert 0 < shared["rows_pulled"] < 0.8 * separate["rows_pulled"]
 
 
