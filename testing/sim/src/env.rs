@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_placement::{ClusterMap, HeartbeatAck, Member, Report};
-use embank_replica::PeerMessage;
+use embank_replica::{ConnectionId, PeerMessage};
 use embank_rows::ShardId;
 use embank_wire::{ClusterId, Reply, Request, ServerId, Time};
 use rand::rngs::SmallRng;
@@ -14,7 +14,9 @@ use rand::{Rng, SeedableRng};
 
 use crate::fault::{Fault, Host};
 use crate::oracle::Oracle;
-use crate::plan::Plan;
+use crate::plan::{Plan, Trace, Training};
+use crate::promises::Caller;
+use crate::transcript::{Kind, Rows, Transcript};
 use crate::removals::Removals;
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
@@ -26,8 +28,8 @@ pub type Counters = BTreeMap<&'static str, u64>;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Message {
-    Request(Request),
-    Reply(Reply),
+    Request(ConnectionId, Request),
+    Reply(ConnectionId, Reply),
     Peer {
         from: ServerId,
         to: ServerId,
@@ -64,6 +66,8 @@ pub(crate) enum Input {
     MapSaved(Member, Arc<ClusterMap>),
     /// A worker notices that its connection to this server broke.
     Disconnected(usize),
+    /// A server notices that a worker's connection has ended.
+    Hangup(ConnectionId),
 }
 
 pub(crate) struct Env {
@@ -74,6 +78,9 @@ pub(crate) struct Env {
     pub oracle: Oracle,
     pub removals: Option<Removals>,
     pub counters: Counters,
+    pub transcript: Transcript,
+    /// The attempt at a synchronous job that a host joins when it starts again.
+    pub next_attempt: u64,
     /// What the first sends to the second is lost.
     pub cuts: BTreeSet<(Host, Host)>,
     pub mishaps: f64,
@@ -113,10 +120,14 @@ impl Clock {
 
 impl Env {
     pub fn new(plan: Plan) -> Self {
+        let mut oracle = Oracle::default();
+        oracle.counts_versions = plan.training == Training::Undeclared;
         Self {
-            rng: SmallRng::seed_from_u64(plan.seed),
+            rng: SmallRng::seed_from_u64(plan.seed ^ plan.timing),
             now: Time(0),
-            oracle: Oracle::default(),
+            oracle,
+            transcript: Transcript::default(),
+            next_attempt: 0,
             removals: None,
             counters: Counters::new(),
             cuts: BTreeSet::new(),
@@ -227,6 +238,18 @@ impl Env {
         Duration::from_nanos(self.rng.random_range(0..=most.as_nanos() as u64))
     }
 
+    /// The true time at which a thread of a worker runs, if it is woken now.
+    pub fn after_scheduling(&mut self) -> Time {
+        if self.chance(0.5) { self.now } else { self.now + self.up_to(self.plan.thread_delay) }
+    }
+
+    /// Notes what a trainer of a scripted job gave or got.
+    pub fn transcribe(&mut self, worker: usize, caller: Caller, kind: Kind, rows: Rows) {
+        if self.plan.script.is_some() && !self.transcript.is_cut {
+            self.transcript.calls.entry((caller.step, worker, caller.rank)).or_default().push((kind, rows));
+        }
+    }
+
     pub fn count(&mut self, what: &'static str, times: u64) {
         if times > 0 {
             *self.counters.entry(what).or_default() += times;
@@ -234,7 +257,11 @@ impl Env {
     }
 
     pub fn trace(&self, line: Arguments) {
-        if self.plan.trace {
+        self.trace_at(Trace::Faults, line);
+    }
+
+    pub fn trace_at(&self, level: Trace, line: Arguments) {
+        if self.plan.trace >= level {
             eprintln!("{:9.4} {line}", self.now.0 as f64 / 1e9);
         }
     }

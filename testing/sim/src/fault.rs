@@ -42,6 +42,8 @@ pub enum Fault {
     SetMemoryBudget(usize, u64),
     /// Kills a coordinator, or a worker, which starts again at once.
     Kill(Host),
+    /// Kills one of a worker's trainers, which ends its job.
+    KillTrainer(usize),
     /// Starts a server or a coordinator that is not running.
     Start(Host),
     /// Freezes a process. Its clock runs on, and what is sent to it waits.

@@ -47,6 +47,7 @@ impl World {
                     Host::Server(_) | Host::Etcd => panic!("{host:?} cannot be killed in this way"),
                 }
             }
+            Fault::KillTrainer(worker) => self.workers[worker].kill_trainer(env),
             Fault::Start(Host::Server(server)) => self.servers[server].start(env),
             Fault::Start(Host::Coordinator(number)) => {
                 self.coordinators[number].get_or_insert_with(|| coordinator::Process::start(number, env));

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use embank_placement::{Change, Durability};
 use embank_replica::Headroom;
-use embank_wire::TableInfo;
+use embank_wire::{Staleness, TableInfo};
 use rand::Rng;
 
 use crate::env::Event;
 use crate::fault::{DiskFault, Fault, Host, Stop};
-use crate::plan::pick;
+use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
 use crate::world::World;
 
@@ -45,8 +45,20 @@ const ATTACKS: [Attack; 20] = [
 ];
 
 pub(crate) fn attack(world: &mut World) {
+    let is_killing = world.env.plan.training != Training::Undeclared && world.env.plan.script.is_none();
+    attack_with(world, if is_killing { &[kill_trainer] } else { &[] });
+}
+
+/// Attacks while an operator drops the workers' tables, changes their bounds and restores checkpoints.
+pub(crate) fn attack_with_table_changes(world: &mut World) {
+    world.env.oracle.expects_drops = true;
+    attack_with(world, &[drop_table, drop_table, change_bounds, change_bounds, change_bounds, restore]);
+}
+
+fn attack_with(world: &mut World, extra: &[Attack]) {
     let mut attacks: Vec<Attack> = ATTACKS.into_iter().filter(|_| world.env.chance(0.5)).collect();
     attacks.push(pick(&mut world.env.rng, &ATTACKS));
+    attacks.extend(extra);
     let gap = Duration::from_millis(pick(&mut world.env.rng, &[800, 2000, 5000]));
     let end = world.now() + ATTACK_DURATION;
     while world.now() < end {
@@ -92,8 +104,10 @@ pub(crate) fn attack_with_removals(world: &mut World) {
             break;
         }
     }
+    let last = world.map.catalog.tables[tables - 1].clone();
+    world.env.oracle.table_with_removals = Some(last.id);
     let (shards, until) = (world.env.plan.settings.shards, world.now() + ATTACK_DURATION);
-    world.env.removals = Some(Removals::new(world.env.cluster(), shards, until));
+    world.env.removals = Some(Removals::new(world.env.cluster(), shards, last, until));
     attack(world);
 }
 
@@ -231,11 +245,16 @@ fn hit_control_plane(world: &mut World, _: usize) {
 
 fn hit_worker(world: &mut World, _: usize) {
     let host = Host::Worker(world.env.rng.random_range(0..world.workers.len()));
-    if world.env.chance(0.3) {
+    if world.env.chance(0.3) && world.env.plan.script.is_none() {
         world.inject(Fault::Kill(host));
     } else {
         for_a_while(world, Fault::Pause(host), Fault::Resume(host));
     }
+}
+
+fn kill_trainer(world: &mut World, _: usize) {
+    let worker = world.env.rng.random_range(0..world.workers.len());
+    world.inject(Fault::KillTrainer(worker));
 }
 
 fn resize(world: &mut World, victim: usize) {
@@ -249,8 +268,39 @@ fn resize(world: &mut World, victim: usize) {
 
 /// Makes and drops a table that nobody uses. Every primary must log that, and holds its workers meanwhile.
 fn change_tables(world: &mut World, _: usize) {
-    let TableInfo { spec, staleness, .. } = world.map.catalog.tables[0];
+    let Some(&TableInfo { spec, staleness, .. }) = world.map.catalog.tables.first() else { return };
     let name = "scratch".to_owned();
     let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness) };
     for_a_while(world, Fault::Change(open), Fault::Change(Change::DropTable { name }));
+}
+
+fn choose_table(world: &mut World) -> Option<TableInfo> {
+    let tables = &world.map.catalog.tables;
+    tables.get(world.env.rng.random_range(0..tables.len().max(1))).cloned()
+}
+
+/// Drops a table, and later makes another of the same name.
+fn drop_table(world: &mut World, _: usize) {
+    let Some(TableInfo { name, spec, staleness, .. }) = choose_table(world) else { return };
+    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness) };
+    for_a_while(world, Fault::Change(Change::DropTable { name }), Fault::Change(open));
+}
+
+fn change_bounds(world: &mut World, _: usize) {
+    let Some(TableInfo { name, spec, staleness, .. }) = choose_table(world) else { return };
+    let rng = &mut world.env.rng;
+    let (read_bound, write_bound) = (pick(rng, &[0, 3, 16, 64]), pick(rng, &[1, 2, 3, 8, 16]));
+    let staleness = Some(Staleness { read_bound, write_bound, adaptive: rng.random(), ..staleness });
+    world.inject(Fault::Change(Change::OpenTable { name, spec, staleness }));
+}
+
+/// The step of a restore that workers see: a new history, in which one table is replaced and the others stay.
+fn restore(world: &mut World, _: usize) {
+    let Some(old) = choose_table(world) else { return };
+    let mut catalog = world.map.catalog.clone();
+    (catalog.revision, catalog.history) = (catalog.revision + 1, catalog.history.next());
+    catalog.last_table = catalog.last_table.next();
+    catalog.tables.retain(|table| table.id != old.id);
+    catalog.tables.push(TableInfo { id: catalog.last_table, revision: catalog.revision, ..old });
+    world.inject(Fault::Change(Change::ReplaceCatalog(catalog)));
 }

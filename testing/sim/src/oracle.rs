@@ -2,15 +2,17 @@
 //!
 //! On the counting table a worker's gradient is -1 in its own column, under SGD at rate 1. So a cell
 //! is exactly the number of that worker's updates that were applied, and must lie between those
-//! acknowledged and those accepted. On both tables a row's version must.
+//! acknowledged and those accepted. On every table a row's version must lie between the optimizer steps that were
+//! acknowledged and those that were sent, where all hosts' parts of one synchronous round are one step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embank_placement::Position;
-use embank_rows::{RowId, ShardId, TableId, TableSpec, Version};
+use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::Shard;
 use embank_wire::{
-    Catalog, Epoch, History, LogIndex, Push, Reply, ReplyBody, Sequence, Target, Time, WriterId,
+    Catalog, Epoch, Found, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody, RequestId, Rows,
+    Sequence, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder, WriterId,
 };
 
 #[derive(Default)]
@@ -23,8 +25,13 @@ pub(crate) struct Oracle {
     /// The epoch of each entry that any replica has called committed.
     committed: BTreeMap<(ShardId, LogIndex), Epoch>,
     digests: BTreeMap<(ShardId, History, LogIndex), u64>,
-    /// The newest entry after which each shard's budgets were noted.
-    budgets_noted: BTreeMap<ShardId, LogIndex>,
+    specs: BTreeMap<TableId, TableSpec>,
+    /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
+    pub expects_drops: bool,
+    /// The table whose rows are removed at any time.
+    pub table_with_removals: Option<TableId>,
+    /// Whether every update is an optimizer step of its own.
+    pub counts_versions: bool,
     /// A scenario has destroyed every copy of something, so that acknowledgements are void.
     pub expects_loss: bool,
     /// A scenario has damaged files while they were in use.
@@ -37,18 +44,84 @@ struct RowUpdates {
     accepted: BTreeMap<usize, u64>,
     /// Each acknowledgement that a shard has sent: when, to which worker, and of how many updates.
     acknowledged: Vec<(Time, usize, u64)>,
-    /// Each change of its version or its budget, from when a serving primary had applied it.
-    budgets: Vec<(Time, (Version, u32))>,
+    /// Each rise of the version that a shard has acknowledged, and when.
+    versions: Vec<(Time, u64)>,
+    steps_sent: Steps,
+    steps_acknowledged: Steps,
+    /// The values that exact reads have shown.
+    values: BTreeMap<Version, Vec<f32>>,
+}
+
+/// A row's optimizer steps.
+#[derive(Default)]
+struct Steps {
+    rounds: BTreeSet<(JobId, Step)>,
+    others: u64,
+}
+
+/// One row in a push.
+#[derive(Clone, Copy)]
+pub(crate) struct SentRow {
+    pub table: TableId,
+    pub id: RowId,
+    pub updates: u64,
+    steps: u64,
 }
 
 /// One writer's pushes.
 struct WriterPushes {
     worker: usize,
-    table: TableId,
     acknowledged: Sequence,
     is_closed: bool,
-    /// Each push that is not acknowledged yet, and its rows with their counts of updates.
-    sent: BTreeMap<Sequence, (Push, Vec<(RowId, u64)>)>,
+    /// Each push that is not acknowledged yet, as it was first sent.
+    sent: BTreeMap<Sequence, SentPush>,
+}
+
+struct SentPush {
+    push: Push,
+    rows: Vec<SentRow>,
+    /// Whether it has been sent without a tag.
+    was_plain: bool,
+}
+
+impl Steps {
+    fn add(&mut self, push: &Push, row: &SentRow) {
+        match &push.tag {
+            Some(tag) if tag.part != Part::Free => drop(self.rounds.insert((tag.job, tag.step))),
+            _ => self.others += row.steps,
+        }
+    }
+
+    fn count(&self) -> u64 {
+        self.rounds.len() as u64 + self.others
+    }
+}
+
+/// A row's version and values, if the shard has its table.
+pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Version, Vec<f32>)> {
+    let TableInfo { spec, revision, .. } = state.catalog().table(table).filter(|_| state.is_consistent())?;
+    let mut wanted = WantedRowsBuilder::new(1);
+    wanted.add_id(id);
+    let tables = vec![TableRead { table, revision: *revision, rows: wanted.finish(Format::F32) }];
+    let (writer, after, kind) = (None, Sequence(0), ReadKind::Plain);
+    let answer = state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables }, None).ok()?;
+    let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
+    decode(rows.iter(Format::F32, spec).next()?, spec, id)
+}
+
+fn decode(found: Found, spec: &TableSpec, id: RowId) -> Option<(Version, Vec<f32>)> {
+    let mut floats = vec![0.0; spec.dim];
+    match found {
+        Found::Row { version, values, .. } => {
+            values.decode(&spec.init, id, &mut floats);
+            Some((version, floats))
+        }
+        Found::Unwritten { .. } => {
+            spec.init.fill(id, &mut floats);
+            Some((Version(0), floats))
+        }
+        Found::Deferred | Found::Unchanged { .. } => None,
+    }
 }
 
 impl Oracle {
@@ -76,34 +149,63 @@ impl Oracle {
         }
     }
 
-    /// Notes a push as it leaves its worker.
-    pub fn send(&mut self, worker: usize, target: Target, push: &Push, spec: &TableSpec) {
-        let pushes = self.writers.entry((target.shard, push.writer)).or_insert_with(|| WriterPushes {
+    pub fn note_table(&mut self, table: &TableInfo) {
+        self.specs.insert(table.id, table.spec);
+    }
+
+    /// Whether a table's rows may go back to an earlier state.
+    pub fn is_exempt(&self, table: TableId) -> bool {
+        self.expects_loss || self.table_with_removals == Some(table)
+    }
+
+    /// Notes a push as it leaves its worker, and returns its rows.
+    pub fn send(&mut self, worker: usize, shard: ShardId, push: &Push) -> Vec<SentRow> {
+        let rows = Vec::from_iter(push.tables.iter().flat_map(|block| {
+            block.rows.iter(&self.specs[&block.table]).map(|(row, at)| SentRow {
+                table: block.table,
+                id: row.id,
+                updates: row.updates.into(),
+                steps: at.steps().into(),
+            })
+        }));
+        let pushes = self.writers.entry((shard, push.writer)).or_insert_with(|| WriterPushes {
             worker,
-            table: target.table,
             acknowledged: Sequence(0),
             is_closed: false,
             sent: BTreeMap::new(),
         });
-        if self.expects_loss {
-            return;
+        let mut is_another_step = true;
+        if !self.expects_loss {
+            assert_eq!(pushes.worker, worker, "writer {} was given to two workers", push.writer);
+            if push.sequence <= pushes.acknowledged {
+                return rows;
+            }
+            let is_new = !pushes.sent.contains_key(&push.sequence);
+            let new = || SentPush { push: push.clone(), rows: rows.clone(), was_plain: false };
+            let first = pushes.sent.entry(push.sequence).or_insert_with(new);
+            // A host that leaves its job takes the tags off.
+            let is_same = match self.expects_drops {
+                true => push.tables.iter().all(|block| first.push.tables.contains(block)),
+                false => push.tables == first.push.tables && (push.tag.is_none() || push.tag == first.push.tag),
+            };
+            assert!(is_same, "a retry changed");
+            is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
+            first.was_plain |= push.tag.is_none();
         }
-        assert_eq!(pushes.worker, worker, "writer {} was given to two workers", push.writer);
-        if push.sequence > pushes.acknowledged {
-            let rows = push.rows.iter(spec).map(|(row, _)| (row.id, row.updates.into())).collect();
-            let (first, _) = pushes.sent.entry(push.sequence).or_insert((push.clone(), rows));
-            assert_eq!(first, push, "a retry changed");
+        for row in rows.iter().filter(|_| is_another_step) {
+            self.rows.entry((row.table, row.id)).or_default().steps_sent.add(push, row);
         }
+        rows
     }
 
-    /// Notes a reply as it leaves its server, whether or not it will arrive.
-    pub fn reply(&mut self, now: Time, reply: &Reply) {
+    /// Notes a reply as it leaves a replica with this `state`, whether or not it will arrive.
+    pub fn reply(&mut self, now: Time, reply: &Reply, state: Option<&Shard>) {
         let (ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied }) =
             reply.body
         else {
             return;
         };
-        let Some(pushes) = self.writers.get_mut(&(reply.target.shard, writer)).filter(|_| !self.expects_loss)
+        let Some(pushes) = self.writers.get_mut(&(reply.shard, writer)).filter(|_| !self.expects_loss)
         else {
             return;
         };
@@ -113,22 +215,31 @@ impl Oracle {
         pushes.is_closed |= is_closed;
         while pushes.acknowledged < applied {
             pushes.acknowledged = pushes.acknowledged.next();
-            let (_, rows) =
-                pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
-            for (id, updates) in rows {
-                self.rows.entry((pushes.table, id)).or_default().acknowledged.push((
-                    now,
-                    pushes.worker,
-                    updates,
-                ));
+            let sent = pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
+            for row in &sent.rows {
+                let known = self.rows.entry((row.table, row.id)).or_default();
+                known.acknowledged.push((now, pushes.worker, row.updates));
+                // Only the shard knows which free-running parts have shared a round.
+                if sent.push.tag.as_ref().is_none_or(|tag| tag.part != Part::Free) {
+                    known.steps_acknowledged.add(&sent.push, row);
+                }
+                let applied = state.and_then(|state| read_row(state, row.table, row.id)).map_or(0, |it| it.0.0);
+                let before = known.versions.last().map_or(0, |it| it.1);
+                known.versions.push((now, known.steps_acknowledged.count().max(applied).max(before)));
             }
         }
     }
 
-    /// How many updates to a row, by one worker or by all, its shard had acknowledged before `time`.
-    pub fn acknowledged(&self, table: TableId, id: RowId, worker: Option<usize>, time: Time) -> u64 {
+    /// The highest version of a row that its shard had acknowledged before `time`.
+    pub fn acknowledged_version(&self, table: TableId, id: RowId, time: Time) -> u64 {
+        let versions = self.rows.get(&(table, id)).map_or(&[][..], |row| &row.versions);
+        versions.iter().rfind(|it| it.0 < time).map_or(0, |it| it.1)
+    }
+
+    /// How many of a worker's updates to a row its shard had acknowledged before `time`.
+    fn acknowledged(&self, table: TableId, id: RowId, worker: usize, time: Time) -> u64 {
         let acks = self.rows.get(&(table, id)).into_iter().flat_map(|row| &row.acknowledged);
-        acks.filter(|ack| ack.0 < time && worker.is_none_or(|worker| worker == ack.1)).map(|ack| ack.2).sum()
+        acks.filter(|ack| ack.0 < time && ack.1 == worker).map(|ack| ack.2).sum()
     }
 
     /// How many updates to a row one worker, or all, have accepted.
@@ -137,52 +248,72 @@ impl Oracle {
         counts.filter(|(by, _)| worker.is_none_or(|worker| worker == **by)).map(|(_, count)| count).sum()
     }
 
-    /// Checks a row's version, or with `worker` its cell, as a shard gave it to a read sent at `asked`.
-    pub fn check_count(&self, table: TableId, id: RowId, worker: Option<usize>, count: u64, asked: Time) {
-        let (least, most) = (self.acknowledged(table, id, worker, asked), self.accepted(table, id, worker));
-        let what =
-            || worker.map_or(format!("row {id}"), |worker| format!("worker {worker}'s cell of row {id}"));
-        assert!(
-            count >= least || self.expects_loss,
-            "lost: {} has {count} of {least} acknowledged updates",
-            what()
-        );
-        assert!(count <= most, "repeated: {} has {count} updates, of {most} accepted", what());
-    }
-
-    /// Checks a row of the counting table.
-    pub fn check_cells(&self, table: TableId, id: RowId, version: Version, cells: &[f32], asked: Time) {
-        assert_eq!(cells.iter().sum::<f32>(), version.0 as f32, "half-applied: row {id} is {cells:?}");
-        for (worker, &cell) in cells.iter().enumerate() {
-            self.check_count(table, id, Some(worker), cell as u64, asked);
+    /// Checks a shard's answer to a `read` that was sent at `asked`.
+    pub fn check_answer(&mut self, read: &Read, answer: &Rows, asked: Time) {
+        for (TableRead { table, rows: wanted, .. }, found) in read.tables.iter().zip(&answer.tables) {
+            let (TableRows::Found { rows, .. }, spec) = (found, self.specs[table]) else { continue };
+            for (row, found) in wanted.iter().zip(rows.iter(wanted.format(), &spec)) {
+                let is_exact = wanted.format() == Format::F32;
+                match (found, decode(found, &spec, row.id)) {
+                    (Found::Unchanged { .. }, _) => {
+                        self.check_version(*table, row.id, row.held.expect("a copy was named"), asked);
+                    }
+                    (_, None) => {}
+                    (_, Some((version, _))) if !is_exact => self.check_version(*table, row.id, version, asked),
+                    // These may have a step in them that is not logged yet.
+                    (_, Some((version, values)))
+                        if matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Free { .. }) =>
+                    {
+                        self.check_version(*table, row.id, version, asked);
+                        self.check_cells(*table, row.id, &values, asked);
+                    }
+                    (_, Some((version, values))) => self.check_row(*table, row.id, version, &values, asked),
+                }
+            }
         }
     }
 
-    /// Notes the budgets of a shard's rows, unless another replica has been further already.
-    pub fn note_budgets(&mut self, now: Time, shard: ShardId, shards: u32, state: &Shard) {
-        let noted = self.budgets_noted.entry(shard).or_default();
-        if state.applied() <= *noted {
+    /// Checks a committed row, as a shard gave it to a read that was made at `asked`.
+    pub fn check_row(&mut self, table: TableId, id: RowId, version: Version, values: &[f32], asked: Time) {
+        if self.table_with_removals == Some(table) {
             return;
         }
-        *noted = state.applied();
-        let is_here = |&(table, id): &(TableId, RowId)| {
-            state.catalog().table(table).is_some_and(|table| id.shard(table.shard_salt(), shards) == shard)
-        };
-        for (&(table, id), row) in self.rows.iter_mut().filter(|(key, _)| is_here(key)) {
-            let budget =
-                state.budget_of(table, id).filter(|it| Some(it) != row.budgets.last().map(|it| &it.1));
-            row.budgets.extend(budget.map(|budget| (now, budget)));
+        self.check_version(table, id, version, asked);
+        if self.specs.get(&table).is_some_and(|spec| spec.optimizer.is_linear()) {
+            let updates = values.iter().sum::<f32>() as u64;
+            let fits = updates == version.0 || (updates > version.0 && !self.counts_versions);
+            assert!(fits, "half-applied: row {id} is {values:?} at version {version}");
         }
+        self.check_cells(table, id, values, asked);
+        let known = self.rows.entry((table, id)).or_default().values.entry(version).or_insert(values.to_vec());
+        assert!(
+            known == values || self.expects_loss,
+            "forked: version {version} of row {id} was read as {known:?} and as {values:?}"
+        );
     }
 
-    /// Whether a copy with so many `updates` in it was within its row's budget at any time since `horizon`.
-    pub fn was_within_budget(&self, table: TableId, id: RowId, updates: u64, horizon: Time) -> bool {
-        let budgets = self.rows.get(&(table, id)).map_or(&[][..], |row| &row.budgets);
-        // Before its first change a row is at version 0, which no copy can lag behind.
-        let Some(first) = budgets.partition_point(|&(at, _)| at < horizon).checked_sub(1) else {
-            return true;
-        };
-        budgets[first..].iter().any(|(_, (version, budget))| version.0 <= updates + u64::from(*budget))
+    fn check_version(&self, table: TableId, id: RowId, Version(version): Version, asked: Time) {
+        if self.table_with_removals == Some(table) {
+            return;
+        }
+        let least = self.acknowledged_version(table, id, asked);
+        assert!(version >= least || self.expects_loss, "lost: row {id} has {version} of {least} acknowledged steps");
+        let sent = self.rows.get(&(table, id)).map_or(0, |row| row.steps_sent.count());
+        let most = sent.min(self.accepted(table, id, None));
+        assert!(version <= most, "repeated: row {id} has {version} steps, of {most} sent");
+    }
+
+    fn check_cells(&self, table: TableId, id: RowId, cells: &[f32], asked: Time) {
+        let is_counting = self.specs.get(&table).is_some_and(|spec| spec.optimizer.is_linear());
+        for (worker, count) in cells.iter().map(|&cell| cell as u64).enumerate().filter(|_| is_counting) {
+            let least = self.acknowledged(table, id, worker, asked);
+            assert!(
+                count >= least || self.expects_loss,
+                "lost: worker {worker}'s cell of row {id} has {count} of {least} acknowledged updates"
+            );
+            let most = self.accepted(table, id, Some(worker));
+            assert!(count <= most, "repeated: worker {worker}'s cell of row {id} has {count} updates, of {most} accepted");
+        }
     }
 
     pub fn check_committed(&mut self, shard: ShardId, Position { epoch, index }: Position) {

@@ -3,21 +3,50 @@
 
 use std::time::Duration;
 
+use embank_cache::CacheConfig;
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
-use embank_rows::{Format, Init, Optimizer, TableSpec};
-use embank_wire::Staleness;
+use embank_rows::{Format, Init, Optimizer, TableSpec, mix};
+use embank_wire::{Staleness, TableInfo};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+/// How the workers train.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Training {
+    /// Each is a client that has declared no job. Every third trains weights, and the others count.
+    Undeclared,
+    /// The same, but each is a job of its own, with up to four trainers.
+    OneHostJobs,
+    /// They are the hosts of one synchronous job, each with up to four trainers.
+    Synchronous,
+    /// They are the hosts of one free-running job.
+    FreeRunning,
+}
+
+/// How much of what happens is printed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Trace {
+    /// Nothing.
+    Off,
+    /// Faults, and changes to the map.
+    Faults,
+    /// Those, and the trainers' calls.
+    Calls,
+    /// Those, and all that workers send and hear.
+    Messages,
+}
 
 /// What is fixed for a run.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// Decides all that is left to chance.
     pub seed: u64,
-    /// Whether to print what happens.
-    pub trace: bool,
+    /// Runs that differ only in this make the same calls, under other delays and faults.
+    pub timing: u64,
+    /// What to print.
+    pub trace: Trace,
     /// The cluster's settings. Its `initial_servers` start at once.
     pub settings: ClusterSettings,
     /// How many more servers there are, which may be started later.
@@ -26,14 +55,26 @@ pub struct Plan {
     pub servers_per_machine: usize,
     /// How many coordinators run.
     pub coordinators: usize,
-    /// Every third trains a table with Adagrad and windows; the others count with SGD.
+    /// How many hosts train.
     pub workers: usize,
-    /// Whether each worker is a host on which several trainers share one cache.
-    pub shares_caches: bool,
-    /// The table that is trained, beside the one that counts.
-    pub weights: TableSpec,
-    /// The format in which half of that table's caches send their rows.
+    /// How they do.
+    pub training: Training,
+    /// With this, every trainer runs so many iterations, drains and closes. None dies or gives up.
+    pub script: Option<u64>,
+    /// The number of a job's first step.
+    pub first_step: u64,
+    /// The tables that are trained, beside the one that counts.
+    pub weights: Vec<TableSpec>,
+    /// Whether their learning rate changes from step to step.
+    pub varies_lr: bool,
+    /// The format in which half of the solo caches of those tables send their rows.
     pub lossy_wire: Format,
+    /// The most ids in a batch.
+    pub most_ids: usize,
+    /// After this a trainer gives up on a call.
+    pub call_timeout: Duration,
+    /// The longest that a thread of a worker waits for a processor.
+    pub thread_delay: Duration,
     /// How many rows each table has.
     pub rows: u64,
     /// The mean time that a worker spends between steps.
@@ -41,7 +82,7 @@ pub struct Plan {
     /// The tables' bounds.
     pub staleness: Staleness,
     /// The workers' caches.
-    pub cache: embank_cache::CacheConfig,
+    pub cache: CacheConfig,
     /// The replicas' bounds and paces.
     pub replica: ReplicaConfig,
     /// How many closed writers a shard remembers.
@@ -61,18 +102,25 @@ impl Plan {
     pub fn calm(seed: u64, servers: u32, shards: u32) -> Self {
         Self {
             seed,
-            trace: false,
+            timing: 0,
+            trace: Trace::Off,
             settings: ClusterSettings::new(shards, servers),
             spare_servers: 0,
             servers_per_machine: 1,
             coordinators: 1,
             workers: 3,
-            shares_caches: false,
-            weights: TableSpec {
+            training: Training::Undeclared,
+            script: None,
+            first_step: 0,
+            varies_lr: false,
+            most_ids: 5,
+            call_timeout: Duration::from_secs(60),
+            thread_delay: Duration::from_micros(100),
+            weights: vec![TableSpec {
                 dim: 3,
                 optimizer: Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 },
                 init: Init::Uniform { low: -1.0, high: 1.0, seed },
-            },
+            }],
             lossy_wire: Format::Int8,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
@@ -80,20 +128,16 @@ impl Plan {
                 read_bound: 16,
                 write_bound: 4,
                 adaptive: false,
-                staleness_scale: None,
-                window_rows: 32,
-                ..Staleness::default()
+                slack: None,
             },
-            cache: embank_cache::CacheConfig {
+            cache: CacheConfig {
                 max_read_delay: Duration::from_millis(200),
                 flush_interval: Duration::from_millis(500),
                 bytes: 0,
-                wire: Format::F32,
-                feed: true,
+                wire: Some(Format::F32),
             },
             replica: ReplicaConfig {
                 uncommitted_bytes: 4096,
-                group_commit_delay: Duration::from_millis(4),
                 held_bytes: 8192,
                 window_bytes: 2048,
                 recent_bytes: 4096,
@@ -128,7 +172,8 @@ impl Plan {
         plan.staleness.read_bound = pick(rng, &[0, 3, 16, 64]);
         plan.staleness.write_bound = pick(rng, &[1, 2, 8]);
         plan.staleness.adaptive = rng.random_bool(0.3);
-        plan.staleness.window_rows = pick(rng, &[8, 64, 1024]);
+        // Within so short a run, rows earn leases only under a large slack.
+        plan.staleness.slack = pick(rng, &[None, Some(1.0), Some(20.0)]);
         plan.cache.max_read_delay = millis(pick(rng, &[0, 50, 300, 1000]));
         plan.cache.bytes = pick(rng, &[0, 4 << 10, 64 << 10]);
         plan.replica.uncommitted_bytes = pick(rng, &[1, 1024, 1 << 16]);
@@ -149,42 +194,132 @@ impl Plan {
             (plan.workers, plan.think, plan.replica.batch_bytes) = (40, millis(400), 4096);
             plan.replica.window_bytes = plan.replica.window_bytes.max(4096);
         }
-        // Within so short a run, budgets have to start large and move fast if the feed is to watch any row.
-        let (scale, tuning) = (pick(rng, &[0.2, 4.0, 4.0]), &mut plan.staleness.tuning);
-        (tuning.constant_lr_scale, tuning.adagrad_scale, tuning.adagrad_max_scale) = (scale, scale, scale);
-        (tuning.steering_min_memory, tuning.steering_memory_share) = (4, 0.0);
-        (tuning.steering_rise, tuning.steering_fall, tuning.steering_noise_floor) = (9.0, 9.0, 0.0);
-        tuning.rounds_without_prefetch = pick(rng, &[0, 30]);
+        plan.thread_delay = Duration::from_micros(pick(rng, &[0, 200, 3000, 20_000]));
+        plan.call_timeout = millis(pick(rng, &[200, 3000]));
         plan
     }
 
     /// A random plan whose trained table uses the compact wire, at some width and under some optimizer.
     pub fn draw_compact(seed: u64) -> Self {
         let (mut plan, rng) = (Self::draw(seed), &mut SmallRng::seed_from_u64(seed));
-        let (lr, eps) = (0.1, 1e-10);
-        let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0 };
-        let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps };
-        plan.weights.optimizer = pick(rng, &[plan.weights.optimizer, row_wise, adam]);
-        plan.weights.dim = pick(rng, &[1, 8, 11, 16]);
-        (plan.lossy_wire, plan.shares_caches) = (Format::Compact, rng.random());
-        plan.workers = plan.workers.max(3);
+        plan.weights = vec![draw_table(plan.weights[0], rng)];
+        plan.training = if rng.random() { Training::OneHostJobs } else { Training::Undeclared };
+        (plan.lossy_wire, plan.workers) = (Format::Compact, plan.workers.max(3));
         plan
     }
 
-    /// A random plan with shared caches, in which young rows are read late and the others' pushes give way.
-    pub fn draw_late_reads(seed: u64) -> Self {
+    /// A random plan with several tables, larger batches and any wire.
+    pub fn draw_job(seed: u64, training: Training) -> Self {
         let (mut plan, rng) = (Self::draw(seed), &mut SmallRng::seed_from_u64(seed));
-        (plan.shares_caches, plan.staleness.adaptive) = (true, true);
-        let tuning = &mut plan.staleness.tuning;
-        (tuning.rounds_without_prefetch, tuning.cold_push_rows, tuning.late_read_occurrences) = (0, 0, 0.0);
-        tuning.adagrad_late_read_factor = pick(rng, &[0.1, 0.5, 2.0]);
+        plan.training = training;
+        plan.weights = (0..rng.random_range(1..=2)).map(|_| draw_table(plan.weights[0], rng)).collect();
+        (plan.varies_lr, plan.most_ids) = (rng.random(), pick(rng, &[2, 5, 12]));
+        plan.lossy_wire = pick(rng, &[Format::Int8, Format::Compact]);
+        plan.first_step = if training == Training::Undeclared { 0 } else { pick(rng, &[0, 0, 1, (1 << 28) - 20]) };
+        if plan.has_rounds() {
+            plan.workers = plan.workers.min(6);
+            plan.cache.wire = pick(rng, &[None, Some(Format::F32), Some(Format::F32), Some(plan.lossy_wire)]);
+            plan.cache.max_read_delay = Duration::from_millis(pick(rng, &[0, 20, 50, 300, 300, 1000, 1000, 1000]));
+            plan.cache.bytes = pick(rng, &[0, 4 << 10, 16 << 10, 1 << 20, 1 << 20]);
+            plan.staleness = Staleness {
+                slack: pick(rng, &[Some(0.0), None, None, Some(1.0), Some(20.0), Some(20.0)]),
+                read_bound: pick(rng, &[0, 1, 3, 16, 16, 64, 64, 128]),
+                write_bound: pick(rng, &[1, 2, 3, 4, 5, 8, 8, 8, 18, 18]),
+                adaptive: rng.random_bool(0.6),
+            };
+        }
         plan
+    }
+
+    /// A random plan for one job that follows a script. A solo job is alone in the cluster, on the `f32` wire.
+    pub fn draw_scripted(seed: u64, training: Training) -> Self {
+        let mut plan = Self::draw_job(seed, training);
+        let step_time = plan.think * 3 / 2 + (plan.latency + plan.disk_latency + plan.thread_delay) * 4;
+        plan.script = Some((Duration::from_secs(12).div_duration_f64(step_time) as u64).clamp(40, 150));
+        // A writer that is forgotten leaves its updates in doubt, which no promise rules out.
+        plan.tombstones = 1024;
+        plan.workers = if plan.has_rounds() { plan.workers } else { 1 };
+        plan
+    }
+
+    /// The same job on a small, quick cluster with as many shards, in which nothing goes wrong.
+    pub fn calmed(&self) -> Self {
+        let calm = Self::calm(self.seed, 1, self.settings.shards);
+        Self {
+            timing: !self.timing,
+            settings: calm.settings,
+            spare_servers: 0,
+            servers_per_machine: 1,
+            coordinators: 1,
+            think: Duration::from_millis(1),
+            call_timeout: calm.call_timeout,
+            thread_delay: calm.thread_delay,
+            replica: ReplicaConfig { min_log_bytes: 1 << 20, ..calm.replica },
+            latency: calm.latency,
+            mishaps: 0.0,
+            disk_latency: calm.disk_latency,
+            drift: 0.0,
+            ..self.clone()
+        }
     }
 
     /// How many servers there are, spares included.
     pub fn servers(&self) -> usize {
         self.settings.initial_servers as usize + self.spare_servers
     }
+
+    pub(crate) fn has_rounds(&self) -> bool {
+        matches!(self.training, Training::Synchronous | Training::FreeRunning)
+    }
+
+    pub(crate) fn most_trainers(&self) -> u64 {
+        if self.training == Training::Undeclared { 1 } else { 4 }
+    }
+
+    pub(crate) fn trainers(&self, worker: usize) -> u32 {
+        1 + (mix(mix(self.seed) ^ worker as u64) % self.most_trainers()) as u32
+    }
+
+    /// The counting table, and then the others.
+    pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
+        let counts = TableSpec { dim: self.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+        let names = ["counts", "weights", "more weights"].map(String::from);
+        names.into_iter().zip([counts].into_iter().chain(self.weights.iter().copied()))
+    }
+
+    /// The names of a worker's tables, and the settings of its next cache. Counting needs the `f32` wire.
+    pub(crate) fn tables_and_cache(&self, worker: usize, rng: &mut SmallRng) -> (Vec<String>, CacheConfig) {
+        let (names, mut cache) = (self.tables().map(|(name, _)| name), self.cache);
+        if self.has_rounds() || self.script.is_some() {
+            return (names.skip(usize::from(!self.is_lossless())).collect(), cache);
+        } else if worker % 3 < 2 {
+            return (names.take(1).collect(), cache);
+        } else if rng.random() {
+            cache.wire = Some(self.lossy_wire);
+        }
+        (names.skip(1).collect(), cache)
+    }
+
+    /// Whether a job's rows travel as `f32`.
+    pub(crate) fn is_lossless(&self) -> bool {
+        self.cache.wire.map_or(self.staleness.slack == Some(0.0), |wire| wire == Format::F32)
+    }
+
+    /// Whether a synchronous job is documented to train this table exactly.
+    pub(crate) fn is_exact(&self, TableInfo { spec, staleness, .. }: &TableInfo) -> bool {
+        let has_no_room =
+            staleness.write_bound <= 2 || staleness.read_bound == 0 || self.cache.max_read_delay.is_zero();
+        let is_by_default = staleness.slack.is_none() && staleness.adaptive && !spec.optimizer.is_adagrad();
+        staleness.slack == Some(0.0) || has_no_room || is_by_default
+    }
+}
+
+fn draw_table(usual: TableSpec, rng: &mut SmallRng) -> TableSpec {
+    let (lr, eps) = (0.1, 1e-10);
+    let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0 };
+    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps };
+    let optimizer = pick(rng, &[usual.optimizer, row_wise, adam]);
+    TableSpec { optimizer, dim: pick(rng, &[1, 8, 11, 16]), ..usual }
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {

@@ -1,7 +1,7 @@
 //! Rows that come, go and come back while the cluster is attacked, and the check that none returns from the dead.
 //!
-//! No worker knows of removals yet. So these rows have a table of their own, and are written and removed by a caller
-//! that sits beside whichever replica serves.
+//! These rows have a table of their own, and are written and removed by a caller that sits beside whichever replica
+//! serves. It also removes rows of the workers' last table, of which only the count of updates is checked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,19 +11,24 @@ use embank_rows::{Format, RowId, ShardId, Version, mix};
 use embank_shard::{LogEntry, Shard, WriterState};
 use embank_wire::{
     ClusterId, History, LogIndex, Push, PushedRow, PushedRowsBuilder, Reply, ReplyBody, Request, RequestBody,
-    RequestId, TableInfo, Target, Time, WriterId,
+    RequestId, TableInfo, TablePush, Time, WriterId,
 };
+
+use crate::oracle::read_row;
+use crate::workload::row;
 
 pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 pub(crate) const TABLE: &str = "removals";
 const ROWS_PER_SHARD: u64 = 16;
 /// Above the ids that the workers' oracle looks for in every table.
 const FIRST_ROW: u64 = 1 << 32;
+const WORKERS_ROWS_REMOVED: u64 = 12;
 const PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Removals {
     cluster: ClusterId,
     shards: u32,
+    workers_table: TableInfo,
     /// It acts until then, so that the cluster can come to rest.
     until: Time,
     next_turn: BTreeMap<ShardId, Time>,
@@ -33,9 +38,9 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
-    pub fn new(cluster: ClusterId, shards: u32, until: Time) -> Self {
+    pub fn new(cluster: ClusterId, shards: u32, workers_table: TableInfo, until: Time) -> Self {
         let (next_turn, writers, seen) = Default::default();
-        Self { cluster, shards, until, next_turn, writers, seen }
+        Self { cluster, shards, workers_table, until, next_turn, writers, seen }
     }
 
     /// Writes or removes a few rows of a replica whose clock reads `now`, if it serves. Says whether it removed any.
@@ -51,6 +56,10 @@ impl Removals {
         let ids = self.ids(shard, table).filter(|id| mix(id.0 ^ time.0).is_multiple_of(8));
         if mix(time.0).is_multiple_of(3) {
             replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: ids.collect() });
+            let (id, table) = (row(mix(!time.0) % WORKERS_ROWS_REMOVED), &self.workers_table);
+            if id.shard(table.shard_salt(), self.shards) == shard {
+                replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: vec![id] });
+            }
             return true;
         }
         let body = match self.writers.get(&shard).map(|&writer| (writer, state.writer(writer))) {
@@ -58,21 +67,21 @@ impl Removals {
                 let mut rows = PushedRowsBuilder::new(Format::F32, table.spec.dim, 1.0, 0);
                 let gradient = vec![1.0; table.spec.dim];
                 ids.for_each(|id| {
-                    rows.add(PushedRow { id, updates: 1, samples: 1, read_at: Version(0) }, &gradient, 0)
+                    rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0)
                 });
-                let (sequence, report) = (applied.next(), Default::default());
-                RequestBody::Push(Push { writer, sequence, report, rows: rows.finish() })
+                let tables = vec![TablePush { table: table.id, rows: rows.finish() }];
+                RequestBody::Push(Push { writer, sequence: applied.next(), tag: None, tables })
             }
             _ => RequestBody::Open(RequestId(0)),
         };
-        let (target, history) = (Target { shard, table: table.id, handle: 0 }, state.catalog().history);
-        replica.handle_request(now, CONNECTION, Request { target, cluster: self.cluster, history, body });
+        let history = state.catalog().history;
+        replica.handle_request(now, CONNECTION, Request { shard, cluster: self.cluster, history, body });
         false
     }
 
     pub fn handle_reply(&mut self, reply: &Reply) {
         if let ReplyBody::Opened { writer, .. } = reply.body {
-            self.writers.insert(reply.target.shard, writer);
+            self.writers.insert(reply.shard, writer);
         }
     }
 
@@ -80,7 +89,7 @@ impl Removals {
     pub fn check(&mut self, shard: ShardId, state: &Shard) {
         let Some(table) = table_of(state) else { return };
         for id in Vec::from_iter(self.ids(shard, table)) {
-            let (version, _) = state.budget_of(table.id, id).expect("the table is listed");
+            let (version, _) = read_row(state, table.id, id).expect("the table is listed");
             let seen = self.seen.entry((state.catalog().history, id)).or_default();
             let known = *seen.entry(state.applied()).or_insert(version);
             assert_eq!(known, version, "resurrected or lost: row {id} has two states after one entry");

@@ -1,6 +1,6 @@
 //! A server: replicas, their disks and a reporter, driven as the real one drives them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +8,13 @@ use embank_placement::{ClusterMap, Contact, Incarnation, Member, Relation, Repli
 use embank_replica::{ConnectionId, Headroom, Output, Replica};
 use embank_rows::{ShardId, mix};
 use embank_store::{Command, Disk, DiskConfig, Fs, SimFs};
-use embank_wire::{LogIndex, Refusal, ReplyBody, ServerId, Time};
+use embank_wire::{LogIndex, Refusal, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::{Host, Stop};
 use crate::removals;
+use crate::worker::worker_of;
 
 /// A server's id is its host's number plus a multiple of this, raised when its disk is replaced.
 pub(crate) const ID_STRIDE: u32 = 100;
@@ -53,6 +54,7 @@ pub(crate) struct Process {
     reporter: Reporter,
     map: Option<Arc<ClusterMap>>,
     leave_by: Option<Time>,
+    ended_connections: BTreeSet<ConnectionId>,
 }
 
 pub(crate) struct Hosted {
@@ -105,6 +107,7 @@ impl Server {
             reporter,
             map: None,
             leave_by: None,
+            ended_connections: BTreeSet::new(),
         };
         for (shard, fs) in std::mem::take(&mut self.folders) {
             process.open(shard, fs, env);
@@ -218,6 +221,13 @@ impl Server {
                 }
             }
             Input::Message(from, message) => process.receive(now, from, message, env),
+            Input::Hangup(connection) => {
+                process.ended_connections.insert(connection);
+                for hosted in process.replicas.values_mut() {
+                    hosted.replica.handle_disconnect(connection);
+                    hosted.is_ready = true;
+                }
+            }
             Input::Disk(shard) => {
                 let Some(hosted) = process.replicas.get_mut(&shard) else { return };
                 hosted.disk.fs_mut().set_capacity((!self.headroom.disk).then_some(RESERVE_BYTES));
@@ -251,7 +261,7 @@ impl Process {
         env.count("damaged logs found", found.damage.is_some().into());
         env.trace(format_args!("server {} opens shard {shard}: {found:?}", self.member.server));
         let mut settings = embank_shard::ShardConfig::new(shard, env.plan.settings.shards, env.rng.random());
-        (settings.feed_ids, settings.tombstones) = (16, env.plan.tombstones);
+        settings.tombstones = env.plan.tombstones;
         let replica =
             Replica::new(settings, self.member, env.plan.replica.clone(), found, self.clock.read(env));
         self.replicas.insert(
@@ -269,14 +279,16 @@ impl Process {
 
     fn receive(&mut self, now: Time, from: Host, message: Message, env: &mut Env) {
         match (from, message) {
-            (Host::Worker(worker), Message::Request(request)) => {
-                match self.mark_ready(request.target.shard) {
-                    Some(replica) => replica.handle_request(now, ConnectionId(worker as u64), request),
-                    None => env.send(
-                        host_of(self.member.server),
-                        from,
-                        Message::Reply(request.refuse(Refusal::NotPrimary)),
-                    ),
+            (_, Message::Request(via, request)) => {
+                let host = host_of(self.member.server);
+                // The request was delayed, so the end of its connection is noticed after it.
+                if self.ended_connections.contains(&via) {
+                    let delay = env.up_to(env.plan.latency);
+                    env.schedule(delay, Event::Input(host, Input::Hangup(via)));
+                }
+                match self.mark_ready(request.shard) {
+                    Some(replica) => replica.handle_request(now, via, request),
+                    None => env.send(host, from, Message::Reply(via, request.refuse(Refusal::NotPrimary))),
                 }
             }
             (_, Message::Peer { from, to, message }) if to == self.member.server => {
@@ -397,13 +409,9 @@ impl Hosted {
                 Output::Reply(removals::CONNECTION, reply) => {
                     env.removals.iter_mut().for_each(|removals| removals.handle_reply(&reply))
                 }
-                Output::Reply(ConnectionId(worker), reply) => {
-                    env.oracle.reply(env.now, &reply);
-                    // A primary without its lease answers reads too, once its backup has confirmed it.
-                    if let (ReplyBody::Rows(_), Some(state)) = (&reply.body, self.replica.shard()) {
-                        env.oracle.note_budgets(env.now, shard, env.plan.settings.shards, state);
-                    }
-                    env.send(host, Host::Worker(worker as usize), Message::Reply(reply));
+                Output::Reply(via, reply) => {
+                    env.oracle.reply(env.now, &reply, self.replica.shard());
+                    env.send(host, worker_of(via), Message::Reply(via, reply));
                 }
                 Output::Peer(to, message) => {
                     env.send(host, host_of(to), Message::Peer { from: me, to, message })
@@ -437,10 +445,6 @@ impl Hosted {
             "a sound file was condemned"
         );
         let Some(state) = self.replica.shard().filter(|state| state.is_consistent()) else { return };
-        // A backup may apply an entry before anyone can read it.
-        if self.replica.is_serving() {
-            env.oracle.note_budgets(env.now, shard, env.plan.settings.shards, state);
-        }
         let applied = state.applied();
         if std::mem::replace(&mut self.checked, applied) != applied {
             env.oracle.check_committed(shard, self.replica.report().committed);
@@ -455,6 +459,7 @@ impl Hosted {
     pub fn add_counters(&self, env: &mut Env) {
         let stats = self.replica.stats();
         env.count("pushes logged", stats.pushes);
+        env.count("rounds logged", stats.rounds);
         env.count("duplicate pushes", stats.duplicates);
         env.count("writes refused as full", stats.refused_full);
         env.count("writers expired", stats.writers_expired);

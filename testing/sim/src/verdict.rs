@@ -5,13 +5,18 @@ use std::time::Duration;
 
 use embank_placement::{Change, Pair, ReplicaReport, ServerState};
 use embank_replica::Headroom;
-use embank_rows::{Format, ShardId, Version};
-use embank_wire::{Found, Read, RequestId, Sequence, ServerId, TableInfo, WantedRowsBuilder};
+use embank_rows::ShardId;
+use embank_shard::Shard;
+use embank_wire::ServerId;
 
 use crate::coordinator::summary;
 use crate::env::Counters;
 use crate::fault::{Fault, Host};
-use crate::worker::row;
+use crate::oracle::read_row;
+use crate::plan::Training;
+use crate::transcript::{Rows, Transcript};
+use crate::worker::Worker;
+use crate::workload::row;
 use crate::world::World;
 
 /// Generous, since some plans copy rows at a kilobyte a second.
@@ -23,11 +28,16 @@ const QUIET_PERIOD: Duration = Duration::from_secs(3);
 impl World {
     /// Heals everything, and checks that the cluster becomes whole and even, under load or idle.
     /// Then flushes the workers, and checks every row of every copy.
-    pub fn finish(mut self) -> Counters {
+    pub fn finish(self) -> Counters {
+        self.finish_with_transcript().0
+    }
+
+    pub(crate) fn finish_with_transcript(mut self) -> (Counters, Transcript) {
         let is_idle = self.env.chance(0.3);
-        self.workers.iter_mut().for_each(|worker| worker.record.is_finishing |= is_idle);
+        self.workers.iter_mut().for_each(|worker| worker.attempt.is_finishing |= is_idle);
         self.recover();
-        self.workers.iter_mut().for_each(|worker| worker.record.is_finishing = true);
+        self.check_progress(is_idle);
+        self.workers.iter_mut().for_each(|worker| worker.attempt.is_finishing = true);
         let has_flushed =
             self.run_until(RECOVERY_TIMEOUT, |world| world.workers.iter().all(|worker| worker.is_done()));
         assert!(has_flushed, "stuck: a worker cannot flush to a healthy cluster");
@@ -40,8 +50,22 @@ impl World {
         for process in self.servers.iter().flat_map(|server| &server.process) {
             process.replicas.values().for_each(|hosted| hosted.add_counters(&mut self.env));
         }
-        self.env.count("steps", self.workers.iter().map(|worker| worker.record.steps).sum());
-        self.env.counters
+        self.env.count("steps", self.workers.iter().map(|worker| worker.attempt.steps).sum());
+        (self.env.counters, self.env.transcript)
+    }
+
+    /// Leaving a job would hide that it is stuck. So a script has to reach its end, and other jobs must take more steps.
+    fn check_progress(&mut self, is_idle: bool) {
+        let is_scripted = self.env.plan.script.is_some();
+        let mut has_to_go_on = is_scripted || !(is_idle || self.env.plan.training == Training::Undeclared);
+        while has_to_go_on {
+            let (before, enough) = (self.steps(), 3 * self.env.plan.most_trainers());
+            let goes_on = |world: &Self| {
+                world.workers.iter().zip(&before).all(|(it, before)| it.is_done() || it.attempt.steps > before + enough)
+            };
+            assert!(self.run_until(RECOVERY_TIMEOUT, goes_on), "stuck: a job takes no steps on a healthy cluster");
+            has_to_go_on = is_scripted && !self.workers.iter().all(Worker::is_done);
+        }
     }
 
     pub(crate) fn recover(&mut self) {
@@ -58,7 +82,7 @@ impl World {
             let replicas = server.process.iter_mut().flat_map(|process| process.replicas.values_mut());
             replicas.for_each(|hosted| hosted.disk.fs_mut().fail_after(u64::MAX));
         }
-        self.workers.iter_mut().for_each(|worker| worker.reconnect(&self.env, |_, _| true));
+        self.workers.iter_mut().for_each(|worker| worker.reconnect(&mut self.env, |_| true));
 
         let deadline = self.now() + RECOVERY_TIMEOUT;
         let (mut revision, mut changed) = (0, self.now());
@@ -153,7 +177,7 @@ impl World {
         self.map.placements().filter_map(|(shard, placement)| Some((shard, placement.active?)))
     }
 
-    fn check_rows(&self) {
+    fn check_rows(&mut self) {
         for (shard, pair) in self.pairs() {
             let digest = |member| Some(self.replica_of(member, shard)?.shard()?.digest());
             assert!(
@@ -161,55 +185,47 @@ impl World {
                 "diverged: shard {shard}"
             );
         }
-        for table in &self.map.catalog.tables {
-            let (oracle, mut missing) = (&self.env.oracle, 0);
+        for table in &self.map.clone().catalog.tables {
+            let (now, mut accepted) = (self.now(), 0);
+            let mut rows = Rows { table: table.id, ids: Vec::new(), values: Vec::new(), versions: Vec::new() };
             for id in (0..self.env.plan.rows).map(row) {
-                let (version, cells) = self.read_row(table, id);
-                oracle.check_count(table.id, id, None, version.0, self.now());
-                if table.spec.optimizer.is_linear() {
-                    oracle.check_cells(table.id, id, version, &cells, self.now());
-                }
-                missing += oracle.accepted(table.id, id, None) - version.0;
+                let state = self.state_of(id.shard(table.shard_salt(), self.map.settings.shards));
+                let (version, values) = read_row(state, table.id, id).expect("the shard has the table");
+                self.env.oracle.check_row(table.id, id, version, &values, now);
+                accepted += self.env.oracle.accepted(table.id, id, None);
+                rows.ids.push(id);
+                rows.values.extend(values);
+                rows.versions.push(version);
             }
-            let losses = self
-                .workers
-                .iter()
-                .filter(|worker| worker.record.table.id == table.id)
-                .map(|worker| &worker.record.lost);
+            if table.name == crate::removals::TABLE {
+                continue;
+            }
+            let stats = self.pairs().filter_map(|(shard, _)| self.state_of(shard).table_stats(table.id));
+            let (applied, oracle) = (stats.map(|stats| stats.updates).sum::<u64>(), &self.env.oracle);
+            let in_rows = match table.spec.optimizer.is_linear() {
+                true => Some(rows.values.iter().map(|&cell| cell as u64).sum()),
+                false => oracle.counts_versions.then(|| rows.versions.iter().map(|version| version.0).sum()),
+            };
+            assert!(
+                in_rows.is_none_or(|in_rows: u64| in_rows == applied) || oracle.is_exempt(table.id),
+                "lost: the shards count {applied} updates, but the rows have {in_rows:?}"
+            );
+            assert!(applied <= accepted, "repeated: {applied} updates are applied, of {accepted} accepted");
+            let losses = self.workers.iter().flat_map(Worker::lost).filter(|(id, _)| *id == table.id);
             let (refused, unknown) =
-                losses.fold((0, 0), |sum, lost| (sum.0 + lost.refused, sum.1 + lost.unknown));
+                losses.fold((0, 0), |sum, (_, lost)| (sum.0 + lost.refused, sum.1 + lost.unknown));
+            let missing = accepted - applied;
             assert!(
                 (refused..=refused + unknown).contains(&missing) || oracle.expects_loss,
                 "dropped: {missing} updates are missing, but {refused} were refused and {unknown} are unknown"
             );
+            self.env.transcript.tables.push(rows);
         }
     }
 
-    fn read_row(&self, table: &TableInfo, id: embank_rows::RowId) -> (Version, Vec<f32>) {
-        let shard = id.shard(table.shard_salt(), self.map.settings.shards);
+    fn state_of(&self, shard: ShardId) -> &Shard {
         let primary = self.map.placement(shard).active.and_then(|pair| self.replica_of(pair.primary, shard));
-        let mut wanted = WantedRowsBuilder::new(1);
-        wanted.add_id(id);
-        let (revision, rows) = (table.revision, wanted.finish(Format::F32));
-        let read = Read {
-            id: RequestId(0),
-            revision,
-            writer: None,
-            after: Sequence(0),
-            cursor: None,
-            confirm: false,
-            rows,
-        };
-        let state = primary.and_then(|replica| replica.shard()).expect("the cluster is whole");
-        let answer = state.read(table.id, &read).expect("the shard has the table");
-        let mut cells = vec![0.0; table.spec.dim];
-        let Some(Found::Row { version, values: line, .. }) =
-            answer.rows.iter(Format::F32, &table.spec).next()
-        else {
-            return (Version(0), cells);
-        };
-        line.decode(&table.spec.init, id, &mut cells);
-        (version, cells)
+        primary.and_then(|replica| replica.shard()).expect("the cluster is whole")
     }
 
     /// The map and every replica, for whoever has to find out why.

@@ -1,261 +1,273 @@
-//! A worker's machine: its connections, and the checks on what crosses them. It runs one trainer or several.
+//! A worker's machine: a cache with its trainers, its connections, and the checks on what crosses them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Lost};
+use embank_cache::Rank;
 use embank_placement::ClusterMap;
-use embank_rows::{Batch, RowId, ShardId, mix};
-use embank_wire::{Found, Read, Reply, ReplyBody, Request, RequestBody, RequestId, TableInfo, Target, Time};
+use embank_replica::ConnectionId;
+use embank_rows::{ShardId, TableId};
+use embank_wire::{Read, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
 use rand::Rng;
 
-use crate::env::{Clock, Env, Input, Message};
+use crate::attempt::Attempt;
+use crate::env::{Clock, Env, Event, Input, Message};
 use crate::fault::Host;
-use crate::lone_trainer::LoneTrainer;
-use crate::promises::Promises;
+use crate::plan::{Trace, Training};
 use crate::server::host_of;
-use crate::shared_cache::SharedCache;
+use crate::trainer::Trainer;
 
-/// More than a cache's own requests are told apart by. The rest of a handle counts the worker's restarts.
-const HANDLES: u32 = 64;
+/// A connection's id is its worker's number plus a multiple of this.
+const CONNECTION_STRIDE: u64 = 1 << 16;
+/// A server notices within this time that a connection has ended.
+const LONGEST_HANGUP: Duration = Duration::from_millis(500);
+/// No host has so much to do at one instant.
+const MAX_TURNS: u32 = 100_000;
 
 pub(crate) struct Worker {
     clock: Clock,
     map: Arc<ClusterMap>,
-    training: Box<dyn Training>,
-    pub record: WorkerRecord,
+    pub attempt: Attempt,
+    trainers: Vec<Trainer>,
+    /// All of the attempt's trainers have gone, and the one that is left closes the cache.
+    is_closing: bool,
+    is_done: bool,
+    connections: BTreeMap<Host, ConnectionId>,
+    last_connection: u64,
+    /// Replies on this connection and earlier ones are for a cache that is gone.
+    last_dead_connection: u64,
+    /// Each read that was sent, with the true time when it was.
+    reads: BTreeMap<(ShardId, RequestId), (Time, Read)>,
+    /// For each table, the updates that earlier attempts gave up on or died with.
+    lost: BTreeMap<TableId, LostUpdates>,
 }
 
-/// What is known of a worker, whichever way it trains.
-pub(crate) struct WorkerRecord {
-    pub number: usize,
-    pub table: TableInfo,
-    pub promises: Promises,
-    /// Counts the caches that it has had, so that answers to an earlier one are dropped.
-    pub restarts: u32,
-    /// Each read that was sent, with the true time when it first was.
-    reads: BTreeMap<(Target, RequestId), (Time, Read)>,
-    /// Updates that were reported lost, or that died with an earlier cache.
-    pub lost: LostUpdates,
-    /// It takes no more steps, and flushes.
-    pub is_finishing: bool,
-    /// The longest that a call has waited.
-    pub longest_wait: Duration,
-    pub steps: u64,
-}
-
-/// A cache and the trainers that use it. Times are on the worker's clock, unless they are said to be true.
-pub(crate) trait Training {
-    /// Drops the cache with all that it holds, and starts a new one.
-    fn restart(&mut self, worker: &mut WorkerRecord, env: &mut Env);
-    fn end_history(&mut self, now: Time);
-    /// Treats the connection to a shard as broken and made anew.
-    fn reconnect(&mut self, now: Time, shard: ShardId);
-    fn handle_reply(&mut self, now: Time, reply: Reply);
-    fn handle_timer(&mut self, now: Time);
-    /// Lets the trainers get as far as they can. Returns the requests to send, each with its handle.
-    fn train(
-        &mut self,
-        now: Time,
-        worker: &mut WorkerRecord,
-        env: &mut Env,
-    ) -> Vec<(ShardId, u32, RequestBody)>;
-    fn next_timer(&self) -> Option<Time>;
-    /// The true time at which a trainer next goes on by itself.
-    fn thinks_until(&self) -> Option<Time>;
-    fn is_done(&self) -> bool;
-}
-
-pub(crate) fn row(number: u64) -> RowId {
-    RowId(mix(number))
-}
-
-impl Worker {
-    pub fn start(number: usize, map: Arc<ClusterMap>, env: &mut Env) -> Self {
-        let table = map.catalog.tables[usize::from(number % 3 == 2)].clone();
-        env.wake(Host::Worker(number), Duration::ZERO);
-        let record = WorkerRecord {
-            number,
-            promises: Promises::new(number, &table),
-            table,
-            restarts: 0,
-            reads: BTreeMap::new(),
-            lost: LostUpdates::default(),
-            is_finishing: false,
-            longest_wait: Duration::ZERO,
-            steps: 0,
-        };
-        let clock = Clock::new(env);
-        let training: Box<dyn Training> = match env.plan.shares_caches {
-            true => Box::new(SharedCache::new(&record, env)),
-            false => Box::new(LoneTrainer::new(&record, env)),
-        };
-        Self { clock, map, training, record }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.training.is_done()
-    }
-
-    /// Drops the cache with all that it holds, and starts a new one.
-    pub fn restart(&mut self, env: &mut Env) {
-        self.training.restart(&mut self.record, env);
-    }
-
-    pub fn handle(&mut self, input: Input, env: &mut Env) {
-        let now = self.clock.read(env);
-        match input {
-            Input::Message(_, Message::Reply(mut reply))
-                if reply.target.handle / HANDLES == self.record.restarts =>
-            {
-                self.check_reply(&reply, env);
-                reply.target.handle %= HANDLES;
-                self.training.handle_reply(now, reply);
-            }
-            Input::Message(_, Message::Map(map))
-                if map.cluster == self.map.cluster && map.revision > self.map.revision =>
-            {
-                let old = std::mem::replace(&mut self.map, map);
-                if old.catalog.history != self.map.catalog.history {
-                    self.training.end_history(now);
-                    self.restart(env);
-                }
-                self.reconnect(env, |map, shard| map.primary(shard) != old.primary(shard));
-            }
-            Input::Disconnected(server) => {
-                self.reconnect(env, |map, shard| {
-                    map.primary(shard).map(host_of) == Some(Host::Server(server))
-                });
-            }
-            Input::Wake => self.training.handle_timer(now),
-            _ => return,
-        }
-        let requests = self.training.train(now, &mut self.record, env);
-        self.send(requests, env);
-        let host = Host::Worker(self.record.number);
-        if let Some(timer) = self.training.next_timer() {
-            env.wake(host, self.clock.until(timer, env));
-        }
-        if let Some(until) = self.training.thinks_until() {
-            env.wake(host, until - env.now);
-        }
-    }
-
-    /// Treats the connections to some shards as broken and made anew.
-    pub fn reconnect(&mut self, env: &Env, is_broken: impl Fn(&ClusterMap, ShardId) -> bool) {
-        for (shard, _) in self.map.placements().filter(|(shard, _)| is_broken(&self.map, *shard)) {
-            self.training.reconnect(self.clock.read(env), shard);
-        }
-    }
-
-    fn send(&mut self, requests: Vec<(ShardId, u32, RequestBody)>, env: &mut Env) {
-        for (shard, handle, ask) in requests {
-            let target = Target {
-                shard,
-                table: self.record.table.id,
-                handle: self.record.restarts * HANDLES + handle,
-            };
-            match &ask {
-                RequestBody::Push(push) => {
-                    env.oracle.send(self.record.number, target, push, &self.record.table.spec);
-                    self.record.promises.note_push(shard, push);
-                }
-                RequestBody::Read(read) => {
-                    self.record.reads.entry((target, read.id)).or_insert((env.now, read.clone()));
-                }
-                RequestBody::Open(_) | RequestBody::Close(_) => {}
-            }
-            if let Some(primary) = self.map.primary(shard) {
-                let request = Request {
-                    target,
-                    cluster: self.map.cluster,
-                    history: self.map.catalog.history,
-                    body: ask,
-                };
-                env.send(Host::Worker(self.record.number), host_of(primary), Message::Request(request));
-            }
-        }
-    }
-
-    /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
-    fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
-        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
-            reply.body
-        {
-            self.record.promises.note_applied(reply.target.shard, writer, applied);
-        }
-        let ReplyBody::Rows(rows) = &reply.body else { return };
-        let Some((asked, read)) = self.record.reads.remove(&(reply.target, rows.id)) else { return };
-        if let Some(writer) = read.writer {
-            self.record.promises.note_applied(reply.target.shard, writer, rows.applied);
-        }
-        let (table, dim) = (self.record.table.id, self.record.table.spec.dim);
-        env.count("reads checked", 1);
-        for (id, found) in read.rows.ids().zip(rows.rows.iter(read.rows.format(), &self.record.table.spec)) {
-            let version = found.version();
-            env.oracle.check_count(table, id, None, version.0, asked);
-            if let Found::Row { values: line, .. } = found
-                && self.record.counts()
-            {
-                let mut cells = vec![0.0; dim];
-                line.decode(&self.record.table.spec.init, id, &mut cells);
-                env.oracle.check_cells(table, id, version, &cells, asked);
-            }
-        }
-    }
-}
-
-impl WorkerRecord {
-    /// Whether its table is the counting one.
-    pub fn counts(&self) -> bool {
-        self.table.spec.optimizer.is_linear()
-    }
-
-    pub fn gradients(&self, batch: &Batch, env: &mut Env) -> Vec<f32> {
-        let dim = self.table.spec.dim;
-        let mut cell = |column| match self.counts() {
-            true if column == self.number => -1.0,
-            true => 0.0,
-            false => env.rng.random_range(-1.0..1.0),
-        };
-        (0..batch.distinct().len() * dim).map(|at| cell(at % dim)).collect()
-    }
-
-    pub fn note(&mut self, lost: &Lost, env: &mut Env) {
-        env.trace(format_args!("worker {}: {lost}", self.number));
-        self.lost.refused += lost.refused;
-        self.lost.unknown += lost.unknown;
-    }
-
-    /// Forgets what the last cache has sent and shown.
-    pub fn forget_cache(&mut self, env: &mut Env) {
-        self.promises = Promises::new(self.number, &self.table);
-        self.restarts += 1;
-        self.reads.clear();
-        env.wake(Host::Worker(self.number), Duration::ZERO);
-    }
-
-    pub fn draw_cache_config(&self, env: &mut Env) -> CacheConfig {
-        let mut settings = env.plan.cache;
-        if !self.table.spec.optimizer.is_linear() && env.chance(0.5) {
-            settings.wire = env.plan.lossy_wire;
-        }
-        settings
-    }
-}
-
-/// The sum of the losses that a worker was told of.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct LostUpdates {
     pub refused: u64,
     pub unknown: u64,
 }
 
-/// A few rows, the low-numbered ones far more often.
-pub(crate) fn draw_batch(env: &mut Env) -> Arc<Batch> {
-    let count = env.rng.random_range(1..6);
-    let ids: Vec<RowId> =
-        (0..count).map(|_| row((env.rng.random::<f64>().powi(3) * env.plan.rows as f64) as u64)).collect();
-    Arc::new(Batch::new(&ids))
+pub(crate) fn worker_of(connection: ConnectionId) -> Host {
+    Host::Worker((connection.0 % CONNECTION_STRIDE) as usize)
+}
+
+impl Worker {
+    pub fn start(number: usize, map: Arc<ClusterMap>, env: &mut Env) -> Self {
+        let mut worker = Self {
+            clock: Clock::new(env),
+            map,
+            attempt: Attempt::new(number, 0, env),
+            trainers: Vec::new(),
+            is_closing: false,
+            is_done: false,
+            connections: BTreeMap::new(),
+            last_connection: number as u64,
+            last_dead_connection: 0,
+            reads: BTreeMap::new(),
+            lost: BTreeMap::new(),
+        };
+        worker.begin_attempt(env);
+        worker
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    /// For each table, the updates that were reported lost, or that died with a cache. A table may come several times.
+    pub fn lost(&self) -> impl Iterator<Item = (TableId, LostUpdates)> {
+        let lost = |it: &embank_cache::Stats| LostUpdates { refused: it.updates_refused, unknown: it.updates_unknown };
+        let current = self.attempt.stats().map(move |(table, stats)| (table, lost(stats)));
+        self.lost.iter().map(|(&table, &lost)| (table, lost)).chain(current)
+    }
+
+    /// Drops the cache with all that it holds, and starts a new one.
+    pub fn restart(&mut self, env: &mut Env) {
+        self.attempt.end_job(env);
+        self.end_attempt(env);
+        let number = match env.plan.training {
+            Training::Synchronous => env.next_attempt,
+            _ => self.attempt.number + 1,
+        };
+        let next = Attempt::new(self.attempt.worker, number, env);
+        let old = std::mem::replace(&mut self.attempt, next);
+        for (table, stats) in old.stats() {
+            let lost = self.lost.entry(table).or_default();
+            lost.refused += stats.updates_refused;
+            lost.unknown += stats.updates_unknown + stats.updates_pending();
+        }
+        let attempt = &mut self.attempt;
+        (attempt.steps, attempt.longest_wait, attempt.is_finishing) = (old.steps, old.longest_wait, old.is_finishing);
+        attempt.promises = old.promises.for_next_attempt();
+        self.begin_attempt(env);
+    }
+
+    /// Kills one trainer. Its job ends, but its host still delivers what it has handed over.
+    pub fn kill_trainer(&mut self, env: &mut Env) {
+        if !self.is_closing && !self.trainers.is_empty() {
+            env.count("trainers killed", 1);
+            let trainer = self.trainers.remove(env.rng.random_range(0..self.trainers.len()));
+            trainer.die(self.clock.read(env), &mut self.attempt, env);
+            self.attempt.cache.pass_on(env);
+            env.wake(self.host(), Duration::ZERO);
+        }
+    }
+
+    pub fn handle(&mut self, input: Input, env: &mut Env) {
+        match input {
+            _ if self.is_done => return,
+            Input::Message(_, Message::Reply(via, reply)) if via.0 > self.last_dead_connection => {
+                env.trace_at(Trace::Messages, format_args!("{:?} hears {reply:?}", self.host()));
+                self.check_reply(&reply, env);
+                self.attempt.cache.handle_reply(reply, env);
+            }
+            Input::Message(_, Message::Map(map))
+                if map.cluster == self.map.cluster && map.revision > self.map.revision =>
+            {
+                let old = std::mem::replace(&mut self.map, map);
+                self.attempt.cache.group.handle_history(self.map.catalog.history);
+                self.attempt.cache.pass_on(env);
+                self.relink(env, |map, shard| map.primary(shard) != old.primary(shard));
+                let primaries = Vec::from_iter(self.map.placements().filter_map(|it| self.map.primary(it.0)));
+                self.hang_up(env, |server| !primaries.iter().any(|&it| host_of(it) == server));
+            }
+            Input::Disconnected(server) => self.reconnect(env, |it| it == Host::Server(server)),
+            Input::Wake => {}
+            _ => return,
+        }
+        self.run(env);
+    }
+
+    /// Treats the connections to some servers as broken and made anew.
+    pub fn reconnect(&mut self, env: &mut Env, is_broken: impl Fn(Host) -> bool) {
+        self.hang_up(env, &is_broken);
+        self.relink(env, |map, shard| map.primary(shard).map(host_of).is_some_and(&is_broken));
+    }
+
+    fn host(&self) -> Host {
+        Host::Worker(self.attempt.worker)
+    }
+
+    fn begin_attempt(&mut self, env: &mut Env) {
+        self.attempt.open_tables(self.clock.read(env), &self.map.catalog, env);
+        let ranks = (0..env.plan.trainers(self.attempt.worker)).map(Rank);
+        self.trainers = ranks.map(|rank| Trainer::new(rank, &self.attempt, env)).collect();
+        (self.is_closing, self.is_done) = (false, false);
+        self.relink(env, |_, _| true);
+        env.wake(self.host(), Duration::ZERO);
+    }
+
+    fn end_attempt(&mut self, env: &mut Env) {
+        self.hang_up(env, |_| true);
+        self.last_dead_connection = self.last_connection;
+        self.reads.clear();
+        for (_, stats) in self.attempt.stats() {
+            env.count("rows peeked", stats.rows_peeked);
+            env.count("rows pushed early", stats.pushed_early);
+            env.count("rows evicted", stats.evictions);
+            env.count("foreign writes noticed", stats.foreign_writes);
+            env.count("unrepeatable events", stats.unrepeatable_events);
+            env.count("updates lost", stats.updates_refused + stats.updates_unknown);
+        }
+    }
+
+    /// Lets the cache's threads and the trainers get as far as they can at this instant.
+    fn run(&mut self, env: &mut Env) {
+        let (now, mut requests) = (self.clock.read(env), Vec::new());
+        for turns in 0.. {
+            assert!(turns < MAX_TURNS, "stuck: {:?} is busy for ever", self.host());
+            let has_run = self.attempt.cache.take_turns(now, &mut requests, env);
+            requests.drain(..).for_each(|request| self.send(request, env));
+            if !(self.give_a_trainer_its_turn(now, env) || has_run) {
+                break;
+            }
+        }
+        if self.trainers.is_empty() {
+            return self.close(env);
+        }
+        let turns = self.trainers.iter().map(|it| it.wakes_at).chain(self.attempt.cache.next_turn());
+        let timer = self.attempt.cache.next_timer().map(|timer| self.clock.until(timer, env));
+        turns.map(|at| at - env.now).chain(timer).min().inspect(|&delay| env.wake(self.host(), delay));
+    }
+
+    fn give_a_trainer_its_turn(&mut self, now: Time, env: &mut Env) -> bool {
+        if self.attempt.cache.group.take_news() {
+            self.trainers.iter_mut().for_each(|trainer| trainer.handle_news(env));
+        }
+        let Some(i) = self.trainers.iter().position(|it| it.wakes_at <= env.now) else { return false };
+        if self.attempt.must_reopen && !self.is_closing {
+            self.attempt.open_tables(now, &self.map.catalog, env);
+        }
+        self.trainers[i].take_turn(now, &mut self.attempt, env);
+        if self.trainers[i].is_done() {
+            self.attempt.cache.group.handle_departure(now, self.trainers.remove(i).rank);
+        }
+        self.attempt.cache.pass_on(env);
+        true
+    }
+
+    /// Goes on once no trainer is left: first by closing the cache, and then by starting another.
+    fn close(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.is_closing, true) {
+            self.trainers.push(Trainer::closer(&self.attempt, env));
+            env.wake(self.host(), Duration::ZERO);
+        } else if self.attempt.is_finishing || env.plan.script.is_some() {
+            self.end_attempt(env);
+            self.is_done = true;
+            // A close that had timed out before the end of the run may have left some in doubt.
+            for (table, stats) in self.attempt.stats() {
+                self.lost.entry(table).or_default().unknown += stats.updates_pending();
+            }
+        } else {
+            env.count("jobs started again", 1);
+            self.restart(env);
+        }
+    }
+
+    fn relink(&mut self, env: &mut Env, is_changed: impl Fn(&ClusterMap, ShardId) -> bool) {
+        for (shard, _) in self.map.placements().filter(|(shard, _)| is_changed(&self.map, *shard)) {
+            self.attempt.cache.handle_link(shard, self.map.primary(shard).is_some(), env);
+        }
+    }
+
+    fn hang_up(&mut self, env: &mut Env, is_ended: impl Fn(Host) -> bool) {
+        for (server, connection) in self.connections.extract_if(.., |&server, _| is_ended(server)) {
+            let delay = env.up_to(LONGEST_HANGUP);
+            env.schedule(delay, Event::Input(server, Input::Hangup(connection)));
+        }
+    }
+
+    fn send(&mut self, request: Request, env: &mut Env) {
+        env.trace_at(Trace::Messages, format_args!("{:?} asks {request:?}", self.host()));
+        match &request.body {
+            RequestBody::Push(push) => {
+                let rows = env.oracle.send(self.attempt.worker, request.shard, push);
+                self.attempt.promises.note_push(request.shard, request.history, push, rows);
+            }
+            RequestBody::Read(read) => drop(self.reads.insert((request.shard, read.id), (env.now, read.clone()))),
+            RequestBody::Open(_) | RequestBody::Close(_) => {}
+        }
+        if let Some(server) = self.map.primary(request.shard).map(host_of) {
+            let via = *self.connections.entry(server).or_insert_with(|| {
+                self.last_connection += CONNECTION_STRIDE;
+                ConnectionId(self.last_connection)
+            });
+            env.send(self.host(), server, Message::Request(via, request));
+        }
+    }
+
+    /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
+    fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
+        let promises = &mut self.attempt.promises;
+        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } = reply.body {
+            promises.note_applied(reply.shard, writer, applied);
+        }
+        let ReplyBody::Rows(rows) = &reply.body else { return };
+        let Some((asked, read)) = self.reads.remove(&(reply.shard, rows.id)) else { return };
+        read.writer.inspect(|&writer| promises.note_applied(reply.shard, writer, rows.applied));
+        env.count("reads checked", 1);
+        env.oracle.check_answer(&read, rows, asked);
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_placement::{ClusterMap, Member, ReplicaReport, RowsHeld};
 use embank_replica::Replica;
-use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
+use embank_rows::{ShardId, TableId};
 use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
 
 use crate::env::{Counters, Env, Event, Input};
@@ -155,23 +155,22 @@ impl World {
 
     /// How many steps each worker has taken.
     pub fn steps(&self) -> Vec<u64> {
-        self.workers.iter().map(|worker| worker.record.steps).collect()
+        self.workers.iter().map(|worker| worker.attempt.steps).collect()
     }
 
     /// The longest that any worker's call has waited since this was last asked.
     pub fn take_longest_wait(&mut self) -> Duration {
         self.workers
             .iter_mut()
-            .map(|worker| std::mem::take(&mut worker.record.longest_wait))
+            .map(|worker| std::mem::take(&mut worker.attempt.longest_wait))
             .max()
             .unwrap_or_default()
     }
 
     /// How many updates the workers have been told were refused, and how many are of unknown outcome.
     pub fn updates_lost(&self) -> (u64, u64) {
-        self.workers.iter().fold((0, 0), |sum, worker| {
-            (sum.0 + worker.record.lost.refused, sum.1 + worker.record.lost.unknown)
-        })
+        let all = self.workers.iter().flat_map(Worker::lost);
+        all.fold((0, 0), |sum, (_, lost)| (sum.0 + lost.refused, sum.1 + lost.unknown))
     }
 
     /// Tells the oracle that every copy of something was destroyed on purpose.
@@ -192,18 +191,18 @@ impl World {
     }
 }
 
-/// A map with no servers and two tables: one to count with, and one whose bits depend on the order of pushes.
+/// A map with no servers, a table to count with, and others whose bits depend on the order of pushes.
 fn first_map(plan: &Plan) -> ClusterMap {
-    let counts = TableSpec { dim: plan.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
-    let tables = [(1, "counts", counts), (2, "weights", plan.weights)].map(|(id, name, spec)| TableInfo {
+    let tables = (1..).zip(plan.tables()).map(|(id, (name, spec))| TableInfo {
         id: TableId(id),
-        name: name.to_owned(),
+        name,
         spec,
         staleness: plan.staleness,
         revision: id.into(),
         loading: false,
     });
-    let catalog =
-        Catalog { revision: 2, last_table: TableId(2), tables: tables.into(), ..Catalog::default() };
+    let tables = Vec::from_iter(tables);
+    let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));
+    let catalog = Catalog { revision, last_table, tables, ..Catalog::default() };
     ClusterMap { catalog, ..ClusterMap::new(ClusterId(plan.seed), plan.settings) }
 }

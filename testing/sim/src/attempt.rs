@@ -1,0 +1,144 @@
+//! One life of a worker's cache, with all that its trainers share. A job that ends is followed by another attempt.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_cache::{Call, Handle, HostConfig, JobSpec, Outcome, PendingCall, Rank, Stats};
+use embank_rows::{Batch, TableId};
+use embank_wire::{Catalog, Cause, Error, Step, TableInfo, Time};
+use rand::Rng;
+
+use crate::cache::Cache;
+use crate::env::Env;
+use crate::plan::Training;
+use crate::promises::AllPromises;
+use crate::workload::Batches;
+
+pub(crate) struct Attempt {
+    pub worker: usize,
+    /// The hosts of one attempt at a synchronous job have the same.
+    pub number: u64,
+    pub cache: Cache,
+    pub is_job: bool,
+    /// The names of its tables, with those that can be used.
+    pub tables: Vec<(String, Option<OpenTable>)>,
+    /// The table of each handle that the cache has given out.
+    handles: Vec<TableId>,
+    pub promises: AllPromises,
+    /// A trainer has found that a table was changed.
+    pub must_reopen: bool,
+    /// One of its trainers has left the job, or heard that it is over.
+    pub has_ended: bool,
+    /// Its trainers take no more steps, and close.
+    pub is_finishing: bool,
+    /// These two count earlier attempts too.
+    pub steps: u64,
+    pub longest_wait: Duration,
+}
+
+#[derive(Clone)]
+pub(crate) struct OpenTable {
+    pub handle: Handle,
+    pub info: TableInfo,
+}
+
+impl Attempt {
+    pub fn new(worker: usize, number: u64, env: &mut Env) -> Self {
+        let (plan, forever) = (env.plan.clone(), Duration::from_secs(1 << 20));
+        let (names, cache) = plan.tables_and_cache(worker, &mut env.rng);
+        let job = |name, host: usize, hosts: usize| JobSpec {
+            name,
+            host: host as u32,
+            hosts: hosts as u32,
+            trainers: plan.trainers(worker),
+            is_synchronous: plan.training != Training::FreeRunning,
+            first_step: Step(plan.first_step),
+        };
+        let job = match plan.training {
+            Training::Undeclared => None,
+            Training::OneHostJobs => Some(job(format!("{worker}.{number}"), 0, 1)),
+            // No result may depend on the job's name.
+            Training::Synchronous => Some(job(format!("{}.{number}", plan.timing), worker, plan.workers)),
+            Training::FreeRunning => Some(job("free".into(), worker, plan.workers)),
+        };
+        let patience = if plan.script.is_some() { forever } else { Duration::from_secs(1) };
+        let (shards, seed) = (plan.settings.shards, env.rng.random());
+        let config = HostConfig { cache, job, shards, leave_timeout: patience, full_timeout: patience, seed };
+        Self {
+            worker,
+            number,
+            cache: Cache::new(&config, env),
+            is_job: config.job.is_some(),
+            tables: names.into_iter().map(|name| (name, None)).collect(),
+            handles: Vec::new(),
+            promises: AllPromises::default(),
+            must_reopen: false,
+            has_ended: false,
+            is_finishing: false,
+            steps: 0,
+            longest_wait: Duration::ZERO,
+        }
+    }
+
+    /// Opens its tables as the `catalog` describes them. A job keeps to those that it began with.
+    pub fn open_tables(&mut self, now: Time, catalog: &Catalog, env: &mut Env) {
+        let is_fixed = self.is_job && !self.handles.is_empty();
+        for (name, open) in &mut self.tables {
+            let is_the_same = |info: &&TableInfo| open.as_ref().is_some_and(|open| open.info.id == info.id);
+            let Some(info) = catalog.named(name).filter(|info| !is_fixed || is_the_same(info)) else {
+                *open = None;
+                continue;
+            };
+            let call = Call::Open { table: info.clone(), history: catalog.history };
+            match self.cache.group.poll(now, &mut PendingCall::new(now, Rank(0), call)) {
+                Poll::Ready(Ok(Outcome::Opened(handle))) => {
+                    self.handles.extend((handle.0 as usize == self.handles.len()).then_some(info.id));
+                    self.promises.open(self.worker, info, env);
+                    *open = Some(OpenTable { handle, info: info.clone() });
+                }
+                // A shard has been quicker than the map.
+                Poll::Ready(Err(Error::HistoryChanged | Error::Refused(Cause::TableDropped { .. }))) => {}
+                other => panic!("worker {} cannot open {name}: {other:?}", self.worker),
+            }
+        }
+        self.must_reopen = !self.is_job && self.tables.iter().any(|(_, open)| open.is_none());
+        self.cache.pass_on(env);
+    }
+
+    /// Those of the batches whose tables are open.
+    pub fn usable(&self, batches: &Batches) -> Vec<(OpenTable, Arc<Batch>)> {
+        batches.iter().filter_map(|(i, batch)| Some((self.tables[*i].1.clone()?, batch.clone()))).collect()
+    }
+
+    /// The cache's counts, with their tables. A table has one for each history.
+    pub fn stats(&self) -> impl Iterator<Item = (TableId, &Stats)> {
+        self.handles.iter().copied().zip(self.cache.group.all_stats())
+    }
+
+    /// How many updates the cache has given up on.
+    pub fn lost(&self) -> u64 {
+        self.stats().map(|(_, stats)| stats.updates_refused + stats.updates_unknown).sum()
+    }
+
+    /// Tells the checks of those.
+    pub fn note_losses(&mut self) {
+        self.promises.all().for_each(|promises| promises.lost = 0);
+        for (&table, stats) in self.handles.iter().zip(self.cache.group.all_stats()) {
+            self.promises.of(table).lost += stats.updates_refused + stats.updates_unknown;
+        }
+    }
+
+    /// Notes that this host takes no more steps, of which the launcher of a synchronous job then knows.
+    pub fn end_job(&mut self, env: &mut Env) {
+        self.has_ended = true;
+        if env.plan.script.is_none() || env.transcript.is_cut {
+            env.next_attempt = env.next_attempt.max(self.number + 1);
+        }
+    }
+
+    /// Whether waiting any longer for the other hosts is in vain.
+    pub fn has_lost_a_host(&self, env: &Env) -> bool {
+        env.plan.training == Training::Synchronous && env.next_attempt > self.number
+    }
+}

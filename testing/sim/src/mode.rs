@@ -1,0 +1,101 @@
+//! The kinds of random run: each is a way to draw a plan, an attack on it, and what is compared afterwards.
+
+use std::panic::catch_unwind;
+
+use embank_rows::mix;
+
+use crate::env::Counters;
+use crate::plan::{Plan, Trace, Training};
+use crate::world::World;
+use crate::{nemesis, old_map};
+
+/// A solo host adds up its steps in another order than a plain process, so the two agree only to rounding.
+const SOLO_TOLERANCE: f32 = 1e-4;
+
+/// What a random run simulates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mode {
+    /// Clients that share tables, and have declared no job.
+    Undeclared,
+    /// Jobs of one host each, whose trainers share a cache and sometimes die.
+    OneHostJobs,
+    /// Either of those, on the compact wire.
+    Compact,
+    /// One solo job, which must train as one plain process would.
+    Exact,
+    /// A synchronous job, which must give the bits of a calm run, and without leases those of one plain process.
+    Repeatable,
+    /// A synchronous job whose trainers flush and die, whose hosts die and leave, and which is started again.
+    Restarts,
+    /// A free-running job whose hosts die and return.
+    FreeRunning,
+    /// Any kind of job, while its tables are dropped, restored or given other bounds.
+    TableChanges,
+    /// Any kind of job, while rows are removed and come back.
+    Removals,
+    /// Each run ends with a power cut, after which the map's store is empty or holds an old map.
+    OldMap,
+    /// The servers have too little memory for most copies.
+    LittleMemory,
+}
+
+impl Mode {
+    /// Runs one seed. Returns what happened in it, or else what went wrong.
+    pub fn run(self, seed: u64) -> Result<Counters, String> {
+        self.run_traced(seed, Trace::Off)
+    }
+
+    /// The same, while printing what happens.
+    pub fn run_traced(self, seed: u64, trace: Trace) -> Result<Counters, String> {
+        let attempt = || self.attack_and_judge(Plan { trace, ..self.draw(seed) });
+        catch_unwind(attempt).map_err(|panic| match panic.downcast::<String>() {
+            Ok(message) => *message,
+            Err(panic) => panic.downcast_ref::<&str>().copied().unwrap_or("a panic").to_owned(),
+        })
+    }
+
+    fn draw(self, seed: u64) -> Plan {
+        use Training::{FreeRunning, OneHostJobs, Synchronous, Undeclared};
+        let one_of = |kinds: &[Training]| kinds[mix(seed) as usize % kinds.len()];
+        match self {
+            Self::Undeclared | Self::OldMap | Self::LittleMemory => Plan::draw(seed),
+            Self::OneHostJobs => Plan { training: OneHostJobs, ..Plan::draw(seed) },
+            Self::Compact => Plan::draw_compact(seed),
+            Self::Exact => Plan::draw_scripted(seed, one_of(&[Undeclared, OneHostJobs])),
+            Self::Repeatable => Plan::draw_scripted(seed, Synchronous),
+            Self::Restarts => Plan::draw_job(seed, Synchronous),
+            Self::FreeRunning => Plan::draw_job(seed, FreeRunning),
+            Self::TableChanges | Self::Removals => {
+                Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
+            }
+        }
+    }
+
+    fn attack_and_judge(self, plan: Plan) -> Counters {
+        let mut world = World::new(plan.clone());
+        let tables = world.map().catalog.tables.clone();
+        match self {
+            Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
+            Self::Removals => nemesis::attack_with_removals(&mut world),
+            Self::OldMap => old_map::attack(&mut world),
+            Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
+            _ => nemesis::attack(&mut world),
+        }
+        let (mut counters, transcript) = world.finish_with_transcript();
+        if plan.script.is_none() {
+            return counters;
+        }
+        if plan.has_rounds() {
+            transcript.compare(&World::new(plan.calmed()).finish_with_transcript().1);
+            counters.insert("runs compared with a calm one to the end", (!transcript.is_cut).into());
+        }
+        for table in tables.iter().filter(|it| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(it))) {
+            transcript.compare_with_plain_training(table, if plan.has_rounds() { 0.0 } else { SOLO_TOLERANCE });
+            *counters.entry("tables compared with plain training").or_default() += 1;
+        }
+        for event in ["foreign writes noticed", "unrepeatable events", "updates lost"] {
+            assert!(transcript.is_cut || !counters.contains_key(event), "false alarm: {event}");
+        }
+        counters
+    }
+}

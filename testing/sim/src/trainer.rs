@@ -1,0 +1,310 @@
+//! One trainer: it makes its workload's calls on its host's cache, and has every outcome checked.
+//!
+//! Like a real one it sleeps until the group has news, gives up on a call after a while, and then usually tries again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_cache::{Call, FetchedRows, Gradients, Outcome, PendingCall, Rank};
+use embank_rows::{Batch, Version};
+use embank_wire::{Cause, Error, Lost, Time};
+
+use crate::attempt::{Attempt, OpenTable};
+use crate::env::Env;
+use crate::plan::Trace;
+use crate::promises::Caller;
+use crate::transcript::{Kind, Rows};
+use crate::workload::{Action, Batches, Workload};
+
+/// How long a trainer waits before it opens its tables again, and for its shards to hear that it has gone.
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Trainer {
+    pub rank: Rank,
+    workload: Workload,
+    /// The first of them is under way.
+    actions: VecDeque<Action>,
+    call: Option<Calling>,
+    /// The step that it is in.
+    step: u64,
+    /// The true time at which it first tried its current action.
+    waits_since: Option<Time>,
+    /// The true time at which it next goes on, unless there is news before.
+    pub wakes_at: Time,
+    has_news: bool,
+    is_leaving: bool,
+    /// How many lost updates it has been told of.
+    told_lost: u64,
+}
+
+struct Calling {
+    pending: PendingCall,
+    /// In true time.
+    began: Time,
+    batches: Vec<(OpenTable, Arc<Batch>)>,
+}
+
+impl Trainer {
+    pub fn new(rank: Rank, attempt: &Attempt, env: &Env) -> Self {
+        Self {
+            rank,
+            workload: Workload::new(&env.plan, attempt.worker, rank.0, attempt.number, attempt.tables.len()),
+            actions: VecDeque::new(),
+            call: None,
+            step: env.plan.first_step,
+            waits_since: None,
+            wakes_at: env.now,
+            has_news: false,
+            is_leaving: false,
+            told_lost: 0,
+        }
+    }
+
+    /// Stands for the process that holds the cache, which delivers what is left once all trainers have gone.
+    pub fn closer(attempt: &Attempt, env: &Env) -> Self {
+        Self { actions: [Action::Leave, Action::Stop].into(), is_leaving: true, ..Self::new(Rank(0), attempt, env) }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.is_leaving && self.actions.is_empty()
+    }
+
+    pub fn handle_news(&mut self, env: &mut Env) {
+        if self.call.is_some() && !std::mem::replace(&mut self.has_news, true) {
+            self.wakes_at = self.wakes_at.min(env.after_scheduling());
+        }
+    }
+
+    pub fn die(self, now: Time, attempt: &mut Attempt, env: &mut Env) {
+        self.call.into_iter().for_each(|call| drop(attempt.cache.group.cancel(call.pending)));
+        attempt.cache.group.handle_departure(now, self.rank);
+        attempt.end_job(env);
+    }
+
+    /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
+    pub fn take_turn(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) {
+        let is_expected = std::mem::take(&mut self.has_news) || self.call.is_none();
+        let Some(mut call) = self.call.take().or_else(|| self.begin(now, attempt, env)) else { return };
+        let is_stopping = matches!(self.actions[0], Action::Stop);
+        let deadline = call.began + if is_stopping { PAUSE } else { env.plan.call_timeout };
+        let Poll::Ready(result) = attempt.cache.group.poll(now, &mut call.pending) else {
+            if env.now < deadline {
+                (self.call, self.wakes_at) = (Some(call), deadline);
+            } else {
+                let outage = attempt.cache.group.cancel(call.pending);
+                self.trace(format_args!("times out: {outage:?}"), attempt, env);
+                self.handle_timeout(attempt, env);
+            }
+            return;
+        };
+        assert!(is_expected, "asleep: nobody woke the trainer whose {:?} was ready", self.actions[0]);
+        attempt.note_losses();
+        self.wakes_at = env.after_scheduling();
+        match result {
+            Ok(outcome) => self.complete(&call, outcome, attempt, env),
+            Err(error) => self.handle_error(error, attempt, env),
+        }
+    }
+
+    /// Begins the next call, unless the next action is none.
+    fn begin(&mut self, now: Time, attempt: &mut Attempt, env: &mut Env) -> Option<Calling> {
+        if self.actions.is_empty() {
+            self.plan_iteration(attempt, env);
+        }
+        let action = self.actions[0].clone();
+        let batches = match &action {
+            Action::Prefetch(batches, _)
+            | Action::Lookup(batches)
+            | Action::Read(batches)
+            | Action::Evaluate(batches)
+            | Action::Step(batches) => attempt.usable(batches),
+            _ => Vec::new(),
+        };
+        let named = || batches.iter().map(|(table, batch)| (table.handle, batch.clone())).collect();
+        let call = match action {
+            Action::Prefetch(_, steps_ahead) => Call::Prefetch { batches: named(), steps_ahead },
+            Action::Lookup(_) => Call::Lookup(named()),
+            Action::Read(_) | Action::Evaluate(_) => Call::Read(named()),
+            Action::Step(_) => {
+                let checked = batches.iter().map(|(table, batch)| {
+                    let (values, lr) = self.gradients(table, batch, attempt, env);
+                    Gradients::new(table.handle, batch.clone(), values, lr).expect("the gradients are valid")
+                });
+                Call::Step(checked.collect())
+            }
+            Action::Flush(tables) => Call::Flush(
+                tables.map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
+            ),
+            Action::Settle => Call::Settle,
+            Action::Leave => {
+                attempt.end_job(env);
+                Call::Leave
+            }
+            Action::Stop => Call::Stop(Error::Closed),
+            Action::Think => {
+                self.actions.pop_front();
+                self.wakes_at = env.now + env.up_to(env.plan.think * 2);
+                return None;
+            }
+            Action::Drain => {
+                env.count("drains", 1);
+                let steps = attempt.cache.group.steps_to_drain();
+                self.actions[0] = steps.map_or(Action::Flush(None), |_| Action::Settle);
+                (0..steps.unwrap_or(0)).for_each(|_| self.actions.push_front(Action::Step(Batches::new())));
+                return None;
+            }
+        };
+        self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
+        self.waits_since.get_or_insert(env.now);
+        Some(Calling { pending: PendingCall::new(now, self.rank, call), began: env.now, batches })
+    }
+
+    fn plan_iteration(&mut self, attempt: &mut Attempt, env: &mut Env) {
+        match env.plan.script {
+            Some(iterations) if self.workload.iterations() == iterations => {
+                (self.actions, self.is_leaving) = ([Action::Drain, Action::Leave].into(), true);
+            }
+            None if attempt.is_finishing => self.leave(),
+            _ => {
+                self.actions = self.workload.next_iteration().into();
+                if env.plan.script.is_some() && self.rank == Rank(0) && env.chance(0.03) {
+                    self.actions.push_front(Action::Evaluate(self.workload.draw_batches(&mut env.rng)));
+                }
+            }
+        }
+    }
+
+    fn leave(&mut self) {
+        (self.actions, self.is_leaving) = ([Action::Leave].into(), true);
+    }
+
+    fn gradients(&self, table: &OpenTable, batch: &Batch, attempt: &Attempt, env: &Env) -> (Vec<f32>, f32) {
+        let spec = &table.info.spec;
+        let column = spec.optimizer.is_linear().then_some(attempt.worker);
+        let scale = if column.is_none() && env.plan.varies_lr { 1.0 / (1 + self.step / 4 % 3) as f32 } else { 1.0 };
+        (self.workload.gradients(self.step, spec, column, batch), spec.optimizer.lr() * scale)
+    }
+
+    fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut Attempt, env: &mut Env) {
+        let action = self.actions.pop_front().expect("it was under way");
+        attempt.longest_wait = attempt.longest_wait.max(env.now - self.waits_since.take().unwrap_or(env.now));
+        let caller = Caller { rank: self.rank, step: self.step, began: call.began };
+        match (&action, outcome) {
+            (_, Outcome::Rows(fetched)) => {
+                for ((table, batch), fetched) in call.batches.iter().zip(&fetched) {
+                    let rows = copy_out(table, batch, fetched);
+                    self.trace(format_args!("gets {rows:?}"), attempt, env);
+                    let promises = attempt.promises.of(table.info.id);
+                    let kind = match action {
+                        Action::Lookup(_) => Kind::Lookup,
+                        _ => Kind::Read,
+                    };
+                    match kind {
+                        Kind::Lookup => promises.check_lookup(caller, &rows, attempt.has_ended, env),
+                        _ => promises.check_read(caller, &rows, env),
+                    }
+                    if !matches!(action, Action::Evaluate(_)) {
+                        env.transcribe(attempt.worker, caller, kind, rows);
+                    }
+                }
+            }
+            (_, Outcome::Accepted { .. }) => {
+                for (table, batch) in &call.batches {
+                    let (id, ids) = (table.info.id, batch.distinct().to_vec());
+                    attempt.promises.of(id).check_update(caller, &ids);
+                    env.oracle.accept(attempt.worker, id, &ids);
+                    let (values, lr) = self.gradients(table, batch, attempt, env);
+                    let rows = Rows { table: id, ids, values, versions: Vec::new() };
+                    env.transcribe(attempt.worker, caller, Kind::Gradients { lr }, rows);
+                }
+                self.trace(format_args!("has handed its step over"), attempt, env);
+                (self.step, attempt.steps) = (self.step + 1, attempt.steps + 1);
+            }
+            (Action::Flush(None) | Action::Settle, _) => {
+                attempt.promises.all().for_each(|promises| promises.check_flush(caller));
+                assert_eq!(self.told_lost, attempt.lost(), "silent: a flush succeeds after unreported losses");
+            }
+            (Action::Flush(Some(tables)), _) => {
+                for table in tables.iter().flat_map(|&i| &attempt.tables[i].1) {
+                    attempt.promises.of(table.info.id).check_flush(caller);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Unless it moves on, the trainer makes the call again, which has accepted nothing.
+    fn handle_error(&mut self, error: Error, attempt: &mut Attempt, env: &mut Env) {
+        self.trace(format_args!("hears: {error}"), attempt, env);
+        match error {
+            Error::UpdatesLost(Lost { refused, unknown, reason }) => {
+                let is_a_bug = matches!(*reason, Error::Refused(Cause::Other(_) | Cause::Internal(_)));
+                assert!(!is_a_bug, "refused: worker {} lost updates, because {reason}", attempt.worker);
+                env.transcript.is_cut |= *reason == Error::HistoryChanged;
+                self.told_lost += refused + unknown;
+            }
+            Error::HistoryChanged | Error::Refused(Cause::JobEnded { .. }) if attempt.is_job => {
+                env.transcript.is_cut |= error == Error::HistoryChanged;
+                let has_reason = attempt.has_ended || attempt.lost() > 0 || error == Error::HistoryChanged;
+                assert!(has_reason, "ended: worker {} hears that {error}", attempt.worker);
+                attempt.end_job(env);
+                // All but steps go on working, until the history ends too.
+                self.actions.pop_front();
+                if error == Error::HistoryChanged || env.chance(0.5) {
+                    self.leave();
+                }
+            }
+            Error::HistoryChanged | Error::Refused(Cause::TableDropped { .. } | Cause::StalenessChanged { .. }) => {
+                env.count("calls that found their table changed", 1);
+                env.transcript.is_cut |= error == Error::HistoryChanged;
+                attempt.must_reopen = true;
+                self.wakes_at = env.now + PAUSE;
+            }
+            _ => panic!("worker {} failed: {error}", attempt.worker),
+        }
+    }
+
+    fn handle_timeout(&mut self, attempt: &mut Attempt, env: &mut Env) {
+        env.count("calls timed out", 1);
+        self.wakes_at = env.now;
+        match self.actions[0] {
+            Action::Stop => drop(self.actions.pop_front()),
+            Action::Leave if !attempt.is_finishing && env.plan.script.is_none() && env.chance(0.2) => {
+                self.actions.pop_front();
+            }
+            Action::Leave => {}
+            _ if attempt.has_lost_a_host(env) => self.leave(),
+            _ => {}
+        }
+    }
+
+    fn trace(&self, what: std::fmt::Arguments, attempt: &Attempt, env: &Env) {
+        env.trace_at(Trace::Calls, format_args!("worker {} trainer {} in step {} {what}", attempt.worker, self.rank, self.step));
+    }
+}
+
+fn copy_out(table: &OpenTable, batch: &Batch, fetched: &FetchedRows) -> Rows {
+    let ids = batch.distinct().to_vec();
+    let (mut values, mut versions) = (vec![f32::NAN; ids.len() * table.info.spec.dim], vec![Version(0); ids.len()]);
+    fetched.copy_to(&mut values, Some(&mut versions));
+    assert!(values.iter().all(|value| value.is_finite()), "wrong row: a value is missing or not finite");
+    Rows { table: table.info.id, ids, values, versions }
+}
+
+/// An action with only the distinct ids of its batches.
+struct Summary<'a>(&'a Action);
+
+impl std::fmt::Debug for Summary<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let ids = |batches: &Batches| Vec::from_iter(batches.iter().map(|it| (it.0, it.1.distinct().to_vec())));
+        match self.0 {
+            Action::Prefetch(batches, ahead) => write!(f, "a prefetch {ahead} ahead of {:?}", ids(batches)),
+            Action::Lookup(batches) => write!(f, "a lookup of {:?}", ids(batches)),
+            Action::Read(batches) | Action::Evaluate(batches) => write!(f, "a read of {:?}", ids(batches)),
+            Action::Step(batches) => write!(f, "a step on {:?}", ids(batches)),
+            other => other.fmt(f),
+        }
+    }
+}

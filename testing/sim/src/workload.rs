@@ -1,0 +1,167 @@
+//! What one trainer asks for. It follows from the plan's seed and the trainer's place alone, and never from timing, so
+//! that two runs of one job can be compared.
+
+use std::sync::Arc;
+
+use embank_rows::{Batch, RowId, TableSpec, mix};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::plan::{Plan, Training, pick};
+
+/// Batches, each with its table's place among those of the host.
+pub(crate) type Batches = Vec<(usize, Arc<Batch>)>;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Action {
+    Prefetch(Batches, u32),
+    Lookup(Batches),
+    Read(Batches),
+    /// A read that only some runs of a job make, and that must change nothing.
+    Evaluate(Batches),
+    Step(Batches),
+    /// Flushes these tables, or all.
+    Flush(Option<Vec<usize>>),
+    Drain,
+    /// The end of a drain.
+    Settle,
+    Think,
+    Leave,
+    Stop,
+}
+
+pub(crate) struct Workload {
+    /// One for this trainer, and one that all trainers of its job share.
+    seed: u64,
+    job_seed: u64,
+    tables: usize,
+    rows: u64,
+    most_ids: usize,
+    training: Training,
+    may_flush: bool,
+    iteration: u64,
+}
+
+pub(crate) fn row(number: u64) -> RowId {
+    RowId(mix(number))
+}
+
+impl Workload {
+    /// For a trainer with so many `tables`, in the given `attempt` of its worker.
+    pub fn new(plan: &Plan, worker: usize, rank: u32, attempt: u64, tables: usize) -> Self {
+        let job_seed = mix(mix(plan.seed) ^ attempt);
+        Self {
+            seed: mix(job_seed ^ ((worker as u64 + 1) << 8 | u64::from(rank))),
+            job_seed,
+            tables,
+            rows: plan.rows,
+            most_ids: plan.most_ids,
+            training: plan.training,
+            may_flush: plan.script.is_none() || plan.training != Training::Synchronous,
+            iteration: 0,
+        }
+    }
+
+    /// How many iterations it has handed out.
+    pub fn iterations(&self) -> u64 {
+        self.iteration
+    }
+
+    /// The calls of one more iteration of the training loop.
+    pub fn next_iteration(&mut self) -> Vec<Action> {
+        self.iteration += 1;
+        let (rng, mut actions) = (&mut self.rng(self.iteration, 0), Vec::new());
+        let is_job = self.training != Training::Undeclared;
+        if self.may_flush && rng.random_bool(0.03) {
+            let tables = rng.random_bool(0.5).then(|| vec![rng.random_range(0..self.tables)]);
+            actions.extend([Action::Flush(tables), Action::Think]);
+        }
+        let batches = self.batches_of(self.iteration);
+        if rng.random_bool(0.05) {
+            let read = if rng.random() { batches.clone() } else { self.draw_batches(rng) };
+            actions.extend([Action::Read(read), Action::Think]);
+        }
+
+        let mut calls = vec![Action::Lookup(batches.clone())];
+        let mut updated = batches;
+        match rng.random_range(0..32) {
+            // Gradient accumulation, for which the second batch may be announced too late to help.
+            0 | 1 => {
+                let more = self.draw_batches(rng);
+                calls.extend(rng.random_bool(0.3).then(|| Action::Prefetch(more.clone(), 0)));
+                calls.push(Action::Lookup(more.clone()));
+                updated = concatenate(updated.into_iter().chain(more));
+            }
+            2 => calls.push(Action::Lookup(self.draw_batches(rng))),
+            3 => calls.push(calls[0].clone()),
+            4 => calls = updated.iter().map(|it| Action::Lookup(vec![it.clone()])).collect(),
+            5 => updated = self.draw_batches(rng),
+            6 if is_job => updated.clear(),
+            7 if is_job => (calls, updated) = Default::default(),
+            _ => {}
+        }
+        for prefetch in self.announcements(rng) {
+            calls.insert(rng.random_range(0..=calls.len()), prefetch);
+        }
+        actions.extend(calls);
+        actions.extend([Action::Step(updated), Action::Think]);
+        actions.extend((is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(48)).then_some(Action::Drain));
+        actions
+    }
+
+    /// A few rows of most tables.
+    pub fn draw_batches(&self, rng: &mut SmallRng) -> Batches {
+        let draw = |table| (self.tables == 1 || rng.random_bool(0.9)).then(|| (table, self.draw_batch(rng)));
+        (0..self.tables).filter_map(draw).collect()
+    }
+
+    /// On the counting table -1 in the worker's own column, and otherwise noise.
+    pub fn gradients(&self, step: u64, spec: &TableSpec, column: Option<usize>, batch: &Batch) -> Vec<f32> {
+        let rng = &mut self.rng(step, 2 + spec.dim as u64);
+        let cell = |at| match column {
+            Some(own) if at % spec.dim == own => -1.0,
+            Some(_) => 0.0,
+            None => rng.random_range(-1.0..1.0),
+        };
+        (0..batch.distinct().len() * spec.dim).map(cell).collect()
+    }
+
+    /// Most trainers of a job look equally far ahead. Now and then one skips a batch, or names a wrong batch or step.
+    fn announcements(&self, rng: &mut SmallRng) -> Vec<Action> {
+        let style = if mix(self.seed).is_multiple_of(8) { self.seed } else { self.job_seed };
+        let (ahead, share) = match self.training {
+            Training::Undeclared => (pick(&mut SmallRng::seed_from_u64(self.seed), &[1, 1, 2]), 0.5),
+            _ => (pick(&mut SmallRng::seed_from_u64(style), &[0, 1, 1, 2, 2, 2, 3]), 0.95),
+        };
+        let batches = self.batches_of(self.iteration + u64::from(ahead));
+        let right = (ahead > 0 && rng.random_bool(share)).then(|| Action::Prefetch(batches.clone(), ahead));
+        let wrong = match rng.random_range(0..50) {
+            0 => Some(Action::Prefetch(batches, rng.random_range(0..5))),
+            1 => Some(Action::Prefetch(self.draw_batches(rng), rng.random_range(0..5))),
+            _ => None,
+        };
+        right.into_iter().chain(wrong).collect()
+    }
+
+    fn batches_of(&self, iteration: u64) -> Batches {
+        self.draw_batches(&mut self.rng(iteration, 1))
+    }
+
+    /// The low-numbered rows come far more often.
+    fn draw_batch(&self, rng: &mut SmallRng) -> Arc<Batch> {
+        let count = rng.random_range(1..=self.most_ids);
+        let ids = (0..count).map(|_| row((rng.random::<f64>().powi(3) * self.rows as f64) as u64));
+        Arc::new(Batch::new(&Vec::from_iter(ids)))
+    }
+
+    fn rng(&self, iteration: u64, purpose: u64) -> SmallRng {
+        SmallRng::seed_from_u64(self.seed ^ mix(iteration << 8 | purpose))
+    }
+}
+
+/// One batch for each table.
+fn concatenate(batches: impl Iterator<Item = (usize, Arc<Batch>)>) -> Batches {
+    let mut ids = std::collections::BTreeMap::<_, Vec<RowId>>::new();
+    batches.for_each(|(table, batch)| ids.entry(table).or_default().extend(batch.distinct()));
+    ids.into_iter().map(|(table, ids)| (table, Arc::new(Batch::new(&ids)))).collect()
+}
