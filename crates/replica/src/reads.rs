@@ -25,7 +25,8 @@ const ROUNDS_IN_STEP: u64 = 10;
 pub(crate) struct Reads {
     /// In order of arrival.
     held: VecDeque<HeldRead>,
-    pub held_bytes: usize,
+    /// For each kind of [`Awaited`].
+    held_bytes: [usize; 3],
     /// The last read that needed the backup's word.
     pub unconfirmed: u64,
     last_pass: Option<Pass>,
@@ -49,9 +50,19 @@ struct HeldRead {
     caller: Caller,
     read: Read,
     bytes: usize,
+    awaited: Awaited,
     until: Time,
     /// The latest free-running round that was logged before it came.
     last_free_round: LogIndex,
+}
+
+/// What a read had to wait for when it came. Each kind has a bound of its own, since one host's read of an earlier kind
+/// may be all that other hosts' reads of a later kind are waiting for.
+#[derive(Clone, Copy, PartialEq)]
+enum Awaited {
+    NoPush,
+    FirstParts,
+    Commit,
 }
 
 enum Readiness<'a> {
@@ -64,22 +75,26 @@ enum Readiness<'a> {
 
 impl Reads {
     pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, rounds: &Rounds, core: &mut Core) {
-        // The reads that fill the queue may be waiting for a round, and the round for the answer to this peek.
-        let shares = if let ReadKind::Peek { .. } = read.kind { 2 } else { 1 };
-        if self.held_bytes > shares * core.queue_limit(core.config.held_bytes) {
+        let writer = read.writer.zip(core.state.shard()).map(|(writer, shard)| shard.writer(writer));
+        let awaited = match (writer, read.kind) {
+            (Some(WriterState::Open { applied }), ReadKind::Peek { .. }) if applied < read.after => Awaited::FirstParts,
+            (Some(WriterState::Open { applied }), _) if applied < read.after => Awaited::Commit,
+            _ => Awaited::NoPush,
+        };
+        if self.held_bytes[awaited as usize] > core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
         }
         core.reads += 1;
-        self.held_bytes += bytes;
+        self.held_bytes[awaited as usize] += bytes;
         let until = core.now + core.settings.failure_timeout * HOLD_TIMEOUTS;
         let (number, last_free_round) = (core.reads, rounds.last_free_round);
-        self.held.push_back(HeldRead { number, caller, read, bytes, until, last_free_round });
+        self.held.push_back(HeldRead { number, caller, read, bytes, awaited, until, last_free_round });
         self.next_deadline = self.next_deadline.min(until);
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
         self.held.retain(|read| !read.caller.is_on(connection));
-        self.held_bytes = self.held.iter().map(|read| read.bytes).sum();
+        self.held_bytes = self.count_bytes();
     }
 
     /// Answers every read that need not wait. None waits behind another.
@@ -102,7 +117,7 @@ impl Reads {
             unchanged.map_or((0, None), |pass| (pass.last_read, pass.first_unconfirmed));
         let mut reads = self.held.split_off(self.held.partition_point(|read| read.number <= last_read));
         let mut lacks_room = false;
-        reads.retain(|HeldRead { number, caller, read, bytes, last_free_round, .. }| {
+        reads.retain(|HeldRead { number, caller, read, bytes, awaited, last_free_round, .. }| {
             let Caller::Worker { connection, history, .. } = *caller else { return false };
             if (read.confirm || !has_lease) && !primary.has_confirmed(*number) {
                 self.unconfirmed = self.unconfirmed.max(*number);
@@ -113,7 +128,7 @@ impl Reads {
                 Readiness::Wait => return true,
                 Readiness::Never => {
                     caller.refuse(Refusal::Busy, &mut core.out);
-                    self.held_bytes -= bytes;
+                    self.held_bytes[*awaited as usize] -= bytes;
                     return false;
                 }
                 Readiness::Now(open_round) => open_round,
@@ -133,7 +148,7 @@ impl Reads {
                     caller.answer(ReplyBody::Rows(rows), &mut core.out);
                 }
             }
-            self.held_bytes -= bytes;
+            self.held_bytes[*awaited as usize] -= bytes;
             false
         });
         self.held.append(&mut reads);
@@ -174,19 +189,29 @@ impl Reads {
             }
             *until > now
         });
-        self.held_bytes = self.held.iter().map(|read| read.bytes).sum();
+        self.held_bytes = self.count_bytes();
         // Looking twice in each span gives a read whose round closes at least half a span more.
         let deadlines = self.held.iter().map(|read| read.until);
         self.next_deadline = deadlines.fold(now + longest_hold / 2, Time::min);
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.held_bytes, self.held.iter().map(|read| read.bytes).sum::<usize>());
+        assert_eq!(self.held_bytes, self.count_bytes());
         assert!(self.held.iter().map(|read| read.number).is_sorted(), "reads are held in order of arrival");
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.held.iter().map(|read| read.caller)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes.iter().sum()
+    }
+
+    fn count_bytes(&self) -> [usize; 3] {
+        let mut bytes = [0; 3];
+        self.held.iter().for_each(|read| bytes[read.awaited as usize] += read.bytes);
+        bytes
     }
 }
 

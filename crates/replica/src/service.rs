@@ -109,6 +109,6 @@ impl WorkerService {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.writes.held_bytes() + self.reads.held_bytes
+        self.writes.held_bytes() + self.reads.held_bytes()
     }
 }
