@@ -165,22 +165,25 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     Block { handle: table.handle, push, updates: all_updates, entries }
 }
 
-/// Copies the rows in these `slots` out, if each is good for `step` and was read at the `oldest_clock` or later.
+/// Copies the rows in these `slots` out, if each is good for `step` and was read at the `oldest_clock` or later. Also
+/// returns the oldest clock that any was read at.
 pub(super) fn gather(
     slots: &[Slot],
     dim: usize,
     step: u64,
     oldest_clock: u64,
     state: &State,
-) -> Option<Piece> {
+) -> Option<(Piece, u64)> {
+    let mut oldest = u64::MAX;
     let (mut values, mut versions) = (Vec::with_capacity(slots.len() * dim), Vec::with_capacity(slots.len()));
     for (i, &slot) in slots.iter().enumerate() {
         state.copies.values.prefetch(state.copies.look_ahead(slots, i, |&slot| slot).copy);
         let entry = Some(&state.copies[slot]).filter(|entry| entry.is_good(step, oldest_clock))?;
         values.extend_from_slice(&state.copies.values.floats(entry.copy)[..dim]);
         versions.push(entry.version);
+        oldest = oldest.min(entry.clock);
     }
-    Some(Piece { shard: state.shard, offset: 0, values, versions })
+    Some((Piece { shard: state.shard, offset: 0, values, versions }, oldest))
 }
 
 /// Asks for what a later row holds, and for its copy or else just for the optimizer's state at the end of that.

@@ -133,6 +133,7 @@ impl ShardCache {
             self.carry_out(&order);
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
+        self.state.recall_overtaken_rows();
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -188,6 +189,9 @@ impl ShardCache {
         let state = &mut self.state;
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
+        }
+        for gradients in &step.tables {
+            state.tables.entry(gradients.table.handle).and_modify(|known| known.oldest_gathered = None);
         }
         let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
         state.step += 1;

@@ -208,9 +208,13 @@ impl Reader {
         let oldest_clock = known.oldest_good_clock(lookup.bound.map_or(known.clock, |(clock, _)| clock));
         planted!(Bug::IgnoresClock, let oldest_clock = 0);
         if let Some((_, as_of)) = lookup.bound
-            && let Some(piece) =
+            && let Some((piece, read_at)) =
                 gather(&joined.slots, known.table.spec().dim, lookup.step, oldest_clock, state)
         {
+            state.tables.entry(table).and_modify(|known| {
+                let current_at = read_at + known.own_clock;
+                known.oldest_gathered = Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
+            });
             state.reports.add(Report::Rows { ticket: lookup.ticket, piece, as_of });
             return true;
         }

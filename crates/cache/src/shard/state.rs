@@ -8,6 +8,7 @@ use embank_wire::Time;
 
 use super::copies::Copies;
 use super::reports::Reports;
+use crate::command::Report;
 use crate::config::{Handle, HostConfig, Mode, Table};
 use crate::stream::{ReadNumber, Stream};
 
@@ -36,6 +37,9 @@ pub(super) struct TableState {
     pub own_clock: u64,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
+    /// The shard's clock at which the oldest copy that was gathered in this step was current. The group may be keeping
+    /// it for a lookup that has not begun.
+    pub oldest_gathered: Option<u64>,
     /// Answers to reads up to this one are for copies that have since been dropped.
     pub void_reads: ReadNumber,
     /// Whether the shard has stopped answering for it, because it was dropped or its bounds were changed.
@@ -72,6 +76,16 @@ impl State {
         }
     }
 
+    /// Recalls the rows that were gathered in advance, once a trainer could be shown a version more than R above theirs.
+    pub fn recall_overtaken_rows(&mut self) {
+        for (&table, known) in &mut self.tables {
+            let oldest_good = known.oldest_good_clock(known.clock + known.own_clock);
+            if known.oldest_gathered.take_if(|oldest| *oldest < oldest_good).is_some() {
+                self.reports.add(Report::Outdated(table));
+            }
+        }
+    }
+
     /// Takes a table's `clock` from an answer that holds `as_of` some time, and returns it without the host's own share.
     pub fn hear_clock(&mut self, table: Handle, clock: u64, as_of: Time) -> Option<u64> {
         let known = self.tables.get_mut(&table)?;
@@ -103,6 +117,7 @@ impl TableState {
             clock: 0,
             own_clock: 0,
             heard: None,
+            oldest_gathered: None,
             void_reads: ReadNumber::default(),
             is_unreadable: false,
             shared_until: 0,
