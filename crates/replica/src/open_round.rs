@@ -100,12 +100,12 @@ impl OpenRound {
                 self.hosts
             ));
         }
-        if self.members.get(&host).is_some_and(|member| member.writer != push.writer) {
+        let open_step = self.step?;
+        if self.has_other_writer(push) {
             return Some(format!(
                 "two hosts of one job have the number {host}: give each its own, and each attempt a new name"
             ));
         }
-        let open_step = self.step?;
         if step != open_step {
             return Some(format!(
                 "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
@@ -123,6 +123,11 @@ impl OpenRound {
                 "in step {step}, host {host} trains table {table} at a learning rate of {rate}, but host {other} at {named}"
             ))
         })
+    }
+
+    /// Whether the part's host is in the round under another writer, as after it has restarted.
+    pub fn has_other_writer(&self, push: &Push) -> bool {
+        self.members.get(&tag_of(push).host).is_some_and(|member| member.writer != push.writer)
     }
 
     pub fn has_room_for(&self, push: &Push) -> bool {

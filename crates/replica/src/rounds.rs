@@ -81,7 +81,7 @@ impl Rounds {
                 Some(why) if primary.has_lease(core) => return Err(Refusal::Invalid(why)),
                 // The job may have gone on under another primary.
                 Some(_) => return Err(Refusal::Busy),
-                None if !round.has_room_for(&push) => return Err(Refusal::Busy),
+                None if !round.has_room_for(&push) || round.has_other_writer(&push) => return Err(Refusal::Busy),
                 None => {}
             },
             // An open round is never refused a part for lack of memory, since only its closing frees any.
