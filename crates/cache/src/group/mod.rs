@@ -89,6 +89,9 @@ impl Group {
             Progress::Fetching(all) => all.iter().flat_map(|it| self.fetches.missing_shards(it.0)).collect(),
             Progress::Awaiting(ticket) => self.unfinished[ticket].clone(),
         };
+        if let Progress::Fetching(fetches) = &pending.progress {
+            fetches.iter().for_each(|(_, batch)| self.batches.undo_lookup(pending.rank, batch));
+        }
         self.end(&mut pending);
         Outage {
             detail: self.steps.describe_wait(pending.rank, &shards),
@@ -392,12 +395,10 @@ impl Group {
     }
 
     fn end_history(&mut self) {
-        let tables = self.tables.end_history();
-        if !tables.is_empty() {
-            self.out.send(Order::EndHistory);
-            if self.config.job.is_some() {
-                self.end_job_with(Time::default(), Error::HistoryChanged);
-            }
+        let Some(tables) = self.tables.end_history() else { return };
+        self.out.send(Order::EndHistory);
+        if self.config.job.is_some() {
+            self.end_job_with(Time::default(), Error::HistoryChanged);
         }
         tables.into_iter().for_each(|table| self.forget_batches(table));
     }

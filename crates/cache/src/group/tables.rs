@@ -16,6 +16,8 @@ pub(super) struct Tables {
     /// By handle. A table that has failed stays, so that its handle keeps saying why.
     all: Vec<OpenTable>,
     pub history: History,
+    /// Whether the partitions have a writer in that history, as they may even if all of its tables were dropped.
+    is_history_in_use: bool,
     /// The updates to all tables that are accepted, and have had no outcome yet.
     pending: u64,
 }
@@ -49,6 +51,7 @@ impl Tables {
         let handle = Handle(same.unwrap_or(self.all.len()) as u32);
         let table = Arc::new(Table::new(handle, info.clone(), history, config));
         let Some(open) = self.all.get_mut(handle.0 as usize) else {
+            self.is_history_in_use = true;
             self.all.push(OpenTable {
                 table: table.clone(),
                 failure: None,
@@ -126,14 +129,14 @@ impl Tables {
         was_usable
     }
 
-    /// Returns the tables that were still usable.
-    pub fn end_history(&mut self) -> Vec<Handle> {
+    /// Returns the tables that were still usable, unless there is nothing to end.
+    pub fn end_history(&mut self) -> Option<Vec<Handle>> {
         let usable = self.all.iter_mut().filter(|it| it.failure.is_none());
         let fail = |it: &mut OpenTable| {
             it.failure = Some(Error::HistoryChanged);
             it.table.handle
         };
-        usable.map(fail).collect()
+        std::mem::take(&mut self.is_history_in_use).then(|| usable.map(fail).collect())
     }
 
     /// Stops reporting a table's losses, and returns its handles.
