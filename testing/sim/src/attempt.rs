@@ -102,8 +102,13 @@ impl Attempt {
                 other => panic!("worker {} cannot open {name}: {other:?}", self.worker),
             }
         }
-        self.must_reopen = !self.is_job && self.tables.iter().any(|(_, open)| open.is_none());
+        let is_one_missing = self.tables.iter().any(|(_, open)| open.is_none());
+        self.must_reopen = self.has_no_table() || (is_one_missing && !self.is_job);
         self.cache.pass_on(env);
+    }
+
+    pub fn has_no_table(&self) -> bool {
+        self.handles.is_empty()
     }
 
     /// Those of the batches whose tables are open.
@@ -139,6 +144,7 @@ impl Attempt {
 
     /// Whether waiting any longer for the other hosts is in vain.
     pub fn has_lost_a_host(&self, env: &Env) -> bool {
-        env.plan.training == Training::Synchronous && env.next_attempt > self.number
+        let is_over = env.next_attempt > self.number || (self.is_finishing && env.plan.script.is_none());
+        env.plan.training == Training::Synchronous && is_over
     }
 }

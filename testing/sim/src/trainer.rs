@@ -167,6 +167,7 @@ impl Trainer {
                 (self.actions, self.is_leaving) = ([Action::Drain, Action::Leave].into(), true);
             }
             None if attempt.is_finishing => self.leave(),
+            _ if attempt.has_no_table() => self.actions.push_back(Action::Think),
             _ => {
                 self.actions = self.workload.next_iteration().into();
                 if env.plan.script.is_some() && self.rank == Rank(0) && env.chance(0.03) {
