@@ -97,6 +97,10 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
         state.reports.add(Report::Lost(handle, lost));
         spoiled.push(handle);
     }
+    // The host cannot know whether that round has closed, and so which step the others are at.
+    if let Some(reason) = state.stream.pushes.lost_part.take().filter(|_| state.mode == Mode::Synchronous) {
+        state.reports.add(Report::Broken(reason.to_string()));
+    }
     spoiled
 }
 

@@ -67,6 +67,8 @@ pub(crate) struct Pushes {
     /// How many pushes have met their fate.
     settled: u64,
     fates: Vec<(Block, Fate)>,
+    /// Why a part of a round was given up, until that is reported. The part may have had no rows.
+    pub lost_part: Option<Error>,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
     backoff: Backoff,
@@ -354,6 +356,11 @@ impl Pushes {
     }
 
     fn settle(&mut self, count: usize, fate: &Fate) {
+        if let Fate::Refused(reason) | Fate::Unknown(reason) = fate
+            && self.queue.iter().take(count).any(|push| push.tag.is_some())
+        {
+            self.lost_part = Some(reason.clone());
+        }
         self.fates
             .extend(self.queue.drain(..count).flat_map(|push| push.blocks).map(|it| (it, fate.clone())));
         self.settled += count as u64;
