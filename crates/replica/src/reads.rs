@@ -226,15 +226,16 @@ fn readiness<'a>(
         return Readiness::Wait;
     }
     let Some(writer) = read.writer else { return Readiness::Now(None) };
-    let is_applied = match shard.writer(writer) {
-        WriterState::Open { applied } => applied >= read.after,
+    let applied = match shard.writer(writer) {
+        WriterState::Open { applied } => applied,
         WriterState::Closed { applied } if applied < read.after && read.kind != ReadKind::Plain => {
             return Readiness::Never;
         }
         WriterState::Closed { .. } | WriterState::Unknown => return Readiness::Now(None),
     };
+    let is_applied = applied >= read.after;
     if is_free {
-        let is_staged = rounds.staged(writer) >= Some(read.after);
+        let is_staged = rounds.shows_all(writer, applied, read.after);
         let preview = rounds.free_round(writer).map(|round| round.preview(shard));
         let is_young = |&TableRead { table, .. }: &TableRead| {
             preview.as_ref().is_some_and(|preview| preview.trains(table))

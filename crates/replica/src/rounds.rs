@@ -40,6 +40,8 @@ struct FreeHost {
     /// `None` until its second part.
     step_time: Option<Duration>,
     step_began: Time,
+    /// Its last push before those that are staged.
+    logged: Sequence,
 }
 
 impl Rounds {
@@ -89,7 +91,7 @@ impl Rounds {
             None => primary.check_headroom(core)?,
         }
         let step_time =
-            if part == Part::Free { self.time_step(writer, job, core.now) } else { Duration::ZERO };
+            if part == Part::Free { self.time_step(writer, job, logged, core.now) } else { Duration::ZERO };
         let round = self.open.entry(job).or_insert_with(|| OpenRound::new(tag, history, core.now));
         round.add(StagedPart {
             growth_bytes: shard.max_push_growth_bytes(&push),
@@ -186,6 +188,11 @@ impl Rounds {
         self.open.get_mut(&self.staged[&writer].0).filter(|round| round.has_all_first_parts())
     }
 
+    /// Whether a free-running writer's pushes up to `after` are all either `applied` or staged.
+    pub fn shows_all(&self, writer: WriterId, applied: Sequence, after: Sequence) -> bool {
+        self.staged(writer) >= Some(after) && self.free_hosts.get(&writer).is_some_and(|it| it.logged <= applied)
+    }
+
     /// The open round of the free-running job that the writer pushes to.
     pub fn free_round(&mut self, writer: WriterId) -> Option<&mut OpenRound> {
         self.open.get_mut(&self.free_hosts.get(&writer)?.job).filter(|round| round.step.is_none())
@@ -213,12 +220,12 @@ impl Rounds {
     }
 
     /// Notes that a free-running host has ended a step, and returns how long one usually takes.
-    fn time_step(&mut self, writer: WriterId, job: JobId, now: Time) -> Duration {
+    fn time_step(&mut self, writer: WriterId, job: JobId, logged: Sequence, now: Time) -> Duration {
         let step_time = self.free_hosts.get(&writer).map(|host| {
             let latest = (now - host.step_began).min(LONGEST_TIMER);
             host.step_time.map_or(latest, |usual| (usual * (STEPS_AVERAGED - 1) + latest) / STEPS_AVERAGED)
         });
-        self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now });
+        self.free_hosts.insert(writer, FreeHost { job, step_time, step_began: now, logged });
         step_time.unwrap_or(LONGEST_TIMER)
     }
 }
