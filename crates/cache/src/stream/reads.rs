@@ -146,7 +146,10 @@ impl Reads {
     ) -> Option<(Question, Time)> {
         let i = self.position_of(rows.id)?;
         let attempt = self.pending[i].attempt.take()?;
-        self.handle_waiting(now);
+        // An earlier read may have been lost, and answers to later ones must not put off its retry for ever.
+        if !self.pending.iter().filter_map(|it| it.attempt).any(|earlier| earlier.id < attempt.id) {
+            self.handle_waiting(now);
+        }
         attempt.writer.writer.inspect(|&writer| pushes.handle_applied(now, writer, rows.applied));
         let Question { kind, after, .. } = self.pending[i].question;
         let is_peeking = matches!(kind, ReadKind::Peek { .. } | ReadKind::Free { .. });
