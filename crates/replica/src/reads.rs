@@ -77,7 +77,9 @@ impl Reads {
     pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, rounds: &Rounds, core: &mut Core) {
         let writer = read.writer.zip(core.state.shard()).map(|(writer, shard)| shard.writer(writer));
         let awaited = match (writer, read.kind) {
-            (Some(WriterState::Open { applied }), ReadKind::Peek { .. }) if applied < read.after => Awaited::FirstParts,
+            (Some(WriterState::Open { applied }), ReadKind::Peek { .. }) if applied < read.after => {
+                Awaited::FirstParts
+            }
             (Some(WriterState::Open { applied }), _) if applied < read.after => Awaited::Commit,
             _ => Awaited::NoPush,
         };

@@ -83,7 +83,9 @@ impl Rounds {
                 Some(why) if primary.has_lease(core) => return Err(Refusal::Invalid(why)),
                 // The job may have gone on under another primary.
                 Some(_) => return Err(Refusal::Busy),
-                None if !round.has_room_for(&push) || round.has_other_writer(&push) => return Err(Refusal::Busy),
+                None if !round.has_room_for(&push) || round.has_other_writer(&push) => {
+                    return Err(Refusal::Busy);
+                }
                 None => {}
             },
             // An open round is never refused a part for lack of memory, since only its closing frees any.
@@ -190,7 +192,8 @@ impl Rounds {
 
     /// Whether a free-running writer's pushes up to `after` are all either `applied` or staged.
     pub fn shows_all(&self, writer: WriterId, applied: Sequence, after: Sequence) -> bool {
-        self.staged(writer) >= Some(after) && self.free_hosts.get(&writer).is_some_and(|it| it.logged <= applied)
+        self.staged(writer) >= Some(after)
+            && self.free_hosts.get(&writer).is_some_and(|it| it.logged <= applied)
     }
 
     /// The open round of the free-running job that the writer pushes to.

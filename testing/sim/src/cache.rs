@@ -123,8 +123,9 @@ impl Thread {
 
     fn report(&mut self, requests: &mut Vec<Request>, env: &mut Env) {
         let cluster = env.cluster();
-        self.partition
-            .take_requests(|shard, history, body, _| requests.push(Request { shard, cluster, history, body }));
+        self.partition.take_requests(|shard, history, body, _| {
+            requests.push(Request { shard, cluster, history, body })
+        });
         let events = self.partition.take_events();
         if !events.is_empty() {
             self.events.push_back((env.after_scheduling(), events));

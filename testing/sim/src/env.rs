@@ -16,8 +16,8 @@ use crate::fault::{Fault, Host};
 use crate::oracle::Oracle;
 use crate::plan::{Plan, Trace, Training};
 use crate::promises::Caller;
-use crate::transcript::{Kind, Rows, Transcript};
 use crate::removals::Removals;
+use crate::transcript::{Kind, Rows, Transcript};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 /// By then, after 6 s, a new connection would have got through.

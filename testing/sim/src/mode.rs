@@ -89,8 +89,11 @@ impl Mode {
             transcript.compare(&World::new(plan.calmed()).finish_with_transcript().1);
             counters.insert("runs compared with a calm one to the end", (!transcript.is_cut).into());
         }
-        for table in tables.iter().filter(|it| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(it))) {
-            transcript.compare_with_plain_training(table, if plan.has_rounds() { 0.0 } else { SOLO_TOLERANCE });
+        for table in
+            tables.iter().filter(|it| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(it)))
+        {
+            transcript
+                .compare_with_plain_training(table, if plan.has_rounds() { 0.0 } else { SOLO_TOLERANCE });
             *counters.entry("tables compared with plain training").or_default() += 1;
         }
         for event in ["foreign writes noticed", "unrepeatable events", "updates lost"] {

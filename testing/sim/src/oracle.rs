@@ -11,8 +11,8 @@ use embank_placement::Position;
 use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::Shard;
 use embank_wire::{
-    Catalog, Epoch, Found, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody, RequestId, Rows,
-    Sequence, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder, WriterId,
+    Catalog, Epoch, Found, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody, RequestId,
+    Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder, WriterId,
 };
 
 #[derive(Default)]
@@ -104,7 +104,8 @@ pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Vers
     wanted.add_id(id);
     let tables = vec![TableRead { table, revision: *revision, rows: wanted.finish(Format::F32) }];
     let (writer, after, kind) = (None, Sequence(0), ReadKind::Plain);
-    let answer = state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables }, None).ok()?;
+    let answer =
+        state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables }, None).ok()?;
     let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
     decode(rows.iter(Format::F32, spec).next()?, spec, id)
 }
@@ -186,7 +187,9 @@ impl Oracle {
             // A host that leaves its job takes the tags off.
             let is_same = match self.expects_drops {
                 true => push.tables.iter().all(|block| first.push.tables.contains(block)),
-                false => push.tables == first.push.tables && (push.tag.is_none() || push.tag == first.push.tag),
+                false => {
+                    push.tables == first.push.tables && (push.tag.is_none() || push.tag == first.push.tag)
+                }
             };
             assert!(is_same, "a retry changed");
             is_another_step = is_new || (push.tag.is_none() && !first.was_plain);
@@ -205,8 +208,7 @@ impl Oracle {
         else {
             return;
         };
-        let Some(pushes) = self.writers.get_mut(&(reply.shard, writer)).filter(|_| !self.expects_loss)
-        else {
+        let Some(pushes) = self.writers.get_mut(&(reply.shard, writer)).filter(|_| !self.expects_loss) else {
             return;
         };
         let is_closed = matches!(reply.body, ReplyBody::Closed { .. });
@@ -215,7 +217,8 @@ impl Oracle {
         pushes.is_closed |= is_closed;
         while pushes.acknowledged < applied {
             pushes.acknowledged = pushes.acknowledged.next();
-            let sent = pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
+            let sent =
+                pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
             for row in &sent.rows {
                 let known = self.rows.entry((row.table, row.id)).or_default();
                 known.acknowledged.push((now, pushes.worker, row.updates));
@@ -223,7 +226,8 @@ impl Oracle {
                 if sent.push.tag.as_ref().is_none_or(|tag| tag.part != Part::Free) {
                     known.steps_acknowledged.add(&sent.push, row);
                 }
-                let applied = state.and_then(|state| read_row(state, row.table, row.id)).map_or(0, |it| it.0.0);
+                let applied =
+                    state.and_then(|state| read_row(state, row.table, row.id)).map_or(0, |it| it.0.0);
                 let before = known.versions.last().map_or(0, |it| it.1);
                 known.versions.push((now, known.steps_acknowledged.count().max(applied).max(before)));
             }
@@ -259,7 +263,9 @@ impl Oracle {
                         self.check_version(*table, row.id, row.held.expect("a copy was named"), asked);
                     }
                     (_, None) => {}
-                    (_, Some((version, _))) if !is_exact => self.check_version(*table, row.id, version, asked),
+                    (_, Some((version, _))) if !is_exact => {
+                        self.check_version(*table, row.id, version, asked)
+                    }
                     // These may have a step in them that is not logged yet.
                     (_, Some((version, values)))
                         if matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Free { .. }) =>
@@ -285,7 +291,8 @@ impl Oracle {
             assert!(fits, "half-applied: row {id} is {values:?} at version {version}");
         }
         self.check_cells(table, id, values, asked);
-        let known = self.rows.entry((table, id)).or_default().values.entry(version).or_insert(values.to_vec());
+        let known =
+            self.rows.entry((table, id)).or_default().values.entry(version).or_insert(values.to_vec());
         assert!(
             known == values || self.expects_loss,
             "forked: version {version} of row {id} was read as {known:?} and as {values:?}"
@@ -297,7 +304,10 @@ impl Oracle {
             return;
         }
         let least = self.acknowledged_version(table, id, asked);
-        assert!(version >= least || self.expects_loss, "lost: row {id} has {version} of {least} acknowledged steps");
+        assert!(
+            version >= least || self.expects_loss,
+            "lost: row {id} has {version} of {least} acknowledged steps"
+        );
         let sent = self.rows.get(&(table, id)).map_or(0, |row| row.steps_sent.count());
         let most = sent.min(self.accepted(table, id, None));
         assert!(version <= most, "repeated: row {id} has {version} steps, of {most} sent");
@@ -312,7 +322,10 @@ impl Oracle {
                 "lost: worker {worker}'s cell of row {id} has {count} of {least} acknowledged updates"
             );
             let most = self.accepted(table, id, Some(worker));
-            assert!(count <= most, "repeated: worker {worker}'s cell of row {id} has {count} updates, of {most} accepted");
+            assert!(
+                count <= most,
+                "repeated: worker {worker}'s cell of row {id} has {count} updates, of {most} accepted"
+            );
         }
     }
 

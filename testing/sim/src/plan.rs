@@ -124,12 +124,7 @@ impl Plan {
             lossy_wire: Format::Int8,
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
-            staleness: Staleness {
-                read_bound: 16,
-                write_bound: 4,
-                adaptive: false,
-                slack: None,
-            },
+            staleness: Staleness { read_bound: 16, write_bound: 4, adaptive: false, slack: None },
             cache: CacheConfig {
                 max_read_delay: Duration::from_millis(200),
                 flush_interval: Duration::from_millis(500),
@@ -215,11 +210,13 @@ impl Plan {
         plan.weights = (0..rng.random_range(1..=2)).map(|_| draw_table(plan.weights[0], rng)).collect();
         (plan.varies_lr, plan.most_ids) = (rng.random(), pick(rng, &[2, 5, 12]));
         plan.lossy_wire = pick(rng, &[Format::Int8, Format::Compact]);
-        plan.first_step = if training == Training::Undeclared { 0 } else { pick(rng, &[0, 0, 1, (1 << 28) - 20]) };
+        plan.first_step =
+            if training == Training::Undeclared { 0 } else { pick(rng, &[0, 0, 1, (1 << 28) - 20]) };
         if plan.has_rounds() {
             plan.workers = plan.workers.min(6);
             plan.cache.wire = pick(rng, &[None, Some(Format::F32), Some(Format::F32), Some(plan.lossy_wire)]);
-            plan.cache.max_read_delay = Duration::from_millis(pick(rng, &[0, 20, 50, 300, 300, 1000, 1000, 1000]));
+            plan.cache.max_read_delay =
+                Duration::from_millis(pick(rng, &[0, 20, 50, 300, 300, 1000, 1000, 1000]));
             plan.cache.bytes = pick(rng, &[0, 4 << 10, 16 << 10, 1 << 20, 1 << 20]);
             plan.staleness = Staleness {
                 slack: pick(rng, &[Some(0.0), None, None, Some(1.0), Some(20.0), Some(20.0)]),
@@ -282,7 +279,8 @@ impl Plan {
 
     /// The counting table, and then the others.
     pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
-        let counts = TableSpec { dim: self.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+        let counts =
+            TableSpec { dim: self.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
         let names = ["counts", "weights", "more weights"].map(String::from);
         names.into_iter().zip([counts].into_iter().chain(self.weights.iter().copied()))
     }

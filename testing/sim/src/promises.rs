@@ -105,7 +105,10 @@ impl AllPromises {
         for promises in self.tables.values_mut() {
             (promises.limits, promises.flushed_in, promises.lost) = Default::default();
             for row in promises.rows.values_mut() {
-                *row = RowRecord { in_doubt: row.in_doubt + row.unacknowledged.len() as u64, ..RowRecord::default() };
+                *row = RowRecord {
+                    in_doubt: row.in_doubt + row.unacknowledged.len() as u64,
+                    ..RowRecord::default()
+                };
             }
         }
         self
@@ -151,7 +154,11 @@ impl Promises {
         self.flushed_in.insert(caller.rank, caller.step);
         let pending = self.rows.values().flat_map(|row| &row.unacknowledged);
         let count = pending.filter(|it| it.step < caller.step).count() as u64;
-        assert!(count <= self.lost, "unflushed: worker {} has {count} updates pending after a flush", self.worker);
+        assert!(
+            count <= self.lost,
+            "unflushed: worker {} has {count} updates pending after a flush",
+            self.worker
+        );
     }
 
     /// Once its job `has_ended`, a host may take a step that the caller has not handed over.
@@ -167,7 +174,8 @@ impl Promises {
         let first_unseen = caller.step.saturating_sub(self.limits.steps_unseen).max(flushed_in);
         for (id, version, cells) in rows.iter() {
             let row = &self.rows[&id];
-            let told = row.told.iter().rfind(|(at, _)| *at < caller.began).map_or(0, |(_, version)| version.0);
+            let told =
+                row.told.iter().rfind(|(at, _)| *at < caller.began).map_or(0, |(_, version)| version.0);
             let newest = env.oracle.acknowledged_version(table, id, horizon).max(told);
             let is_within = version.0 + self.limits.read_bound >= newest;
             assert!(is_within, "read bound: worker {worker} got row {id} at {version}, long after {newest}");
@@ -180,9 +188,13 @@ impl Promises {
             let most = if has_ended || self.lost > 0 { accepted } else { accepted - since(caller.step) };
             let least = (accepted - since(first_unseen)).saturating_sub(lost);
             let is_each_once = (least..=most).contains(&own);
-            assert!(is_each_once, "own updates: worker {worker} sees {own} in row {id}, and not {least} to {most}");
+            assert!(
+                is_each_once,
+                "own updates: worker {worker} sees {own} in row {id}, and not {least} to {most}"
+            );
             let all = cells.iter().sum::<f32>() as u64;
-            let fits = version.0 <= all && (!self.is_solo || version.0 * env.plan.most_trainers() >= all - own);
+            let fits =
+                version.0 <= all && (!self.is_solo || version.0 * env.plan.most_trainers() >= all - own);
             assert!(fits, "wrong row: {cells:?} cannot be version {version} of row {id}");
         }
     }

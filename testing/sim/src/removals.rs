@@ -66,9 +66,7 @@ impl Removals {
             Some((writer, WriterState::Open { applied })) => {
                 let mut rows = PushedRowsBuilder::new(Format::F32, table.spec.dim, 1.0, 0);
                 let gradient = vec![1.0; table.spec.dim];
-                ids.for_each(|id| {
-                    rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0)
-                });
+                ids.for_each(|id| rows.add(PushedRow { id, updates: 1, occurrences: 1 }, &gradient, 0));
                 let tables = vec![TablePush { table: table.id, rows: rows.finish() }];
                 RequestBody::Push(Push { writer, sequence: applied.next(), tag: None, tables })
             }

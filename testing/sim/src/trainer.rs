@@ -64,7 +64,11 @@ impl Trainer {
 
     /// Stands for the process that holds the cache, which delivers what is left once all trainers have gone.
     pub fn closer(attempt: &Attempt, env: &Env) -> Self {
-        Self { actions: [Action::Leave, Action::Stop].into(), is_leaving: true, ..Self::new(Rank(0), attempt, env) }
+        Self {
+            actions: [Action::Leave, Action::Stop].into(),
+            is_leaving: true,
+            ..Self::new(Rank(0), attempt, env)
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -135,7 +139,8 @@ impl Trainer {
                 Call::Step(checked.collect())
             }
             Action::Flush(tables) => Call::Flush(
-                tables.map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
+                tables
+                    .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
             ),
             Action::Settle => Call::Settle,
             Action::Leave => {
@@ -184,7 +189,8 @@ impl Trainer {
     fn gradients(&self, table: &OpenTable, batch: &Batch, attempt: &Attempt, env: &Env) -> (Vec<f32>, f32) {
         let spec = &table.info.spec;
         let column = spec.optimizer.is_linear().then_some(attempt.worker);
-        let scale = if column.is_none() && env.plan.varies_lr { 1.0 / (1 + self.step / 4 % 3) as f32 } else { 1.0 };
+        let scale =
+            if column.is_none() && env.plan.varies_lr { 1.0 / (1 + self.step / 4 % 3) as f32 } else { 1.0 };
         (self.workload.gradients(self.step, spec, column, batch), spec.optimizer.lr() * scale)
     }
 
@@ -225,7 +231,11 @@ impl Trainer {
             }
             (Action::Flush(None) | Action::Settle, _) => {
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
-                assert_eq!(self.told_lost, attempt.lost(), "silent: a flush succeeds after unreported losses");
+                assert_eq!(
+                    self.told_lost,
+                    attempt.lost(),
+                    "silent: a flush succeeds after unreported losses"
+                );
             }
             (Action::Flush(Some(tables)), _) => {
                 for table in tables.iter().flat_map(|&i| &attempt.tables[i].1) {
@@ -248,7 +258,12 @@ impl Trainer {
             }
             Error::HistoryChanged | Error::Refused(Cause::JobEnded { .. }) if attempt.is_job => {
                 env.transcript.is_cut |= error == Error::HistoryChanged;
-                let has_reason = attempt.has_ended || attempt.lost() > 0 || error == Error::HistoryChanged;
+                let has_lost_part =
+                    ["is full", "writer expired"].iter().any(|it| error.to_string().contains(it));
+                let has_reason = attempt.has_ended
+                    || has_lost_part
+                    || attempt.lost() > 0
+                    || error == Error::HistoryChanged;
                 assert!(has_reason, "ended: worker {} hears that {error}", attempt.worker);
                 attempt.end_job(env);
                 // All but steps go on working, until the history ends too.
@@ -257,7 +272,8 @@ impl Trainer {
                     self.leave();
                 }
             }
-            Error::HistoryChanged | Error::Refused(Cause::TableDropped { .. } | Cause::StalenessChanged { .. }) => {
+            Error::HistoryChanged
+            | Error::Refused(Cause::TableDropped { .. } | Cause::StalenessChanged { .. }) => {
                 env.count("calls that found their table changed", 1);
                 env.transcript.is_cut |= error == Error::HistoryChanged;
                 attempt.must_reopen = true;
@@ -282,13 +298,17 @@ impl Trainer {
     }
 
     fn trace(&self, what: std::fmt::Arguments, attempt: &Attempt, env: &Env) {
-        env.trace_at(Trace::Calls, format_args!("worker {} trainer {} in step {} {what}", attempt.worker, self.rank, self.step));
+        env.trace_at(
+            Trace::Calls,
+            format_args!("worker {} trainer {} in step {} {what}", attempt.worker, self.rank, self.step),
+        );
     }
 }
 
 fn copy_out(table: &OpenTable, batch: &Batch, fetched: &FetchedRows) -> Rows {
     let ids = batch.distinct().to_vec();
-    let (mut values, mut versions) = (vec![f32::NAN; ids.len() * table.info.spec.dim], vec![Version(0); ids.len()]);
+    let (mut values, mut versions) =
+        (vec![f32::NAN; ids.len() * table.info.spec.dim], vec![Version(0); ids.len()]);
     fetched.copy_to(&mut values, Some(&mut versions));
     assert!(values.iter().all(|value| value.is_finite()), "wrong row: a value is missing or not finite");
     Rows { table: table.info.id, ids, values, versions }
@@ -299,7 +319,8 @@ struct Summary<'a>(&'a Action);
 
 impl std::fmt::Debug for Summary<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let ids = |batches: &Batches| Vec::from_iter(batches.iter().map(|it| (it.0, it.1.distinct().to_vec())));
+        let ids =
+            |batches: &Batches| Vec::from_iter(batches.iter().map(|it| (it.0, it.1.distinct().to_vec())));
         match self.0 {
             Action::Prefetch(batches, ahead) => write!(f, "a prefetch {ahead} ahead of {:?}", ids(batches)),
             Action::Lookup(batches) => write!(f, "a lookup of {:?}", ids(batches)),

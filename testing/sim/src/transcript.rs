@@ -58,7 +58,10 @@ impl Transcript {
     pub fn compare(&self, calm: &Self) {
         for (key @ (step, worker, rank), calls) in &self.calls {
             for ((kind, rows), (_, calm)) in calls.iter().zip(&calm.calls[key]) {
-                rows.assert_same_bits(calm, format_args!("in step {step}'s {kind:?} of worker {worker}, trainer {rank}"));
+                rows.assert_same_bits(
+                    calm,
+                    format_args!("in step {step}'s {kind:?} of worker {worker}, trainer {rank}"),
+                );
             }
         }
         if !self.is_cut {
@@ -117,7 +120,11 @@ impl PlainTable<'_> {
         for (id, _, values) in rows.iter() {
             let plain = &self.row(id)[..values.len()];
             let is_close = values.iter().zip(plain).all(|(a, b)| (a - b).abs() <= tolerance);
-            assert!(is_close, "inexact: {when} row {id} of table {} is {values:?}, and not {plain:?}", rows.table);
+            assert!(
+                is_close,
+                "inexact: {when} row {id} of table {} is {values:?}, and not {plain:?}",
+                rows.table
+            );
         }
     }
 }

@@ -61,9 +61,14 @@ impl World {
         while has_to_go_on {
             let (before, enough) = (self.steps(), 3 * self.env.plan.most_trainers());
             let goes_on = |world: &Self| {
-                world.workers.iter().zip(&before).all(|(it, before)| it.is_done() || it.attempt.steps > before + enough)
+                world.workers.iter().zip(&before).all(|(it, before)| {
+                    it.is_done() || it.attempt.has_no_table() || it.attempt.steps > before + enough
+                })
             };
-            assert!(self.run_until(RECOVERY_TIMEOUT, goes_on), "stuck: a job takes no steps on a healthy cluster");
+            assert!(
+                self.run_until(RECOVERY_TIMEOUT, goes_on),
+                "stuck: a job takes no steps on a healthy cluster"
+            );
             has_to_go_on = is_scripted && !self.workers.iter().all(Worker::is_done);
         }
     }
@@ -187,7 +192,8 @@ impl World {
         }
         for table in &self.map.clone().catalog.tables {
             let (now, mut accepted) = (self.now(), 0);
-            let mut rows = Rows { table: table.id, ids: Vec::new(), values: Vec::new(), versions: Vec::new() };
+            let mut rows =
+                Rows { table: table.id, ids: Vec::new(), values: Vec::new(), versions: Vec::new() };
             for id in (0..self.env.plan.rows).map(row) {
                 let state = self.state_of(id.shard(table.shard_salt(), self.map.settings.shards));
                 let (version, values) = read_row(state, table.id, id).expect("the shard has the table");

@@ -78,7 +78,10 @@ impl Worker {
 
     /// For each table, the updates that were reported lost, or that died with a cache. A table may come several times.
     pub fn lost(&self) -> impl Iterator<Item = (TableId, LostUpdates)> {
-        let lost = |it: &embank_cache::Stats| LostUpdates { refused: it.updates_refused, unknown: it.updates_unknown };
+        let lost = |it: &embank_cache::Stats| LostUpdates {
+            refused: it.updates_refused,
+            unknown: it.updates_unknown,
+        };
         let current = self.attempt.stats().map(move |(table, stats)| (table, lost(stats)));
         self.lost.iter().map(|(&table, &lost)| (table, lost)).chain(current)
     }
@@ -99,7 +102,8 @@ impl Worker {
             lost.unknown += stats.updates_unknown + stats.updates_pending();
         }
         let attempt = &mut self.attempt;
-        (attempt.steps, attempt.longest_wait, attempt.is_finishing) = (old.steps, old.longest_wait, old.is_finishing);
+        (attempt.steps, attempt.longest_wait, attempt.is_finishing) =
+            (old.steps, old.longest_wait, old.is_finishing);
         attempt.promises = old.promises.for_next_attempt();
         self.begin_attempt(env);
     }
@@ -246,7 +250,9 @@ impl Worker {
                 let rows = env.oracle.send(self.attempt.worker, request.shard, push);
                 self.attempt.promises.note_push(request.shard, request.history, push, rows);
             }
-            RequestBody::Read(read) => drop(self.reads.insert((request.shard, read.id), (env.now, read.clone()))),
+            RequestBody::Read(read) => {
+                drop(self.reads.insert((request.shard, read.id), (env.now, read.clone())))
+            }
             RequestBody::Open(_) | RequestBody::Close(_) => {}
         }
         if let Some(server) = self.map.primary(request.shard).map(host_of) {
@@ -261,7 +267,9 @@ impl Worker {
     /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
     fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
         let promises = &mut self.attempt.promises;
-        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } = reply.body {
+        if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
+            reply.body
+        {
             promises.note_applied(reply.shard, writer, applied);
         }
         let ReplyBody::Rows(rows) = &reply.body else { return };

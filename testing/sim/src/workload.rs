@@ -105,7 +105,9 @@ impl Workload {
         }
         actions.extend(calls);
         actions.extend([Action::Step(updated), Action::Think]);
-        actions.extend((is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(48)).then_some(Action::Drain));
+        actions.extend(
+            (is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(48)).then_some(Action::Drain),
+        );
         actions
     }
 

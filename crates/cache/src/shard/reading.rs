@@ -213,7 +213,8 @@ impl Reader {
         {
             state.tables.entry(table).and_modify(|known| {
                 let current_at = read_at + known.own_clock;
-                known.oldest_gathered = Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
+                known.oldest_gathered =
+                    Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
             });
             state.reports.add(Report::Rows { ticket: lookup.ticket, piece, as_of });
             return true;
