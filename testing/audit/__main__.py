@@ -7,6 +7,8 @@ from pathlib import Path
 
 from testing.audit import background, chaos, clocks, oracle, remote, workers
 from testing.audit.episodes import SCENARIOS
+from testing.audit.jobs import episodes, trainers
+from testing.audit.jobs.kinds import KINDS, Attempt
 from testing.audit.record import Recorder
 
 
@@ -15,7 +17,12 @@ def main() -> bool:
     match options.command:
         case "sandbox":
             chaos.run(
-                options.out, options.seed, options.scenarios, options.load_factor, options.background_workers
+                options.out,
+                options.seed,
+                options.scenarios,
+                options.declare,
+                options.load_factor,
+                options.background_workers,
             )
             return True
         case "background":
@@ -26,6 +33,14 @@ def main() -> bool:
             role = workers.ROLES[options.role]
             worker = workers.Worker(recorder, role, options.writer, options.seed, options.load_factor)
             worker.run(options.address, options.bounds)
+            return True
+        case "train":
+            recorder = Recorder(options.out, options.name, options.beacon)
+            if options.place:
+                host, trainer = options.place
+                trainers.Trainer(recorder, options.attempt, (host, trainer)).run(options.address, options.out)
+            else:
+                trainers.Onlooker(recorder, options.attempt, None).run(options.address)
             return True
         case "attend":
             remote.attend(options.out, options.address, options.beacon, options.bounds)
@@ -42,19 +57,26 @@ def _judge(options: argparse.Namespace) -> bool:
                 campaign.Plan(
                     options.out / f"seed-{seed}",
                     seed,
-                    options.scenario or chaos.scenarios_for(seed),
+                    _scenarios(options, seed),
                     options.load_factor,
                     options.background_workers,
+                    jobs=options.declare,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
             return campaign.chaos(plans, options.jobs)
         case "planted":
-            bugs = options.bugs or list(campaign.PLANTED)
+            bugs = options.bugs or [*campaign.PLANTED, *campaign.PLANTED_IN_JOBS]
             return campaign.planted(options.out, bugs, options.jobs)
     outcome = campaign.judge(options.out)
     print(outcome.report)
     return not outcome.broken.total()
+
+
+def _scenarios(options: argparse.Namespace, seed: int) -> list[str]:
+    if options.deal:
+        return chaos.scenarios_for(options.seed, options.declare)[seed - options.seed :: options.runs]
+    return options.scenario or chaos.scenarios_for(seed, options.declare)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -72,7 +94,10 @@ def _parser() -> argparse.ArgumentParser:
     runs = command("chaos", "inject faults under load, and judge every promise")
     runs.add_argument("--runs", type=int, default=1, help="with one seed after another")
     runs.add_argument("--jobs", type=int, default=1, help="runs side by side")
-    runs.add_argument("--scenario", action="append", choices=SCENARIOS, help="play only these")
+    runs.add_argument(
+        "--scenario", action="append", choices=SCENARIOS + episodes.SCENARIOS, help="play only these"
+    )
+    runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
     planted.add_argument("bugs", nargs="*")
@@ -87,14 +112,25 @@ def _parser() -> argparse.ArgumentParser:
 
     attend = command("attend", "be the beacon and watch redundancy, until SIGTERM", loaded=False)
 
-    for each in (work, attend):
+    train = command("train", "be one recording member of a job", loaded=False)
+    train.add_argument("--name", required=True, help="unique in the run")
+    train.add_argument(
+        "--attempt", type=lambda text: Attempt(**json.loads(text)), required=True, help="as JSON"
+    )
+    train.add_argument("--place", type=int, nargs=2, help="its host and trainer; an onlooker has none")
+
+    for each in (work, attend, train):
         each.add_argument("--address", required=True, help="of the coordinators")
         each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
+    for each in (work, attend):
         each.add_argument("--bounds", type=_bounds, default=chaos.bounds_for(0), help="as JSON")
 
     sandbox = command("sandbox", "what `chaos` runs inside its namespaces")
     sandbox.add_argument("scenarios", nargs="*")
     for each in (runs, sandbox):
+        each.add_argument(
+            "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
+        )
         each.add_argument(
             "--background-workers", type=int, default=0, help="more workers, which record nothing"
         )

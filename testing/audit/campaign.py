@@ -13,7 +13,8 @@ from pathlib import Path
 import numpy as np
 
 from testing.audit import hosts, liveness, record, remote, safety, timeline
-from testing.audit.history import History
+from testing.audit.history import History, by_table
+from testing.audit.jobs import counting, exactness, waiting
 from testing.audit.verdict import PROMISES, Verdict, headline
 
 PLANTED = {
@@ -21,7 +22,7 @@ PLANTED = {
     "no-fencing": ("1", ["strand_primary", "depose_primary_in_secret", "wake_deposed_primary"]),
     "no-dedup": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "half-applied-push": ("3", ["kill_server", "wipe_disk"]),
-    "skipped-announcement": ("4", ["pause_worker"]),
+    "ignores-clock": ("4", ["pause_worker"]),
     "stale-after-read-delay": ("4", ["strand_primary", "isolate_worker"]),
     "in-flight-uncounted": ("5", ["isolate_worker"] * 3),
     "default-row-on-timeout": ("6", ["outage"]),
@@ -31,6 +32,22 @@ PLANTED = {
     "waits-for-slow-worker": ("9", ["pause_worker"]),
 }
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
+
+PLANTED_IN_JOBS = {
+    "no-dedup:leased": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    "acknowledged-but-dropped:free": ("1", ["pause_host:free"]),
+    "half-applied-push:exact": ("3", []),
+    "plain-push-leaves-twin:leased": ("2", ["kill_host:leased", "kill_agent:leased"]),
+    "joint-step-drops-gradient:solo": ("10", []),
+    "joint-step-ignores-bound:leased": ("5", ["pause_host:leased"]),
+    "lookup-overtakes-step:exact": ("10", []),
+    "peek-sees-last-parts:repeatable": ("10", ["lose_acknowledgements"]),
+    "round-in-arrival-order:repeatable": ("10", []),
+    "serves-early-rows:free": ("4", ["pause_host:free"]),
+    "waits-for-dead-trainer:leased": ("9", ["kill_trainer:leased"]),
+    "waits-for-slow-worker:free": ("9", ["pause_host:free"]),
+}
+"""The same for bugs that the records of one job must show, whatever the other workers' do."""
 
 _SECONDS_PER_SCENARIO = 200
 
@@ -43,6 +60,8 @@ class Plan:
     load_factor: float = 1.0
     background_workers: int = 0
     planted: str | None = None
+    jobs: Sequence[str] = ()
+    """The declared jobs that train beside the other workers."""
 
 
 @dataclass
@@ -52,6 +71,9 @@ class Outcome:
     report: str = ""
     checked: Counter[str] = field(default_factory=Counter)
     broken: Counter[str] = field(default_factory=Counter)
+    checked_in: Counter[tuple[str, str]] = field(default_factory=Counter)
+    """By job and promise. The workers that declare nothing count as the job ""."""
+    broken_in: Counter[tuple[str, str]] = field(default_factory=Counter)
     faults: Counter[str] = field(default_factory=Counter)
     amid: Counter[str] = field(default_factory=Counter)
     recoveries_s: list[float] = field(default_factory=list)
@@ -60,6 +82,8 @@ class Outcome:
     def add(self, other: "Outcome") -> None:
         self.checked += other.checked
         self.broken += other.broken
+        self.checked_in += other.checked_in
+        self.broken_in += other.broken_in
         self.faults += other.faults
         self.amid += other.amid
         self.recoveries_s += other.recoveries_s
@@ -76,20 +100,38 @@ class Outcome:
         )
 
 
+def verdict_on(histories: dict[str | None, History]) -> Verdict:
+    verdict = Verdict(histories[None])
+    for table, history in histories.items():
+        if table is None:
+            safety.check(history, verdict)
+            liveness.check(history, verdict)
+        else:
+            attempt = history.attempts[0]
+            part = verdict.about(attempt.job, history)
+            for rules in (counting if attempt.kind.oracle == "counts" else exactness, waiting):
+                rules.check(history, part)
+            liveness.check_any_client(history, part)
+    return verdict
+
+
 def judge(directory: Path) -> Outcome:
     """Checks the records under `directory`, and leaves the verdict and a timeline beside them."""
-    history = History(remote.with_listed_faults(record.load(directory), directory))
-    verdict = Verdict(history)
-    safety.check(history, verdict)
-    liveness.check(history, verdict)
+    calls = remote.with_listed_faults(record.load(directory), directory)
+    histories = by_table(calls)
+    history, verdict = histories[None], verdict_on(histories)
     outcome = Outcome(
         faults=Counter(call.data["fault"] for call in history.of("fault")),
         amid=_faults_amid_other_work(history),
         recoveries_s=[call.seconds for call in history.of("recovery") if call.error is None],
-        losses_reported=len({call.who for call in history.calls if call.error == "UpdatesLost"}),
+        losses_reported=len({call.who for call in calls if call.error == "UpdatesLost"}),
     )
     for promise in PROMISES:
         outcome.checked[promise], outcome.broken[promise] = verdict.total(promise)
+    for rule in verdict.rules.values():
+        outcome.checked_in[rule.job, rule.promise] += rule.checked
+        outcome.broken_in[rule.job, rule.promise] += rule.broken
+    (directory / "rules.txt").write_text(verdict.every_rule())
     outcome.report = f"{directory}\n{verdict}\n{outcome.summary()}"
     (directory / "verdict.txt").write_text(outcome.report + "\n")
     events = [call for call in history.calls if call.who == "operator"]
@@ -118,6 +160,8 @@ def run_plan(plan: Plan) -> Outcome:
         str(plan.load_factor),
         "--background-workers",
         str(plan.background_workers),
+        "--declare",
+        *plan.jobs,
     ]
     environment = (
         os.environ | {"PATH": hosts.PATH} | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
@@ -156,15 +200,21 @@ def chaos(plans: Sequence[Plan], jobs: int) -> bool:
     return not total.broken.total()
 
 
+def plan_for(out: Path, bug: str) -> tuple[Plan, str, str]:
+    """How to show a planted bug; and the job whose records must refute a promise, and that promise."""
+    (name, _, job), (promise, scenarios) = bug.partition(":"), (PLANTED | PLANTED_IN_JOBS)[bug]
+    return Plan(out / bug.replace(":", "-in-"), 0, scenarios, planted=name, jobs=job.split()), job, promise
+
+
 def planted(out: Path, bugs: Sequence[str], jobs: int) -> bool:
     """Whether each bug was caught as a violation of the promise that it breaks."""
-    plans = [Plan(out / bug, 0, PLANTED[bug][1], planted=bug) for bug in bugs]
+    trials = [plan_for(out, bug) for bug in bugs]
     caught = []
     with ProcessPoolExecutor(jobs) as pool:
-        for bug, outcome in zip(bugs, pool.map(run_plan, plans), strict=True):
-            promise = PLANTED[bug][0]
-            caught.append(outcome.broken[promise] > 0)
-            refuted = " ".join(each for each in PROMISES if outcome.broken[each]) or "nothing"
+        outcomes = pool.map(run_plan, [plan for plan, _, _ in trials])
+        for bug, (_, job, promise), outcome in zip(bugs, trials, outcomes, strict=True):
+            caught.append(outcome.broken_in[job, promise] > 0)
+            refuted = " ".join(each for each in PROMISES if outcome.broken_in[job, each]) or "nothing"
             word = "caught" if caught[-1] else "MISSED"
-            print(f"{bug:<24} breaks {promise}  {word}; refuted: {refuted}", flush=True)
+            print(f"{bug:<34} breaks {promise:<2}  {word}; refuted: {refuted}", flush=True)
     return all(caught)

@@ -10,55 +10,74 @@ import signal
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from testing.audit import clocks, oracle, workers
-from testing.audit.cluster import BEACON, Cluster
+from testing.audit.cluster import BEACON, SHARDS, Cluster
 from testing.audit.episodes import SCENARIOS, Episode
 from testing.audit.faults import Faults
 from testing.audit.hosts import Network
+from testing.audit.jobs import episodes as job_episodes
+from testing.audit.jobs.crew import calm_cluster
 from testing.audit.liveness import SLACK_S
 from testing.audit.record import Recorder
 
 _BOUNDS = [
     oracle.Bounds(read_bound=32, write_bound=4, adaptive=False),
-    oracle.Bounds(read_bound=256, write_bound=16, adaptive=True),
+    oracle.Bounds(read_bound=256, write_bound=16, adaptive=False),
     oracle.Bounds(read_bound=4, write_bound=1, adaptive=False),
     oracle.Bounds(read_bound=128, write_bound=8, adaptive=False),
 ]
 
 
 def bounds_for(seed: int) -> oracle.Bounds:
-    return _BOUNDS[seed % len(_BOUNDS)]
+    """Adaptive clients that share a table hold little back, so they test less, and get one seed in eight."""
+    return replace(_BOUNDS[seed % len(_BOUNDS)], adaptive=seed % 8 == 5)
 
 
-def scenarios_for(seed: int) -> list[str]:
-    return random.Random(seed).sample(SCENARIOS, len(SCENARIOS))
+def scenarios_for(seed: int, jobs: Sequence[str]) -> list[str]:
+    scenarios = SCENARIOS + [each for each in job_episodes.SCENARIOS if each.partition(":")[2] in jobs]
+    return random.Random(seed).sample(scenarios, len(scenarios))
 
 
-def run(out: Path, seed: int, scenarios: Sequence[str], load_factor: float, background_workers: int) -> None:
+def run(
+    out: Path,
+    seed: int,
+    scenarios: Sequence[str],
+    jobs: Sequence[str],
+    load_factor: float,
+    background_workers: int,
+) -> None:
     """Leaves records and logs in `out`. Must be the first process of a sandbox."""
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     network = Network()
     clocks.start_beacon(BEACON)
     recorder, bounds = Recorder(out, "operator", BEACON), bounds_for(seed)
     with recorder.call("run", name=f"of seed {seed}"):
-        cluster = Cluster(out, network, recorder, bounds, seed, load_factor)
+        cluster = Cluster(out, network, recorder, bounds, seed, load_factor, jobs)
         cluster.start()
         if background_workers:
             cluster.start_background_workers(background_workers)
         time.sleep(1.0)
         for index, scenario in enumerate(scenarios):
-            Episode(cluster, random.Random(f"{seed} {index}")).play(scenario)
+            draw, (name, _, job) = random.Random(f"{seed} {index}"), scenario.partition(":")
+            (job_episodes.JobEpisode(cluster, draw, job) if job else Episode(cluster, draw)).play(name)
             time.sleep(0.5)
             cluster.replace_leavers()
         _final_reads(cluster, bounds)
         _change_history(cluster, bounds, random.Random(seed))
+        if jobs:
+            with calm_cluster(cluster.scratch / "calm", SHARDS) as address:
+                for crew in cluster.crews.values():
+                    crew.repeat_calmly(address)
 
 
 def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
     if not cluster.operator.checkpoint():
         raise RuntimeError("a calm cluster failed to save a checkpoint")
+    for crew in cluster.crews.values():
+        crew.team.ask_to_finish()
     # Trainers fall idle with updates in hand, which must leave without a flush.
     for role in workers.TRAINERS:
         cluster.workers[role].send(signal.SIGUSR1)
@@ -66,12 +85,24 @@ def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
     cluster.operator.read_everything(bounds)
     cluster.stop_workers(*workers.TRAINERS, "bulk")
     cluster.operator.read_everything(bounds)
+    for crew in cluster.crews.values():
+        crew.close(crew.team)
+
+
+def _read_restored(cluster: Cluster, bounds: oracle.Bounds, restored: int | str) -> None:
+    cluster.operator.read_everything(bounds, restored=restored)
+    for crew in cluster.crews.values():
+        crew.read_restored(restored)
 
 
 def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random) -> None:
     """Restores each checkpoint under workers that carry on, often after a disaster."""
     operator, faults = cluster.operator, Faults(cluster)
     cluster.start_workers("cached")
+    crews = [crew for crew in cluster.crews.values() if crew.team.attempt.kind.oracle == "counts"]
+    for crew in crews:
+        crew.start()
+        crew.team.await_ready()
     with cluster.recorder.call("episode", name="change_history"):
         if disks_lost := draw.randrange(3):
             _lose_a_shard(cluster, bounds, draw, disks_lost)
@@ -84,9 +115,12 @@ def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random
                         time.sleep(draw.uniform(0, 2))
                 restoring.result()
             time.sleep(SLACK_S)  # Time for a stray retry to cross over, if it can.
-            operator.read_everything(bounds, restored=checkpoint)
+            _read_restored(cluster, bounds, checkpoint)
             operator.await_redundancy(cluster.supervise)
         cluster.stop_workers(*cluster.workers)
+        for crew in crews:
+            crew.team.abandon()
+            crew.team.await_end()
 
 
 def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, disks_lost: int) -> None:
@@ -105,4 +139,4 @@ def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, 
     with cluster.recorder.call("salvage", name="what was salvaged"):
         operator.command("accept-loss", *lost)
     if disks_lost == 1:
-        operator.read_everything(bounds, restored="what was salvaged")
+        _read_restored(cluster, bounds, "what was salvaged")

@@ -3,12 +3,14 @@
 import json
 import signal
 import sys
-import time
+from collections.abc import Sequence
 from dataclasses import asdict
 from pathlib import Path
 
 from testing.audit import oracle, workers
-from testing.audit.hosts import OPERATOR, Disk, Host, Network, Process
+from testing.audit.hosts import OPERATOR, Disk, Host, Network, Process, await_ready
+from testing.audit.jobs.crew import Crew, Site
+from testing.audit.jobs.kinds import Attempt
 from testing.audit.operations import EMBANK, Operator
 from testing.audit.record import Recorder
 
@@ -17,7 +19,6 @@ SHARDS = 8
 BEACON = (OPERATOR, 7100)
 
 _PORT = 7000
-_START_S = 120.0
 
 
 class Cluster:
@@ -31,6 +32,7 @@ class Cluster:
         bounds: oracle.Bounds,
         seed: int,
         load_factor: float,
+        jobs: Sequence[str],
     ) -> None:
         self._out, self._logs, self._network = out, out / "logs", network
         self._logs.mkdir()
@@ -54,6 +56,8 @@ class Cluster:
         self.workers: dict[str, Process] = {}
         """The living worker in each role."""
         self._worker_hosts = {role: self._network.add_host(role) for role in workers.ROLES}
+        site = Site(out, recorder, address, f"{BEACON[0]}:{BEACON[1]}")
+        self.crews = {job: Crew(site, network, Attempt(job, 0, seed, load_factor)) for job in jobs}
 
     @property
     def nodes(self) -> list[Process]:
@@ -61,7 +65,12 @@ class Cluster:
 
     @property
     def processes(self) -> list[Process]:
-        return [*self.nodes, *self.workers.values()]
+        return [*self.nodes, *self.clients]
+
+    @property
+    def clients(self) -> list[Process]:
+        members = [process for crew in self.crews.values() for process in crew.team.processes]
+        return [*self.workers.values(), *members]
 
     @property
     def spare_writers(self) -> int:
@@ -72,13 +81,16 @@ class Cluster:
             node.start()
         self.operator.await_redundancy()
         self.start_workers(*workers.ROLES)
+        for crew in self.crews.values():
+            crew.start()
+            crew.team.await_ready()
 
     def start_background_workers(self, size: int) -> None:
         """Adds workers that no fault touches, on a host of their own."""
         command = [sys.executable, "-m", "testing.audit", "background", self.operator.address, str(size)]
         background = Process("background", self._network.add_host("background"), command, self._logs)
         background.start()
-        _await_ready([background])
+        await_ready([background])
 
     def start_workers(self, *roles: str) -> None:
         """Starts a new worker in each role, and waits until they have opened their tables."""
@@ -94,7 +106,7 @@ class Cluster:
                 self._writers += 1
             self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
             self.workers[role].start()
-        _await_ready([self.workers[role] for role in roles])
+        await_ready([self.workers[role] for role in roles])
 
     def stop_workers(self, *roles: str) -> None:
         """Lets workers flush and leave."""
@@ -110,6 +122,9 @@ class Cluster:
         left = [role for role, worker in self.workers.items() if "leaving" in worker.log.read_text()]
         self.stop_workers(*left)
         self.start_workers(*left)
+        for crew in self.crews.values():
+            if crew.team.has_leavers():
+                crew.restart()
 
     def supervise(self, excused: Process | None = None) -> None:
         """Restarts nodes that have stopped by themselves, as any service manager would."""
@@ -131,9 +146,7 @@ class Cluster:
         return {shard["id"]: [by_id[each] for each in shard["in_sync"]] for shard in status["shards"]}
 
     def _note_exit(self, process: Process, status: int | None, excused: bool) -> None:
-        last_words = process.log.read_text().strip().rpartition("\n")[2]
-        name = f"{process.name} with status {status}: {last_words}"
-        self.recorder.note("exit", name=name, excused=excused)
+        self.recorder.note("exit", name=process.obituary(status), excused=excused)
 
     def _hosts(self, kind: str, count: int) -> list[Host]:
         return [self._network.add_host(f"{kind}-{index}") for index in range(count)]
@@ -171,12 +184,3 @@ class Cluster:
     def _node(self, host: Host, verb: str, *flags: str) -> Process:
         command = [*EMBANK, verb, "--listen", f"{host.address}:{_PORT}", "--insecure", *flags]
         return Process(host.name, host, command, self._logs)
-
-
-def _await_ready(starting: list[Process]) -> None:
-    deadline = time.monotonic() + _START_S
-    for worker in starting:
-        while "ready" not in worker.log.read_text():
-            if time.monotonic() > deadline or worker.exit_status() is not None:
-                raise RuntimeError(f"a worker did not start: see {worker.log}")
-            time.sleep(0.05)

@@ -30,7 +30,10 @@ class Episode:
         self._cluster, self._draw, self._faults = cluster, draw, Faults(cluster)
         self._server, self._second, *_ = draw.sample(cluster.servers, len(cluster.servers))
         self._role = draw.choice(workers.TRAINERS)
-        self._workers = list(cluster.workers.values())
+        self._workers = cluster.clients
+        # Where a scenario picks on some workers, it picks on one host of each job too.
+        teams, turn = [crew.team for crew in cluster.crews.values()], cluster.servers.index(self._server)
+        self._job_hosts = [p for team in teams for p in team.on_host(turn % len(team.attempt.kind.layout))]
         self._control = [*cluster.coordinators, *cluster.etcd]
         self._may_exit: Process | None = None
 
@@ -83,7 +86,7 @@ class Episode:
     def strand_primary(self) -> None:
         """Some workers stay with a primary that is being deposed, and hear nothing else."""
         stranded = [self._cluster.workers[role] for role in (self._role, "reader", "observer")]
-        self._hold_long(self._faults.partition([self._server, *stranded]))
+        self._hold_long(self._faults.partition([self._server, *stranded, *self._job_hosts]))
 
     def strand_primary_with_all_workers(self) -> None:
         rest = [node for node in self._cluster.nodes if node is not self._server]
@@ -92,11 +95,12 @@ class Episode:
     def depose_primary_in_secret(self) -> None:
         """Neither it nor some workers hear of the failover, and only its backups can stop it."""
         uninformed = [self._cluster.workers[role] for role in (self._role, "cached", "observer")]
-        self._hold_long(self._faults.partition([self._server, *uninformed], self._control))
+        self._hold_long(self._faults.partition([self._server, *uninformed, *self._job_hosts], self._control))
 
     def wake_deposed_primary(self) -> None:
         """It wakes, still uninformed, to the requests that waited in its sockets."""
-        with self._faults.partition([self._server, self._cluster.workers[self._role]], self._control):
+        uninformed = [self._server, self._cluster.workers[self._role], *self._job_hosts]
+        with self._faults.partition(uninformed, self._control):
             self._hold_long(self._faults.pause(self._server))
             time.sleep(1.0)
 

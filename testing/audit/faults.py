@@ -139,8 +139,8 @@ class Faults:
     @contextmanager
     def _filtered(self, senders: Group, receivers: Group, action: str) -> Iterator[None]:
         with ExitStack() as heal:
-            for host in (receiver.host for receiver in receivers):
-                heal.callback(host.unfilter, host.filter((s.host for s in senders), action))
+            for host in dict.fromkeys(receiver.host for receiver in receivers):
+                heal.callback(host.unfilter, host.filter(dict.fromkeys(s.host for s in senders), action))
             yield
 
     @contextmanager

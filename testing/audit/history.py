@@ -14,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from testing.audit import oracle
-from testing.audit.record import NEVER, OPEN, Call
+from testing.audit.jobs.kinds import Attempt
+from testing.audit.record import NEVER, OPEN, Call, is_part_of
 
 Array = NDArray[Any]
 
@@ -88,8 +89,21 @@ class Updates:
         return Staircase(self.row, times, self.count, self.call if calls is None else calls)
 
 
+def by_table(calls: list[Call]) -> dict[str | None, "History"]:
+    """A history for each job's table, and under None one for the workers that declare nothing."""
+    tables = {call.who: call.data.get("table") for call in calls if call.kind == "start"}
+    parts: dict[str | None, list[Call]] = {table: [] for table in [None, *tables.values()]}
+    for call in calls:
+        if call.who in tables or "table" in call.data or call.kind in ("read", "bulk read"):
+            parts[call.data.get("table", tables.get(call.who))].append(call)
+        else:  # What the operator did concerns them all.
+            for part in parts.values():
+                part.append(call)
+    return {table: History(part) for table, part in parts.items()}
+
+
 class History:
-    """All calls of a run. Arrays refer to a call by its index in `calls`."""
+    """All calls of a run, or those that concern one job's table. Arrays refer to calls by their index."""
 
     def __init__(self, calls: list[Call]) -> None:
         self.calls = calls
@@ -99,8 +113,20 @@ class History:
         self.names = sorted({call.who for call in calls})
         self.ends = min((call.earliest for call in self.of("accept-loss", "restore")), default=NEVER)
         """When a restore or an accepted loss may have begun another history."""
-        self.checkpoints = {c.data["name"]: c for c in self.of("checkpoint", "salvage") if not c.error}
+        # A restore leaves alone the tables that its checkpoint lacks.
+        created = min((call.latest for call in self.of("start")), default=0.0)
+        saved = [call for call in self.of("checkpoint", "salvage") if call.earliest > created]
+        self.checkpoints = {call.data["name"]: call for call in saved if not call.error}
         """What later histories began from. A salvage must hold all that a checkpoint would."""
+        attempts = {each["attempt"] for each in self.settings.values() if "attempt" in each}
+        self.attempts: list[Attempt] = sorted(attempts, key=lambda attempt: attempt.number)
+        """The jobs that trained the table, one after another. Without any, every step is one update."""
+
+    def broken_at(self, attempt: str) -> float:
+        """When the operator, or a loss that it reported, may first have cut a job short."""
+        causes = [call for call in self.of("abandon") if call.data["name"] == attempt]
+        causes += [c for c in self.calls if c.error == "UpdatesLost" and is_part_of(c.who, attempt)]
+        return min([self.ends, *(call.earliest for call in causes)])
 
     def of(self, *kinds: str) -> list[Call]:
         return [call for call in self.calls if call.kind in kinds]

@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,6 +20,7 @@ PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 """Where a sandbox looks for tools. Ordinary users often lack the last two."""
 
 _DISK_BYTES = 2 << 30
+_START_S = 120.0
 _PACKAGES = {"ip": "iproute2", "nft": "nftables", "etcd": "etcd-server"}
 
 
@@ -153,9 +155,22 @@ class Process:
             child.kill()
             return child.wait()
 
+    def obituary(self, status: int | None) -> str:
+        last_words = self.log.read_text().strip().rpartition("\n")[2]
+        return f"{self.name} with status {status}: {last_words}"
+
     def exit_status(self) -> int | None:
         """Not None if the process has stopped of its own accord."""
         return self._child.poll() if self._child else None
+
+
+def await_ready(starting: Sequence[Process]) -> None:
+    deadline = time.monotonic() + _START_S
+    for worker in starting:
+        while "ready" not in worker.log.read_text():
+            if time.monotonic() > deadline or worker.exit_status() is not None:
+                raise RuntimeError(f"a worker did not start: see {worker.log}")
+            time.sleep(0.05)
 
 
 class Disk:

@@ -7,7 +7,7 @@ first fault until full redundancy is back; outside episodes the cluster is calm.
 import numpy as np
 
 from testing.audit.history import Array, History, Updates
-from testing.audit.record import NEVER, OPEN, Call
+from testing.audit.record import NEVER, OPEN, Call, is_part_of
 from testing.audit.safety import holds_at_least
 from testing.audit.verdict import Verdict
 
@@ -21,17 +21,23 @@ _CLIENT_CALLS = (
 
 
 def check(history: History, verdict: Verdict) -> None:
-    calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
-    for writer in history.writers:
-        _updates_leave_within_flush_interval(history, verdict, writer)
-    _calls_end_at_their_timeout(history, verdict, calls)
-    _other_shards_serve(history, verdict, calls)
-    _nobody_waits_for_bystanders(history, verdict, calls)
-    _old_workers_get_an_error(history, verdict, calls)
+    check_any_client(history, verdict)
     for call in history.of("run", "recovery", "restore", "final read"):
         verdict.calls("R", f"every {call.kind} succeeds", call.error is not None, call)
     for call in history.of("exit"):
         verdict.calls("R", "no process stops without cause", not call.data["excused"], call)
+
+
+def check_any_client(history: History, verdict: Verdict) -> None:
+    calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
+    for writer in history.writers:
+        settings = history.settings[writer.who]
+        if not (settings.get("place") and settings["attempt"].kind.synchronous):  # Its bound is S steps.
+            _updates_leave_within_flush_interval(history, verdict, writer)
+    _calls_end_at_their_timeout(history, verdict, calls)
+    _other_shards_serve(history, verdict, calls)
+    _nobody_waits_for_bystanders(history, verdict, calls)
+    _old_workers_get_an_error(history, verdict, calls)
 
 
 def _updates_leave_within_flush_interval(history: History, verdict: Verdict, writer: Updates) -> None:
@@ -50,7 +56,7 @@ def _updates_leave_within_flush_interval(history: History, verdict: Verdict, wri
 
 
 def _disturbs(episode: Call, who: str) -> bool:
-    return bool(episode.data.get("worker", who) == who)
+    return is_part_of(who, episode.data.get("worker", who))
 
 
 def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[Call]) -> None:
@@ -59,7 +65,7 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
         timeout = history.settings[call.who]["timeout"]
         if call.error != OPEN:
             late = call.seconds > timeout + SLACK_S and not any(
-                pause.data["paused"] == call.who and _overlap(pause, call) > 0 for pause in pauses
+                is_part_of(call.who, pause.data["paused"]) and _overlap(pause, call) > 0 for pause in pauses
             )
             verdict.calls("6", "a call returns or raises by its timeout", late, call)
         if call.error == "Unavailable":
@@ -70,8 +76,19 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
                 call.error == "UpdatesLost"
                 or (call.error == "ValueError" and call.data.get("spoiled", False))
                 or (call.error == "HistoryChanged" and call.latest >= history.ends)
+                or _is_a_jobs_end(history, call)
             )
             verdict.calls("6", "an error is of the documented kind", not expected, call)
+
+
+def _is_a_jobs_end(history: History, call: Call) -> bool:
+    """Whether the error tells a trainer of something that did happen to its job."""
+    if call.error == "AgentLost":
+        deaths = history.of("cache death")
+        return any(is_part_of(call.who, each.data["name"]) and each.earliest < call.latest for each in deaths)
+    takes_steps = call.kind == "update" or call.data.get("name") == "drain"
+    job = call.who.partition(".")[0]
+    return call.error == "JobEnded" and takes_steps and history.broken_at(job) < call.latest
 
 
 def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -> None:
@@ -98,7 +115,7 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
             continue
         stuck_since: dict[str, Call] = {}
         for call in calls:
-            if call.who == episode.data.get("worker") or _overlap(episode, call) <= 0:
+            if is_part_of(call.who, episode.data.get("worker", "")) or _overlap(episode, call) <= 0:
                 continue
             if deaths.get(call.who, NEVER) < episode.earliest:  # Its last call stays open for ever.
                 continue

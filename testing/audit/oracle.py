@@ -30,6 +30,7 @@ class Bounds:
     read_bound: int
     write_bound: int
     adaptive: bool
+    slack: float | None = None
 
 
 def ids(rows: NDArray[np.int64]) -> NDArray[np.uint64]:

@@ -47,8 +47,14 @@ class Call:
     def __str__(self) -> str:
         span = f"{self.earliest:.4f}.." + ("" if self.error == OPEN else f"{self.latest:.4f}")
         name = f" {self.data['name']}" if "name" in self.data else ""
+        name += f" of step {self.data['step']}" if "step" in self.data else ""
         error = f" -> {self.error} {self.data.get('message', '')}" if self.error else ""
         return f"[{span}] {self.who}: {self.kind}{name}{error}"
+
+
+def is_part_of(who: str, whole: str) -> bool:
+    """Whether `who` is `whole` or belongs to it, as `free-0.host1.trainer0` does to `free-0.host1`."""
+    return f"{who}.".startswith(f"{whole}.")
 
 
 class Recorder:

@@ -13,19 +13,27 @@ from testing.audit.verdict import Verdict
 
 
 def check(history: History, verdict: Verdict) -> None:
+    """For clients that declare nothing, each of whose updates is a step and raises a version by one."""
+    check_any_client(history, verdict)
+    for writer in history.writers:
+        own_updates_show_once(history, verdict, writer)
+        _accounts_balance(history, verdict, writer)
+    _versions_match_values(verdict, "3", history.reads)
+    _lookups_are_whole(history, verdict)
+    _bulk_table(history, verdict)
+    for checkpoint in history.checkpoints.values():
+        _versions_match_values(verdict, "8", history.restored(checkpoint))
+
+
+def check_any_client(history: History, verdict: Verdict) -> None:
     for writer in history.writers:
         _flushed_updates_stay(verdict, "1", writer, history.reads, history.reads.earliest)
         for served in (history.reads, history.lookups):
             _nothing_extra(verdict, "2", writer, served, served.latest)
         _write_bound(history, verdict, writer)
         _shards_never_go_back(history, verdict, writer)
-        _own_updates_show_once(history, verdict, writer)
-        _accounts_balance(history, verdict, writer)
-    _versions_match_values(verdict, "3", history.reads)
-    _lookups_are_whole(history, verdict)
     _read_bound(history, verdict)
     _lookups_never_go_back(history, verdict)
-    _bulk_table(history, verdict)
     for checkpoint in history.checkpoints.values():
         _checkpoint(history, verdict, checkpoint)
 
@@ -109,7 +117,7 @@ def _versions_match_values(verdict: Verdict, promise: str, reads: Served) -> Non
         promise,
         "a row's version is the number of updates in its values",
         reads,
-        (total != reads.version) | _garbled(reads),
+        (total != reads.version) | garbled(reads),
         lambda i: f"the counts add up to {total[i]:g}; the tags are {reads.tags[i]}",
     )
 
@@ -122,12 +130,12 @@ def _lookups_are_whole(history: History, verdict: Verdict) -> None:
         "3",
         "a served row's values belong to its version",
         lookups,
-        (lookups.version < others) | (lookups.version > total) | _garbled(lookups),
+        (lookups.version < others) | (lookups.version > total) | garbled(lookups),
         lambda i: f"the version must lie between {others[i]:g} and {total[i]:g}",
     )
 
 
-def _garbled(served: Served) -> Array:
+def garbled(served: Served) -> Array:
     counts, tags = served.counts, served.tags
     impossible = (counts < 0) | (tags < counts) | ((counts == 0) & (tags != 0))
     return np.asarray((impossible | (counts != counts.round()) | (tags != tags.round())).any(axis=1))
@@ -153,7 +161,7 @@ def _read_bound(history: History, verdict: Verdict) -> None:
         np.concatenate([reads.call, lookups.call]),
     ).before(lookups.row, since)
     flushed = np.zeros_like(reached)
-    for writer in history.writers:
+    for writer in [] if history.attempts else history.writers:  # A job's step holds many updates.
         flushed += writer.counts_by(writer.flushed).before(lookups.row, since)[0]
     # What the worker itself has been told binds it at once.
     told, teller = Staircase(
@@ -190,6 +198,9 @@ def _seen(history: History, writer: Updates) -> Staircase:
     """The writer's updates that shards are known to have applied, because someone was served them."""
     reads, lookups = history.reads, history.lookups
     foreign = lookups.who != history.names.index(writer.who)
+    # A job's lookups may hold a step that is not yet acknowledged, so they prove nothing.
+    in_job = np.array([bool(history.settings.get(name, {}).get("place")) for name in history.names])
+    foreign &= ~in_job[lookups.who]
     return Staircase(
         np.concatenate([reads.row, lookups.row[foreign]]),
         np.concatenate([reads.latest, lookups.latest[foreign]]),
@@ -212,7 +223,7 @@ def _lookups_never_go_back(history: History, verdict: Verdict) -> None:
     )
 
 
-def _own_updates_show_once(history: History, verdict: Verdict, writer: Updates) -> None:
+def own_updates_show_once(history: History, verdict: Verdict, writer: Updates) -> None:
     own = history.lookups.who == history.names.index(writer.who)
     lookups = history.lookups.where(own & (history.lookups.call < history.flushed_until(writer.who)))
     made, asked = _in_program_order(writer.call), _in_program_order(lookups.call)
@@ -247,7 +258,6 @@ def _checkpoint(history: History, verdict: Verdict, checkpoint: Call) -> None:
         return
     began = np.full(len(restored.row), checkpoint.earliest)
     ended = np.full(len(restored.row), checkpoint.latest)
-    _versions_match_values(verdict, "8", restored)
     for writer in history.writers:
         _flushed_updates_stay(verdict, "8", writer, restored, began)
         due = _seen(history, writer).before(restored.row, began)

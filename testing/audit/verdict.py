@@ -18,7 +18,8 @@ PROMISES = {
     "6": "block or fail",
     "7": "versions only rise",
     "8": "checkpoints",
-    "9": "no worker waits for another",
+    "9": "nobody waits for a stranger",
+    "10": "exact and repeatable",
     "R": "recovers unaided",
 }
 
@@ -27,6 +28,7 @@ PROMISES = {
 class Rule:
     promise: str
     claim: str
+    job: str
     checked: int = 0
     broken: int = 0
     example: str = ""
@@ -39,6 +41,13 @@ class Verdict:
     def __init__(self, history: History) -> None:
         self._history = history
         self.rules: dict[tuple[str, str], Rule] = {}
+        self._subject = ""
+
+    def about(self, job: str, history: History) -> "Verdict":
+        """A verdict on one of a job's tables, whose findings are added to this one's."""
+        part = Verdict(history)
+        part.rules, part._subject = self.rules, job
+        return part
 
     def calls(self, promise: str, claim: str, broken: bool, *calls: Call, why: str = "") -> None:
         """Notes one test of `claim`. The last of `calls` is the one on trial."""
@@ -88,8 +97,14 @@ class Verdict:
                     lines += [f"       {line}" for line in rule.example.splitlines()]
         return "\n".join(lines)
 
+    def every_rule(self) -> str:
+        """How often each rule was tested and refuted, so that one that tests nothing shows."""
+        rules = sorted(self.rules.values(), key=lambda rule: (rule.job, list(PROMISES).index(rule.promise)))
+        return "".join(f"{r.promise:>2} {r.checked:>11,} {r.broken:>9,}  {r.claim}\n" for r in rules)
+
     def _rule(self, promise: str, claim: str, checked: int, broken: int) -> Rule:
-        rule = self.rules.setdefault((promise, claim), Rule(promise, claim))
+        claim = f"{claim} (job {self._subject})" if self._subject else claim
+        rule = self.rules.setdefault((promise, claim), Rule(promise, claim, self._subject))
         rule.checked += checked
         rule.broken += broken
         return rule
@@ -106,4 +121,4 @@ class Verdict:
 
 def headline(promise: str, checked: int, broken: int) -> str:
     outcome = "VIOLATED" if broken else "held" if checked else "untested"
-    return f"  {promise}  {PROMISES[promise]:<28} {outcome:<9} {checked:>13,} checks"
+    return f" {promise:>2}  {PROMISES[promise]:<28} {outcome:<9} {checked:>13,} checks"

@@ -50,10 +50,10 @@ ROLES = {
 TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
 
 
-def open_counter(client: embank.Client, bounds: oracle.Bounds) -> embank.Table:
+def open_counter(client: embank.Client, bounds: oracle.Bounds, name: str = "counter") -> embank.Table:
     optimizer, dim = embank.Sgd(lr=1.0), 2 * oracle.WRITERS
     staleness = embank.Staleness(**asdict(bounds))
-    return client.table("counter", dim=dim, optimizer=optimizer, init=embank.Zeros(), staleness=staleness)
+    return client.table(name, dim=dim, optimizer=optimizer, init=embank.Zeros(), staleness=staleness)
 
 
 def open_bulk(client: embank.Client) -> embank.Table:
@@ -64,8 +64,8 @@ def open_bulk(client: embank.Client) -> embank.Table:
 def read_everything(recorder: Recorder, address: str, bounds: oracle.Bounds, **facts: Any) -> None:
     """Records both tables whole, as a new client finds them."""
     with embank.connect(address, timeout=_TIMEOUT_S) as client:
-        _fetch(recorder, "read", open_counter(client, bounds), np.arange(oracle.COUNTER_ROWS), **facts)
-        _fetch(recorder, "bulk read", open_bulk(client), np.arange(oracle.BULK_ROWS), **facts)
+        fetch(recorder, "read", open_counter(client, bounds), np.arange(oracle.COUNTER_ROWS), **facts)
+        fetch(recorder, "bulk read", open_bulk(client), np.arange(oracle.BULK_ROWS), **facts)
 
 
 class Worker:
@@ -109,7 +109,7 @@ class Worker:
         """A training step, often with the next one's rows prefetched."""
         rows, self._next_rows = self._next_rows, self._draw()
         try:
-            _fetch(self._recorder, "lookup", self._table, rows)
+            fetch(self._recorder, "lookup", self._table, rows)
         except embank.Unavailable:
             # Now that nothing is acknowledged, only the write bound can stop a run of updates.
             for _ in range(_LONGER_THAN_ANY_WRITE_BOUND):
@@ -127,7 +127,7 @@ class Worker:
             with suppress(ValueError):
                 self._update(rows, spoiled=True)
         elif chance < 0.08:
-            _fetch(self._recorder, "read", self._table, self._next_rows)
+            fetch(self._recorder, "read", self._table, self._next_rows)
 
     def read_cached(self) -> None:
         """Never writes, so no acknowledgement refreshes its copies; and naps on a prefetch."""
@@ -137,17 +137,17 @@ class Worker:
                 self._table.prefetch(oracle.ids(rows))
             time.sleep(self._random.uniform(0, 5 * self._role.max_read_delay))
         elif self._random.random() < 0.05:
-            _fetch(self._recorder, "read", self._table, rows)
-        _fetch(self._recorder, "lookup", self._table, rows)
+            fetch(self._recorder, "read", self._table, rows)
+        fetch(self._recorder, "lookup", self._table, rows)
 
     def observe(self) -> None:
         """Reads the hot rows, and the rest in turn, from the shards."""
         turn = (self._steps * 48 + np.arange(48)) % oracle.COUNTER_ROWS
-        _fetch(self._recorder, "read", self._table, np.union1d(np.arange(oracle.HOT_ROWS), turn))
+        fetch(self._recorder, "read", self._table, np.union1d(np.arange(oracle.HOT_ROWS), turn))
 
     def probe_shards(self) -> None:
         """Asks for one row at a time, so that each call needs just one shard."""
-        _fetch(self._recorder, "lookup", self._table, np.array([self._steps % oracle.COUNTER_ROWS]))
+        fetch(self._recorder, "lookup", self._table, np.array([self._steps % oracle.COUNTER_ROWS]))
 
     def train_bulk(self) -> None:
         """Makes one Adagrad step on many rows of the bulk table, and samples the result."""
@@ -158,7 +158,7 @@ class Worker:
             gradients = np.full((len(rows), oracle.BULK_DIM), -1, np.float32)
             self._table.update(oracle.ids(rows), gradients)
         self._flush_patiently()
-        _fetch(self._recorder, "bulk read", self._table, rows[:32])
+        fetch(self._recorder, "bulk read", self._table, rows[:32])
 
     def _open(self, address: str, bounds: oracle.Bounds) -> embank.Table:
         role = self._role
@@ -177,12 +177,7 @@ class Worker:
                     raise
 
     def _draw(self) -> Rows:
-        """Hot rows that all workers fight over, warm ones that drift, and cold ones."""
-        third = _BATCH // 3
-        hot = self._random.integers(0, oracle.HOT_ROWS, third)
-        warm = (self._steps // 16 + self._random.integers(0, 64, third)) % oracle.COUNTER_ROWS
-        cold = self._random.integers(0, oracle.COUNTER_ROWS, third)
-        return np.concatenate([hot, warm, cold])
+        return draw_rows(self._random, self._steps)
 
     def _update(self, rows: Rows, spoiled: bool = False) -> None:
         assert self._writer is not None
@@ -208,7 +203,16 @@ class Worker:
         raise TimeoutError(f"no flush succeeded in {_TIMEOUT_S} s")
 
 
-def _fetch(recorder: Recorder, kind: str, table: embank.Table, rows: Rows, **facts: Any) -> None:
+def draw_rows(draw: np.random.Generator, step: int) -> Rows:
+    """Hot rows that all workers fight over, warm ones that drift, and cold ones."""
+    third = _BATCH // 3
+    hot = draw.integers(0, oracle.HOT_ROWS, third)
+    warm = (step // 16 + draw.integers(0, 64, third)) % oracle.COUNTER_ROWS
+    cold = draw.integers(0, oracle.COUNTER_ROWS, third)
+    return np.concatenate([hot, warm, cold])
+
+
+def fetch(recorder: Recorder, kind: str, table: embank.Table, rows: Rows, /, **facts: Any) -> None:
     with recorder.call(kind, rows=rows, **facts) as got:
         if kind == "lookup":
             values, versions = table.lookup(oracle.ids(rows), versions=True)

@@ -1,0 +1,121 @@
+"""The scenarios in which a job's own members fail. `pause_host:free` pauses a host of the job `free`."""
+
+import os
+import random
+import signal
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+
+from testing.audit.cluster import Cluster
+from testing.audit.faults import Faults
+from testing.audit.hosts import Process
+from testing.audit.liveness import SLACK_S
+
+_TROUBLES = ["pause_trainer", "pause_host", "isolate_host", "kill_trainer", "kill_agent", "kill_host"]
+
+SCENARIOS = [
+    *(f"{trouble}:{job}" for job in ("leased", "free") for trouble in [*_TROUBLES, "kill_amid_failover"]),
+    *("pause_host:exact", "pause_trainer:repeatable", "isolate_host:repeatable", "pause_trainer:solo"),
+]
+
+
+class JobEpisode:
+    """Every public method but `play` is a scenario. `draw` makes all its choices."""
+
+    def __init__(self, cluster: Cluster, draw: random.Random, job: str) -> None:
+        self._cluster, self._draw, self._faults = cluster, draw, Faults(cluster)
+        self._crew = cluster.crews[job]
+        self._team, self._attempt = self._crew.team, self._crew.team.attempt
+        self._any_host = draw.randrange(len(self._attempt.kind.layout))
+        self._shared_host = draw.choice(sorted(self._team.agents))
+        self._trainer = draw.choice(self._team.on_host(self._shared_host))
+
+    def play(self, name: str) -> None:
+        getattr(self, name)()
+        if name.startswith("kill"):
+            self._crew.restart()
+
+    def pause_trainer(self) -> None:
+        self._hold("pause_trainer", self._shared_host, self._faults.pause(self._trainer), self._trainer)
+
+    def pause_host(self) -> None:
+        self._hold("pause_host", self._any_host, self._paused(self._any_host))
+
+    def isolate_host(self) -> None:
+        fault = self._faults.partition(self._team.on_host(self._any_host))
+        self._hold("isolate_host", self._any_host, fault)
+
+    def kill_trainer(self) -> None:
+        fault = self._killed(self._shared_host, [self._trainer], cache=False)
+        self._hold("kill_trainer", self._shared_host, fault, self._trainer)
+
+    def kill_agent(self) -> None:
+        self._hold("kill_agent", self._shared_host, self._killed(self._shared_host, [], cache=True))
+
+    def kill_host(self) -> None:
+        fault = self._killed(self._any_host, self._team.on_host(self._any_host), cache=True)
+        self._hold("kill_host", self._any_host, fault)
+
+    def kill_amid_failover(self) -> None:
+        """A host leaves while it cannot know whether its last round was logged, and the primary dies."""
+        cluster, faults = self._cluster, self._faults
+        server = self._draw.choice(cluster.servers)
+        with cluster.recorder.call("episode", name=f"kill_amid_failover:{self._attempt.job}"):
+            with faults.one_way([server], list(self._team.trainers.values())):
+                time.sleep(self._draw.uniform(0.1, 0.5))
+                with self._killed(self._shared_host, [self._trainer], cache=False):
+                    time.sleep(self._draw.uniform(0, 2))
+                with faults.kill(server):
+                    time.sleep(self._draw.uniform(0, 3))
+            cluster.operator.await_redundancy(cluster.supervise)
+
+    def _hold(
+        self, name: str, host: int, fault: AbstractContextManager[object], trainer: Process | None = None
+    ) -> None:
+        """A synchronous job may wait for its troubled host. Nobody else may."""
+        cluster, attempt = self._cluster, self._attempt
+        facts = {
+            "worker": attempt.name if attempt.kind.synchronous else self._name(host),
+            "place": next((at for at, each in self._team.trainers.items() if each is trainer), (host, None)),
+            "trouble": name,
+        }
+        with cluster.recorder.call("episode", name=f"{name}:{attempt.job}", **facts):
+            with fault, cluster.recorder.call("absence", **facts):
+                time.sleep(SLACK_S + 2)
+            cluster.operator.await_redundancy(cluster.supervise)
+
+    @contextmanager
+    def _paused(self, host: int) -> Iterator[None]:
+        name = self._name(host)
+        with self._cluster.recorder.call("fault", name=f"pause {name}", fault="pause", paused=name):
+            self._signal(host, signal.SIGSTOP)
+            yield
+            self._signal(host, signal.SIGCONT)
+
+    def _signal(self, host: int, number: int) -> None:
+        for process in self._team.on_host(host):
+            process.send(number)
+        self._signal_agent(host, number)
+
+    def _signal_agent(self, host: int, number: int) -> None:
+        if host in self._team.agents:
+            os.kill(self._team.agents[host], number)
+
+    @contextmanager
+    def _killed(self, host: int, trainers: Sequence[Process], cache: bool) -> Iterator[None]:
+        recorder, name = self._cluster.recorder, self._name(host)
+        victims = [*(each.name for each in trainers), *[f"the cache of {name}"] * cache]
+        with recorder.call("fault", name=f"kill {', '.join(victims)}", fault="kill"):
+            recorder.note("abandon", name=self._attempt.name)
+            for process in trainers:
+                recorder.note("death", name=process.name)
+            if cache:
+                recorder.note("cache death", name=name)
+                self._signal_agent(host, signal.SIGKILL)
+            for process in trainers:
+                process.stop()
+            yield
+
+    def _name(self, host: int) -> str:
+        return f"{self._attempt.name}.host{host}"

@@ -1,0 +1,256 @@
+"""The recording members of a job, and the onlooker that watches its table from outside.
+
+A trainer's calls follow from its `Attempt` and the rows that it is served, and never from timing: a call
+that times out is made again. No barrier joins the trainers, so only embank keeps them in step.
+
+SIGUSR1 makes a trainer name a last batch, after which all drain and leave. SIGTERM makes it leave at once.
+"""
+
+import hashlib
+import signal
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import asdict
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+import embank
+from testing.audit import oracle, workers
+from testing.audit.jobs.kinds import ADAGRAD_LR, ADAGRAD_START, Attempt
+from testing.audit.record import Recorder
+from testing.audit.workers import Rows
+
+T = TypeVar("T")
+
+FLUSH_INTERVAL_S = 1.0
+_NAP_S = 4.0
+"""Longer than `flush_interval` and the lateness that the rules allow."""
+_PAUSE_S = 0.03
+_BATCHES_BETWEEN_DRAINS = 300
+_NOTICE = 12
+"""Batches from the naming of the last one to the end. No synchronous trainer is that far ahead."""
+_ENDINGS = (embank.UpdatesLost, embank.Refused, embank.HistoryChanged)
+
+
+class _ToldToLeave(Exception):
+    pass
+
+
+def last_batch_file(out: Path, attempt: Attempt) -> Path:
+    return out / "logs" / f"{attempt.job}-{attempt.number}.last-batch"
+
+
+def open_table(client: embank.Client, attempt: Attempt) -> embank.Table:
+    if attempt.kind.oracle == "counts":
+        return workers.open_counter(client, attempt.bounds, attempt.table)
+    if attempt.kind.oracle == "calm run":
+        return client.table(attempt.table, dim=16, optimizer=embank.Adagrad(lr=ADAGRAD_LR))
+    return client.table(
+        attempt.table,
+        dim=4,
+        optimizer=embank.Adagrad(lr=ADAGRAD_LR, initial_accumulator=ADAGRAD_START),
+        init=embank.Zeros(),
+        staleness=embank.Staleness(slack=0.0 if len(attempt.kind.layout) > 1 else None),
+    )
+
+
+class _Member:
+    """What a trainer and an onlooker have in common. The onlooker has no `place`."""
+
+    def __init__(self, recorder: Recorder, attempt: Attempt, place: tuple[int, int] | None) -> None:
+        self._recorder, self._attempt, self._place = recorder, attempt, place
+        self._column = attempt.column(place)
+        self._counts = attempt.kind.oracle == "counts"
+        self._key = [attempt.seed, attempt.number, *(place or (99, 99))]
+        self._timing = np.random.default_rng()
+        self._leaving = False
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_leaving", True))
+
+    def _connect(self, address: str) -> None:
+        attempt, cache = self._attempt, embank.CacheConfig()
+        if self._counts:
+            cramped = self._place and self._place[0] == 1
+            size = 1 << 16 if cramped else 1 << 24
+            cache = embank.CacheConfig(size, "f32", max_read_delay=0.3, flush_interval=FLUSH_INTERVAL_S)
+        self._client = self._again(lambda: embank.connect(address, timeout=attempt.timeout, cache=cache))
+        self._table = self._again(lambda: open_table(self._client, attempt))
+        self._recorder.note(
+            "start",
+            attempt=attempt,
+            place=self._place,
+            table=attempt.table,
+            writer=self._column,
+            job="train" if self._place else "look on",
+            timeout=attempt.timeout,
+            max_read_delay=cache.max_read_delay,
+            flush_interval=cache.flush_interval,
+            **(asdict(attempt.bounds) if self._counts else {}),
+        )
+
+    def _again(self, call: Callable[[], T]) -> T:
+        while not self._leaving:
+            with suppress(embank.Unavailable):
+                return call()
+        raise _ToldToLeave
+
+    def _rows(self, batch: int) -> Rows:
+        draw = np.random.default_rng([*self._key, batch])
+        if self._attempt.kind.oracle != "calm run":
+            return workers.draw_rows(draw, batch)
+        # These are recorded only as a digest, so they can be many. Their skew is Zipf's.
+        size = int(256 * min(self._attempt.load_factor, 64))
+        return (self._attempt.rows ** draw.random(size)).astype(np.int64) - 1
+
+    def _fetch(self, kind: str, rows: Rows, **facts: Any) -> NDArray[np.float32]:
+        brief = self._attempt.kind.oracle == "calm run"
+        with self._recorder.call(kind, **facts, **({} if brief else {"rows": rows})) as got:
+            fetch = partial(self._table.lookup, versions=True) if kind == "lookup" else self._table.read
+            values, versions = fetch(oracle.ids(rows))
+            got["digest"] = _digest(values), _digest(versions)
+            if not brief:
+                got.update(values=values, versions=versions.astype(np.int64))
+        return values
+
+    def _count(self, rows: Rows, draw: np.random.Generator) -> tuple[NDArray[np.float32], dict[str, Any]]:
+        """Gradients for a counter table, and what the record needs to know of them."""
+        assert self._column is not None
+        tags = draw.integers(1, 16, len(rows))
+        distinct, inverse = np.unique(rows, return_inverse=True)
+        facts = {"rows": distinct, "tags": np.bincount(inverse, tags).astype(np.int64), "spoiled": False}
+        return oracle.counter_gradients(rows, tags, self._column), facts
+
+    def _pause(self) -> None:
+        if not self._attempt.calm:
+            time.sleep(self._timing.uniform(0, 2 * _PAUSE_S / self._attempt.load_factor))
+
+    def _leave(self, close: Callable[[], None]) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # Python drops its handlers as it exits.
+        print("leaving", flush=True)
+        with suppress(embank.Error), self._recorder.call("close"):
+            close()
+        with suppress(embank.Error), self._recorder.call("disconnect"):
+            self._client.close()
+
+
+class Trainer(_Member):
+    def run(self, address: str, out: Path) -> None:
+        attempt, self._batch = self._attempt, 0
+        assert self._place
+        self._last_batch = last_batch_file(out, attempt)
+        signal.signal(signal.SIGUSR1, lambda *_: self._name_last_batch())
+        self._connect(address)
+        host, trainer = self._place
+        self._job = self._client.job(
+            attempt.name,
+            [self._table],
+            host=host,
+            hosts=len(attempt.kind.layout),
+            trainer=trainer,
+            trainers=attempt.kind.layout[host],
+            synchronous=attempt.kind.synchronous,
+        )
+        agent = self._table.stats().agent
+        print("ready", agent.pid if agent else "", flush=True)
+        try:
+            self._train()
+        except _ToldToLeave:
+            pass
+        except _ENDINGS:
+            for kind in ("read", "lookup"):  # These go on working after a job's end, but not after a restore.
+                time.sleep(0.5)
+                with suppress(embank.Error):
+                    self._fetch(kind, self._rows(self._batch), **self._position(), ended=True)
+        if self._place == (0, 0) and not self._counts and not self._last_batch.exists():
+            self._name_last_batch()  # For the calm run.
+        self._leave(self._job.close)
+
+    def _train(self) -> None:
+        while not (self._last_batch.exists() and self._batch >= int(self._last_batch.read_text())):
+            self._take_step()
+            self._batch += 1
+            if self._batch % _BATCHES_BETWEEN_DRAINS == 0:
+                self._again(partial(self._settle, "drain", self._job.drain))
+            self._pause()
+        if not self._attempt.kind.synchronous:
+            time.sleep(_NAP_S)  # What it holds must leave unasked.
+        self._again(partial(self._settle, "drain", self._job.drain))
+        self._again(lambda: self._fetch("read", np.arange(self._attempt.rows), **self._position(), last=True))
+        stats = self._table.stats()
+        self._recorder.note("finish", unrepeatable_events=stats.unrepeatable_events, stats=str(stats))
+
+    def _take_step(self) -> None:
+        rows, draw = self._rows(self._batch), np.random.default_rng([*self._key, self._batch, 1])
+        values = self._again(lambda: self._fetch("lookup", rows, **self._position()))
+        if draw.random() < 0.03:  # An evaluation, which one trainer may do alone.
+            self._again(lambda: self._fetch("read", rows, **self._position()))
+        if self._counts and draw.random() < 0.003:
+            self._again(partial(self._settle, "flush", self._table.flush))
+        if ahead := int(draw.choice([0, 1, 2], p=[0.1, 0.1, 0.8])):
+            with self._recorder.call("prefetch"):
+                self._table.prefetch(oracle.ids(self._rows(self._batch + ahead)), steps_ahead=ahead)
+        if self._counts:
+            gradients, facts = self._count(rows, draw)
+        else:  # They depend on what was served, so that one wrong bit spreads.
+            gradients = values - draw.standard_normal(values.shape, np.float32)
+            recorded = self._attempt.kind.oracle == "reference"
+            facts = {"rows": rows, "gradients": gradients} if recorded else {}
+        updates = [(self._table, oracle.ids(rows), gradients)]
+        # A job that is never cut short also tries the other way to hand gradients over.
+        if not self._counts and draw.random() < 0.5:
+            self._client.update_many(updates)
+            updates = []
+
+        def step() -> None:
+            with self._recorder.call("update", **self._position(), **facts):
+                self._job.step(updates)
+
+        self._again(step)
+
+    def _settle(self, name: str, call: Callable[[], None]) -> None:
+        with self._recorder.call("flush", name=name, **self._position()):
+            call()
+
+    def _position(self) -> dict[str, int]:
+        return {"batch": self._batch, "step": self._job.next_step}
+
+    def _name_last_batch(self) -> None:
+        draft = self._last_batch.with_suffix(".draft")
+        draft.write_text(str(self._batch + _NOTICE))
+        draft.rename(self._last_batch)
+
+
+class Onlooker(_Member):
+    """Declares nothing. It reads the job's table, and in some attempts writes it too."""
+
+    def run(self, address: str) -> None:
+        self._connect(address)
+        print("ready", flush=True)
+        draw, turn = np.random.default_rng(self._key), 0
+        with suppress(*_ENDINGS):
+            while not self._leaving:
+                turn += 1
+                with suppress(embank.Unavailable):
+                    self._look(turn, draw)
+                self._pause()
+        self._leave(self._client.close)
+
+    def _look(self, turn: int, draw: np.random.Generator) -> None:
+        in_turn = (turn * 48 + np.arange(48)) % oracle.COUNTER_ROWS
+        self._fetch("read", np.union1d(np.arange(oracle.HOT_ROWS), in_turn))
+        if not self._counts:
+            return
+        rows = self._rows(turn)
+        self._fetch("lookup", rows)
+        for _ in range(0 if self._column is None else 8 if draw.random() < 0.1 else 1):
+            gradients, facts = self._count(rows, draw)
+            with self._recorder.call("update", **facts):
+                self._table.update(oracle.ids(rows), gradients)
+
+
+def _digest(array: NDArray[Any]) -> str:
+    return hashlib.sha256(array.tobytes()).hexdigest()[:12]
