@@ -20,6 +20,7 @@ from testing.audit.faults import Faults
 from testing.audit.hosts import Network
 from testing.audit.jobs import episodes as job_episodes
 from testing.audit.jobs.crew import calm_cluster
+from testing.audit.jobs.kinds import KINDS
 from testing.audit.liveness import SLACK_S
 from testing.audit.record import Recorder
 
@@ -67,10 +68,11 @@ def run(
             cluster.replace_leavers()
         _final_reads(cluster, bounds)
         _change_history(cluster, bounds, random.Random(seed))
-        if jobs:
+        if any(KINDS[job].is_repeated for job in jobs):
             with calm_cluster(cluster.scratch / "calm", SHARDS) as address:
-                for crew in cluster.crews.values():
-                    crew.repeat_calmly(address)
+                for team in [team for crew in cluster.crews.values() for team in crew.repeat_calmly(address)]:
+                    team.await_ready()
+                    team.await_end()
 
 
 def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:

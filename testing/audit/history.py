@@ -114,7 +114,7 @@ class History:
         self.ends = min((call.earliest for call in self.of("accept-loss", "restore")), default=NEVER)
         """When a restore or an accepted loss may have begun another history."""
         # A restore leaves alone the tables that its checkpoint lacks.
-        created = min((call.latest for call in self.of("start")), default=0.0)
+        created = min((call.latest for call in self.of("start") if "table" in call.data), default=-1.0)
         saved = [call for call in self.of("checkpoint", "salvage") if call.earliest > created]
         self.checkpoints = {call.data["name"]: call for call in saved if not call.error}
         """What later histories began from. A salvage must hold all that a checkpoint would."""

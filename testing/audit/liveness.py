@@ -64,7 +64,7 @@ def _calls_end_at_their_timeout(history: History, verdict: Verdict, calls: list[
     for call in calls:
         timeout = history.settings[call.who]["timeout"]
         if call.error != OPEN:
-            late = call.seconds > timeout + SLACK_S and not any(
+            late = call.seconds > _waits(call) * timeout + SLACK_S and not any(
                 is_part_of(call.who, pause.data["paused"]) and _overlap(pause, call) > 0 for pause in pauses
             )
             verdict.calls("6", "a call returns or raises by its timeout", late, call)
@@ -124,7 +124,14 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
             if call.error == "Unavailable":
                 stuck_since[key] = first
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
-            verdict.calls(promise, claim, waited > SLACK_S, episode, call, why=f"it waited {waited:.1f} s")
+            verdict.calls(
+                promise,
+                claim,
+                waited > _waits(call) * SLACK_S,
+                episode,
+                call,
+                why=f"it waited {waited:.1f} s",
+            )
 
 
 def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Call]) -> None:
@@ -133,9 +140,15 @@ def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Ca
         told = {call.who for call in calls if call.error == "HistoryChanged"}
         for call in calls:
             since = restore.latest + 1.01 * history.settings[call.who]["max_read_delay"]
-            if call.kind == "lookup" and call.earliest > since:
+            elsewhere = call.who.startswith("calm-")
+            if call.kind == "lookup" and call.earliest > since and not elsewhere:
                 broken = call.error is None or call.who not in told
                 verdict.calls("8", "workers of the old history get an error", broken, restore, call)
+
+
+def _waits(call: Call) -> int:
+    """A call waits once, but for a drain, which also waits in each of the empty steps that it takes."""
+    return 1 + int(call.data.get("steps_taken", 0))
 
 
 def _overlap(one: Call, other: Call) -> float:

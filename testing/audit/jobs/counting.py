@@ -70,6 +70,12 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
         safety.garbled(lookups),
         lambda i: str(lookups.tags[i]),
     )
+    total = lookups.counts.sum(axis=1)
+    claim = "a lookup holds an update for each step of its version"
+    verdict.rows("3", claim, lookups, total < lookups.version, lambda i: f"it holds {total[i]:g}")
+    # An intruder adds its own steps to a copy's version, which then names no state of the shard.
+    intruders = [history.names.index(w.who) for w in history.writers if not history.settings[w.who]["place"]]
+    lookups = lookups.where(~np.isin(lookups.who, intruders))
     for writer in history.writers:
         due = _by_version(reads, reads.counts[:, writer.column])
         least = due.before(lookups.row, _as_time(lookups.version + 0.5))

@@ -21,6 +21,7 @@ from testing.audit.operations import EMBANK
 from testing.audit.record import Recorder
 
 _PATIENCE_S = 100.0
+_CALM_RUN_S = 900.0
 
 
 @dataclass(frozen=True)
@@ -77,7 +78,7 @@ class Team:
         note = self._site.recorder.note
         for process in self.processes:
             number = signal.SIGTERM if process in self._onlookers else 0
-            if status := process.stop(number, _PATIENCE_S):
+            if status := process.stop(number, _CALM_RUN_S if self.attempt.calm else _PATIENCE_S):
                 note("exit", name=process.obituary(status), excused=False)
         deadline = time.monotonic() + _PATIENCE_S
         for host, pid in self.agents.items():
@@ -130,13 +131,11 @@ class Crew:
         for attempt in tables.values():
             self._read(attempt, name=checkpoint)
 
-    def repeat_calmly(self, address: str) -> None:
-        """Runs each attempt that ought to be repeatable again, at full speed, on another cluster."""
-        for attempt in self._attempts:
-            if attempt.kind.oracle != "counts" and len(attempt.kind.layout) > 1:
-                team = Team(replace(self._site, address=address), replace(attempt, calm=True), self._hosts)
-                team.await_ready()
-                team.await_end()
+    def repeat_calmly(self, address: str) -> list[Team]:
+        """Starts each attempt that ought to be repeatable again, at full speed, on another cluster."""
+        site = replace(self._site, address=address)
+        chosen = [each for each in self._attempts if each.kind.is_repeated]
+        return [Team(site, replace(attempt, calm=True), self._hosts) for attempt in chosen]
 
     def _read(self, attempt: Attempt, **facts: object) -> None:
         recorder = self._site.recorder

@@ -6,7 +6,7 @@ from typing import Literal
 from testing.audit import oracle
 
 Oracle = Literal["counts", "reference", "calm run"]
-"""What a job is judged by. One that has a reference is compared with a calm run too."""
+"""What a job is judged by. One of several hosts that has a reference is compared with a calm run too."""
 
 
 @dataclass(frozen=True)
@@ -15,6 +15,10 @@ class Kind:
     """How many trainers each host has."""
     synchronous: bool
     oracle: Oracle
+
+    @property
+    def is_repeated(self) -> bool:
+        return self.oracle != "counts" and len(self.layout) > 1
 
 
 # Three hosts, because a sum of two floats is the same in either order.

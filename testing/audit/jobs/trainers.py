@@ -212,8 +212,12 @@ class Trainer(_Member):
         self._again(step)
 
     def _settle(self, name: str, call: Callable[[], None]) -> None:
-        with self._recorder.call("flush", name=name, **self._position()):
-            call()
+        first = self._job.next_step
+        with self._recorder.call("flush", name=name, **self._position()) as got:
+            try:
+                call()
+            finally:
+                got["steps_taken"] = self._job.next_step - first
 
     def _position(self) -> dict[str, int]:
         return {"batch": self._batch, "step": self._job.next_step}
