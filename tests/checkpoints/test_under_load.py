@@ -230,7 +230,8 @@ def test_a_restore_that_does_not_fit_leaves_the_live_table(tmp_path: Path) -> No
             table = client.table("counts")
             table.update(IDS[:1], np.ones((1, DIM), np.float32))
             table.flush()
-            assert client.table_stats("counts") == (ROWS, ROWS + 1)
+            assert client.table_stats("counts") == (ROWS, 1)  # Imported rows have had no updates.
+            assert table.read(IDS)[1].sum() == ROWS + 1
 
 
 def test_what_a_killed_restore_leaves_is_hidden_and_can_be_removed(tmp_path: Path) -> None:
@@ -256,7 +257,8 @@ def test_what_a_killed_restore_leaves_is_hidden_and_can_be_removed(tmp_path: Pat
             assert [table.name for table in client.tables()] == ["counts"]
             remove()
             assert not is_loading(client)
-            assert client.table_stats("counts") == (ROWS, ROWS)
+            assert client.table_stats("counts") == (ROWS, 0)
+            assert client.table("counts").read(IDS)[1].sum() == ROWS
 
 
 def is_loading(client: embank.Client) -> bool:

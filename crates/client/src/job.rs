@@ -72,7 +72,8 @@ impl Job {
     /// Returns once every update so far is acknowledged.
     ///
     /// A synchronous job takes empty steps until all row leases have ended, so it stays repeatable and no round is
-    /// larger than usual. If the call fails, repeating it goes on from where it stopped. Other jobs simply flush.
+    /// larger than usual. The timeout applies to each of those steps. If the call fails, repeating it goes on from where it stopped.
+    /// Other jobs simply flush.
     pub fn drain(&self) -> Result<()> {
         let call = |operation| self.session.call(&operation, &mut [], self.caches.timeout());
         let Answer::StepsToDrain(Some(steps)) = call(Operation::StepsToDrain)? else {

@@ -83,7 +83,8 @@ impl RunningHost {
     #[cfg(target_os = "linux")]
     pub fn deliver(&self, timeout: Duration) -> Result<u64> {
         // The open step may lack a trainer that never came, and none can come now.
-        let (shared, trainers) = (&self.shared, self.shared.config.job.as_ref().map_or(1, |job| job.trainers));
+        let (shared, trainers) =
+            (&self.shared, self.shared.config.job.as_ref().map_or(1, |job| job.trainers));
         for rank in (0..trainers).map(embank_cache::Rank) {
             shared.change(|state| state.group.handle_departure(shared.now(), rank));
         }
