@@ -234,7 +234,7 @@ pub(crate) struct CacheArgs {
     #[arg(long)]
     pub separate_caches: bool,
     /// The size of each cache
-    #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_node::bytes::parse)]
+    #[arg(long, value_name = "SIZE", default_value_t = CacheConfig::default().bytes, value_parser = embank_wire::size::parse)]
     pub cache_bytes: u64,
     /// How rows and gradients are sent: f32, int8 or compact, or f16 for the PyTorch RPC peer
     /// [default: compact; f32 for one host, for --slack 0 and for the peers]

@@ -4,11 +4,12 @@ use std::time::Instant;
 
 use anyhow::Result;
 use embank_admin::{Checkpoint, Location, SaveOptions, Transfers};
+use embank_wire::size;
 use serde_json::{Value, json};
 
 use crate::flags::ClusterArgs;
+use crate::print_line;
 use crate::shutdown::catch_interrupts;
-use crate::{bytes, print_line};
 
 /// Save all tables to a folder or to S3, while training goes on
 ///
@@ -67,7 +68,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         if let Some(keep) = args.keep {
             embank_admin::prune(&location, keep as usize, || false)?;
         }
-        let written = bytes::show(saved.bytes_written);
+        let written = size::show(saved.bytes_written);
         Ok((format!("saved {} to {location}, writing {written}", describe(&saved)), json!(saved.summary())))
     })
 }

@@ -4,12 +4,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use embank_admin::{Checkpoint, Location, TaskPool};
+use embank_wire::size;
 use indicatif::{HumanCount, HumanDuration};
 use serde_json::json;
 
 use crate::checkpoint::describe;
 use crate::columns::columns;
-use crate::{bytes, print_line};
+use crate::print_line;
 
 /// List, verify or prune the checkpoints in a folder or on S3. No cluster is needed
 #[derive(clap::Args)]
@@ -64,14 +65,13 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Action::Verify { url, checkpoint } => {
             let pool = TaskPool { show_progress: true, interrupted: || false };
             let checkpoint = embank_admin::verify(&Location::open(&url)?, checkpoint, pool)?;
-            let text =
-                format!("{} is whole: read {}", describe(&checkpoint), bytes::show(checkpoint.bytes()));
+            let text = format!("{} is whole: read {}", describe(&checkpoint), size::show(checkpoint.bytes()));
             (text, json!(checkpoint.summary()))
         }
         Action::Prune { url, keep } => {
             let pruned = embank_admin::prune(&Location::open(&url)?, keep, || false)?;
             (
-                format!("removed checkpoints {:?}, and {}", pruned.checkpoints, bytes::show(pruned.bytes)),
+                format!("removed checkpoints {:?}, and {}", pruned.checkpoints, size::show(pruned.bytes)),
                 json!(pruned),
             )
         }
@@ -89,8 +89,8 @@ fn row(checkpoint: &Checkpoint) -> [String; 7] {
         HumanDuration(age).to_string(),
         checkpoint.shards.len().to_string(),
         HumanCount(checkpoint.rows()).to_string(),
-        bytes::show(checkpoint.bytes_written),
-        bytes::show(checkpoint.bytes()),
+        size::show(checkpoint.bytes_written),
+        size::show(checkpoint.bytes()),
         names.join(", "),
     ]
 }

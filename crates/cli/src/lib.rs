@@ -30,7 +30,6 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use clap::Parser;
-use embank_node::bytes;
 
 pub use crate::children::{Children, Flags};
 pub use crate::flags::seconds;

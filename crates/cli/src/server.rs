@@ -10,9 +10,9 @@ use embank_link::SecurityArgs;
 use embank_node::host;
 use embank_node::server::ServerConfig;
 
-use crate::bytes;
 use crate::flags::{ListenArgs, seconds};
 use crate::shutdown::{ShutdownArgs, print_ready};
+use embank_wire::size;
 
 /// Run a server, which holds shards
 ///
@@ -57,13 +57,13 @@ pub(crate) struct Args {
 #[command(next_help_heading = "Resources of a server")]
 pub(crate) struct ResourceArgs {
     /// Refuse writes rather than take more memory than this [default: 85% of the machine's or its container's, shared out]
-    #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = bytes::parse)]
+    #[arg(long, env = "EMBANK_MEMORY", value_name = "SIZE", value_parser = size::parse)]
     memory: Option<u64>,
     /// Refuse writes while the disk has less than this free
-    #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = bytes::parse)]
+    #[arg(long, env = "EMBANK_DISK_RESERVE", default_value = "256MiB", value_name = "SIZE", value_parser = size::parse)]
     pub disk_reserve: u64,
     /// The most of one shard to copy to another server each second. A copy slows down by itself for training
-    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = bytes::parse)]
+    #[arg(long, env = "EMBANK_COPY_RATE", default_value = "1GiB", value_name = "SIZE", value_parser = size::parse)]
     pub copy_rate: u64,
     /// Threads that answer workers and peers [default: the machine's cores, shared out; at most 16]
     #[arg(long, env = "EMBANK_THREADS", value_name = "N")]

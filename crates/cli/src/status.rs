@@ -3,11 +3,12 @@
 use std::fmt::Debug;
 
 use anyhow::Result;
+use embank_wire::size;
 use embank_wire::status::{Rebuild, ServerCondition, ServerStatus, ShardCondition, ShardStatus, Status};
 
 use crate::columns::columns;
 use crate::flags::ClusterArgs;
-use crate::{bytes, print_line};
+use crate::print_line;
 
 /// Beyond this many shards, the healthy ones are left out of the table.
 const MAX_SHARDS_LISTED: usize = 32;
@@ -59,8 +60,8 @@ fn describe(status: &Status, address: &str) -> String {
 
 fn server_row(server: &ServerStatus) -> [String; 8] {
     let (memory, disk) = server.usage.map_or(("-".into(), "-".into()), |usage| {
-        let (used, budget) = (bytes::show(usage.memory_bytes), bytes::show(usage.memory_budget_bytes));
-        (format!("{used} of {budget}"), bytes::show(usage.disk_free_bytes))
+        let (used, budget) = (size::show(usage.memory_bytes), size::show(usage.memory_budget_bytes));
+        (format!("{used} of {budget}"), size::show(usage.disk_free_bytes))
     });
     let (id, primaries, copies) =
         (server.id.to_string(), server.primaries.to_string(), server.replicas.to_string());

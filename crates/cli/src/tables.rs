@@ -2,11 +2,12 @@
 
 use anyhow::Result;
 use embank_wire::TableInfo;
+use embank_wire::size;
 use serde_json::json;
 
 use crate::columns::columns;
 use crate::flags::ClusterArgs;
-use crate::{bytes, print_line};
+use crate::print_line;
 
 /// List, describe or drop tables
 #[derive(clap::Args)]
@@ -63,7 +64,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("adaptive", staleness.adaptive.to_string()),
                 ("rows", table_stats.rows.to_string()),
                 ("updates", table_stats.updates.to_string()),
-                ("values and state", bytes::show(table_stats.rows * spec.row_floats() as u64 * 4)),
+                ("values and state", size::show(table_stats.rows * spec.row_floats() as u64 * 4)),
             ];
             let mut json = json!(table);
             (json["rows"], json["updates"]) = (table_stats.rows.into(), table_stats.updates.into());

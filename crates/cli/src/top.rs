@@ -8,11 +8,12 @@ use anyhow::Result;
 use console::{Term, style};
 use embank_admin::{Operator, Options};
 use embank_wire::activity::{Activity, Holdings};
+use embank_wire::size;
 use embank_wire::status::{ServerCondition, ShardCondition, ShardStatus, Status};
 
 use crate::columns::columns;
 use crate::flags::{ClusterArgs, seconds};
-use crate::{bytes, print_line};
+use crate::print_line;
 
 const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 const TREND_LENGTH: usize = 30;
@@ -138,7 +139,7 @@ impl Screen<'_> {
         let local = |moved: u64, all: u64| {
             format!("{:3.0}% local", 100.0 * all.saturating_sub(moved) as f64 / all.max(1) as f64)
         };
-        let bandwidth = |count: u64| bytes::show((count as f64 / self.seconds) as u64);
+        let bandwidth = |count: u64| size::show((count as f64 / self.seconds) as u64);
         let wait_ms = |share| done.wait_us.quantile(share) as f64 / 1e3;
         let peak = self.trend.iter().copied().fold(0.0, f64::max);
         let trend: String = self.trend.iter().map(|&rate| bar(rate, peak)).collect();
@@ -168,7 +169,7 @@ impl Screen<'_> {
                 bandwidth(done.bytes_received),
                 done.retries
             ),
-            format!("memory   {}; {} in caches", self.memory(), bytes::show(held.cache_bytes)),
+            format!("memory   {}; {} in caches", self.memory(), size::show(held.cache_bytes)),
         ];
         lines.extend(
             status
@@ -181,7 +182,7 @@ impl Screen<'_> {
 
     fn memory(&self) -> String {
         let usages = || self.status.servers.iter().filter_map(|server| Some((server.id, server.usage?)));
-        let used = bytes::show(usages().map(|(_, it)| it.memory_bytes).sum());
+        let used = size::show(usages().map(|(_, it)| it.memory_bytes).sum());
         let fullest =
             usages().map(|(id, it)| (it.memory_bytes * 100 / it.memory_budget_bytes.max(1), id)).max();
         fullest.map_or("unknown".into(), |(percent, id)| {

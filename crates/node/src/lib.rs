@@ -3,7 +3,6 @@
 //! A [`server`] drives replicas, and a [`coordinator`] drives placement. Neither decides anything
 //! that safety depends on: they carry messages, which may always be lost, and tell the time.
 
-pub mod bytes;
 pub mod coordinator;
 pub mod host;
 mod http;

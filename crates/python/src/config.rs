@@ -78,7 +78,7 @@ fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, 
 pub(crate) fn cache(it: &Any<'_>) -> PyResult<CacheConfig> {
     require_class(it, "cache", "CacheConfig")?;
     let bytes = match it.getattr("bytes")?.extract::<String>() {
-        Ok(text) => embank_node::bytes::parse(&text).map_err(PyValueError::new_err)?,
+        Ok(text) => embank_wire::size::parse(&text).map_err(PyValueError::new_err)?,
         Err(_) => field(it, "bytes")?,
     };
     let wire = field::<Option<String>>(it, "wire")?.map(|name| name.parse()).transpose();

@@ -18,6 +18,7 @@ mod protobuf;
 mod pulled;
 mod pushed;
 mod short_ids;
+pub mod size;
 mod staleness;
 pub mod status;
 mod time;

@@ -9,8 +9,8 @@ use embank_wire::status::{ServerCondition, ServerStatus, ShardCondition, ShardSt
 use prometheus_client::metrics::MetricType::Gauge;
 
 use super::{Coordinator, map_store};
-use crate::bytes;
 use crate::metrics::{MetricsPage, Observable};
+use embank_wire::size;
 
 impl Coordinator {
     pub(super) fn status(&self) -> Status {
@@ -43,7 +43,7 @@ impl Coordinator {
             "No server has room for another copy of shard {}, which takes up to {} of memory and twice that of disk: \
              add a server, raise --memory, free some disk or drop a table.",
             shards.join(", "),
-            bytes::show(largest)
+            size::show(largest)
         ))
     }
 
