@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const MIN_FLUSH_INTERVAL: Duration = Duration::from_millis(10);
 /// What a cached row takes besides its floats: its entry, its share of the index, and its place in lists.
 const ROW_OVERHEAD_BYTES: usize = 192;
+/// What a cache takes with no row in it: its threads, its sockets' buffers and the state of some hundred tables.
+const FIXED_BYTES: u64 = 10 << 20;
 /// What the sender of short names spends on each id that it remembers.
 const NAME_BYTES: u64 = 12;
 /// Several steps of the largest batches.
@@ -78,7 +80,8 @@ impl CacheConfig {
 
     /// The part of `bytes` that is left for rows.
     pub(crate) fn row_budget(&self) -> u64 {
-        self.bytes.saturating_sub(self.named_ids() as u64 * NAME_BYTES)
+        let not_rows = self.named_ids() as u64 * NAME_BYTES + FIXED_BYTES.min(self.bytes / 8);
+        self.bytes.saturating_sub(not_rows)
     }
 }
 

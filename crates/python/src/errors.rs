@@ -34,7 +34,10 @@ pub(crate) fn detached<T: Send>(
         (Err(Error::Interrupted), None) => Err(PyKeyboardInterrupt::new_err(())),
         (Err(error), interruption) => {
             let raised = to_python(py, error).unwrap_or_else(|failure| failure);
-            raised.set_cause(py, interruption);
+            // Setting no cause would hide the exception that is being handled, such as the one that ends a `with` block.
+            if interruption.is_some() {
+                raised.set_cause(py, interruption);
+            }
             Err(raised)
         }
     }
