@@ -94,7 +94,7 @@ def resume(
     """Loads what :func:`save` wrote, with any number of ranks. Every rank must call it.
 
     After a roll-back, a synchronous job on the same hosts and shards gives the same bits as the job that
-    saved and went on.
+    saved and went on, provided that its dense part does.
 
     Args:
         folder: As given to :func:`save`. Only rank 0 reads it.
