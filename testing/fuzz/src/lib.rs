@@ -1,13 +1,19 @@
 //! What the fuzzers share.
 
+mod host;
+
 use std::path::Path;
 use std::sync::LazyLock;
 
-use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
-use embank_shard::{LogEntry, Shard, ShardConfig, WriterState};
-use embank_wire::{Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Staleness, TableInfo, WriterId};
+use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
+use embank_wire::{
+    Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Staleness, Step, TableInfo, TablePush, WriterId,
+};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
+
+pub use crate::host::Host;
 
 /// The values at the start of `data`, one after the other, for as long as they decode.
 pub fn values<T: DeserializeOwned>(mut data: &[u8]) -> impl Iterator<Item = T> {
@@ -31,17 +37,17 @@ pub fn catalog() -> Catalog {
         id: TableId(id),
         name: format!("table-{id}"),
         spec: TableSpec { dim: 1, optimizer, init: Init::Zeros },
-        staleness: Staleness { window_rows: 4, ..Staleness::default() },
+        staleness: Staleness { read_bound: 8, write_bound: 6, adaptive: id != 1, ..Staleness::default() },
         revision: 0,
         loading: id == 4,
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }
 
-/// A shard with the tables of [`catalog`], and a writer on each that is open.
+/// A shard with the tables of [`catalog`], and four open writers.
 pub fn shard() -> Shard {
     let mut shard = Shard::new(settings());
-    let opens = (0..4).map(|table| LogEntry::Open { table: TableId(table) });
+    let opens = (0..4).map(|_| LogEntry::Open);
     for entry in [LogEntry::Catalog(catalog())].into_iter().chain(opens) {
         shard.apply(shard.applied().next(), &entry);
     }
@@ -50,19 +56,27 @@ pub fn shard() -> Shard {
 
 /// With bounds small enough to be reached.
 pub fn settings() -> ShardConfig {
-    ShardConfig { feed_ids: 4, tombstones: 2, ..ShardConfig::new(ShardId(0), 1, 0) }
+    ShardConfig { tombstones: 2, ..ShardConfig::new(ShardId(0), 1, 0) }
 }
 
-/// The next push of the writer that [`shard`] opened on `table`, of one row: `(id, updates, samples, read_at)`.
-pub fn push(shard: &Shard, table: u8, row: (u8, u32, u32, u64), gradient: f32, lr: f32) -> LogEntry {
-    let table = TableId(u32::from(table % 4));
-    let writer = WriterId(u64::from(table.0) + 2);
+/// One row of one table, as `(table, id, updates, occurrences)`.
+pub type Row = (u8, u8, u32, u32);
+
+/// The next push of one of the writers that [`shard`] has opened.
+pub fn push(shard: &Shard, writer: u8, (table, id, updates, occurrences): Row, gradient: f32, lr: f32) -> Push {
+    let writer = WriterId(u64::from(writer % 4) + 2);
     let sequence =
         if let WriterState::Open { applied } = shard.writer(writer) { applied.next() } else { Sequence(1) };
-    let (id, updates, samples, read_at) = (RowId(u64::from(row.0 % 8)), row.1, row.2, Version(row.3));
     let mut rows = PushedRowsBuilder::new(Format::F32, 1, lr, 1);
-    rows.add(PushedRow { id, updates, samples, read_at }, &[gradient], 0);
-    LogEntry::Push { table, push: Push { writer, sequence, report: Default::default(), rows: rows.finish() } }
+    rows.add(PushedRow { id: RowId(u64::from(id % 8)), updates, occurrences }, &[gradient], 0);
+    let tables = vec![TablePush { table: TableId(u32::from(table % 4)), rows: rows.finish() }];
+    Push { writer, sequence, tag: None, tables }
+}
+
+/// A round of these pushes, at one rate for all tables.
+pub fn round(step: Option<Step>, pushes: Vec<Push>, lr: f32) -> LogEntry {
+    let rates = (0..4).map(|table| (TableId(table), lr)).collect();
+    LogEntry::Round(Round { step, hosts: pushes.len() as u32, rates, pushes })
 }
 
 /// A folder that now holds these files.

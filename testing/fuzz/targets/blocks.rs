@@ -3,17 +3,20 @@
 
 use std::sync::LazyLock;
 
-use embank_fuzz::{push, settings, values};
+use embank_fuzz::{push, round, settings, values};
 use embank_rows::{RowId, TableId};
 use embank_shard::{Loader, LogEntry, SaveConfig, SaveStep, Saver};
+use embank_wire::Step;
 
 const CONFIG: SaveConfig = SaveConfig { block_bytes: 1000, min_extent_bytes: 2000, garbage_share: 0.4 };
 
-/// The sound header and blocks of a shard with writers, rows, windows and tombstones.
+/// The sound header and blocks of a shard with writers, rows, rounds and tombstones.
 static BLOCKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let mut shard = embank_fuzz::shard();
     for step in 0..24 {
-        shard.apply(shard.applied().next(), &push(&shard, step, (step / 12, 1, 1, 0), 1.0, 0.1));
+        let push = push(&shard, step, (step, step / 12, 1, 1), 1.0, 0.1);
+        let entry = if step % 3 == 0 { LogEntry::Push(push) } else { round(Some(Step(step.into())), vec![push], 0.1) };
+        shard.apply(shard.applied().next(), &entry);
     }
     shard.apply(shard.applied().next(), &LogEntry::Remove { table: TableId(1), ids: vec![RowId(0)] });
     let mut blocks = Vec::from_iter(shard.next_block(&mut shard.scan(), 0).map(Vec::from));

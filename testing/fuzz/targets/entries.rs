@@ -1,18 +1,21 @@
 //! Whatever workers and operators ask of a shard: what passes its checks applies, poisons no row, and scans.
 #![no_main]
 
-use embank_fuzz::{catalog, push, settings, values};
+use embank_fuzz::{Row, catalog, push, round, settings, values};
 use embank_rows::{Format, TableId};
-use embank_shard::{Loader, LogEntry, RowBlock, Shard};
-use embank_wire::{LogIndex, Read};
+use embank_shard::{Loader, LogEntry, Preview, RowBlock, Shard};
+use embank_wire::{LogIndex, Push, Read, RoundTag, TableRows};
 
-/// Raw bytes almost never make whole rows, so two of the steps help them along.
+/// Raw bytes almost never make whole rows, so most of the steps help them along.
 #[derive(serde::Deserialize)]
 enum Step {
-    Push(u8, (u8, u32, u32, u64), f32, f32),
+    Push(Row, f32, f32),
+    Round(Option<embank_wire::Step>, Vec<(Row, f32)>, f32),
+    /// Adds a part to the round that reads see.
+    Stage(RoundTag, Row, f32),
     Load([[u8; 20]; 2]),
     Write(LogEntry),
-    Read(TableId, Read),
+    Read(Read),
 }
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
@@ -24,11 +27,24 @@ fn write(shard: &mut Shard, entry: &LogEntry) {
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut shard = embank_fuzz::shard();
+    let mut preview = None;
     for step in values(data) {
         match step {
-            Step::Push(table, row, gradient, lr) => {
-                let entry = push(&shard, table, row, gradient, lr);
+            Step::Push(row, gradient, lr) => {
+                let entry = LogEntry::Push(push(&shard, 0, row, gradient, lr));
                 write(&mut shard, &entry);
+            }
+            Step::Round(step, rows, lr) => {
+                let pushes = (0..4).zip(rows).map(|(host, (row, gradient))| push(&shard, host, row, gradient, 0.1));
+                let entry = round(step, pushes.collect(), lr);
+                write(&mut shard, &entry);
+            }
+            Step::Stage(tag, row, gradient) => {
+                let (step, hosts) = (tag.step, tag.hosts);
+                let part = Push { tag: Some(tag), ..push(&shard, 0, row, gradient, 0.1) };
+                if shard.check_push(&part).is_ok() {
+                    preview.get_or_insert_with(|| Preview::new(Some(step), hosts)).add(&shard, &part);
+                }
             }
             Step::Load(row) => {
                 write(
@@ -37,10 +53,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 );
             }
             Step::Write(entry) => write(&mut shard, &entry),
-            Step::Read(table, read) => {
-                if let Ok(rows) = shard.read(table, &read) {
-                    let spec = shard.catalog().table(table).expect("it was read").spec;
-                    assert_eq!(rows.rows.iter(read.rows.format(), &spec).count(), read.rows.ids().len());
+            Step::Read(read) => {
+                let answers = shard.read(&read, preview.as_mut()).into_iter().flat_map(|answer| answer.tables);
+                for (wanted, answer) in read.tables.iter().zip(answers) {
+                    let TableRows::Found { rows, .. } = answer else { continue };
+                    let spec = shard.catalog().table(wanted.table).expect("it was read").spec;
+                    assert_eq!(rows.iter(wanted.rows.format(), &spec).count(), wanted.rows.ids().len());
                 }
             }
         }

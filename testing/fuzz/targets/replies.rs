@@ -1,28 +1,105 @@
-//! Whatever a server answers, a worker that is in the middle of its steps does not crash or hang.
+//! Whatever a server answers, a host that is in the middle of its steps does not crash or hang.
 #![no_main]
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Scope, Cache, CacheConfig};
-use embank_fuzz::{catalog, values};
-use embank_rows::{Batch, RowId, ShardId};
-use embank_wire::{ReplyBody, Time};
+use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
+use embank_fuzz::{Host, catalog, values};
+use embank_rows::{Batch, RowId, ShardId, Version};
+use embank_shard::{LogEntry, Round, Shard};
+use embank_wire::{History, Reply, ReplyBody, RequestBody, TableRows};
+
+/// Raw bytes almost never get a host far, so a real shard answers in between.
+#[derive(serde::Deserialize)]
+enum Input {
+    Honest,
+    /// The honest answer to a read, but with these tables.
+    Rows(Vec<TableRows>),
+    /// The same, with only this clock.
+    Clock(u64),
+    Raw(ReplyBody),
+    Wait(u8),
+    Reconnect,
+    /// The trainer gives up on its call, and makes this one next.
+    Call(u8),
+}
+
+/// The first three make a training loop.
+fn call(kind: u8, step: u64) -> Call {
+    let batch = |step: u64| Arc::new(Batch::new(&[RowId(0), RowId(1 + step % 3)]));
+    let batches = |step| vec![(Handle(0), batch(step))];
+    match kind % 8 {
+        0 => Call::Prefetch { batches: batches(step + 2), steps_ahead: 2 },
+        1 => Call::Lookup(batches(step)),
+        2 => Call::Step(vec![Gradients::new(Handle(0), batch(step), vec![1.0; 2], 0.1).unwrap()]),
+        3 => Call::Read(batches(step)),
+        4 => Call::Flush(None),
+        5 => Call::Settle,
+        6 => Call::Evict(vec![Handle(0)]),
+        _ => Call::Leave,
+    }
+}
+
+/// Each part is a round of its own.
+fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
+    let subject = request.subject();
+    let entry = match request {
+        RequestBody::Read(read) => return shard.read(&read, None).ok().map(ReplyBody::Rows),
+        RequestBody::Open(_) => LogEntry::Open,
+        RequestBody::Close(writer) => LogEntry::Close { writer },
+        RequestBody::Push(push) => match push.tag.as_ref().map(|tag| tag.step) {
+            Some(step) => LogEntry::Round(Round::new(Some(step), 2, vec![push])),
+            None => LogEntry::Push(push),
+        },
+    };
+    shard.check(&entry).ok()?;
+    shard.apply(shard.applied().next(), &entry);
+    shard.reply(History(0), subject, shard.applied()).ok()
+}
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
-    let settings = CacheConfig { bytes: 1 << 20, ..CacheConfig::default() };
-    let mut cache = Cache::new(&catalog().tables[0], 1, settings, 0).unwrap();
-    let batch = Arc::new(Batch::new(&[RowId(0), RowId(1)]));
-    let mut now = Time(0);
-    let mut lookup = cache.begin_lookup(now, &batch);
-    for (milliseconds, answer) in values::<(u8, ReplyBody)>(data) {
-        cache.poll_requests(now, Scope::All);
-        now = now + Duration::from_millis(milliseconds.into());
-        cache.handle_reply(now, ShardId(0), answer);
-        cache.handle_timer(now);
-        if cache.poll_lookup(now, &mut lookup, &mut [0.0; 2], None).is_ready() {
-            let _ = cache.poll_update(now, &batch, &[1.0; 2], None);
-            lookup = cache.begin_lookup(now, &batch);
+    let Some((&[kind, table], data)) = data.split_first_chunk() else { return };
+    let (mut host, mut shard) = (Host::new(kind, 1, 1), embank_fuzz::shard());
+    let open = Call::Open { table: catalog().tables.swap_remove(usize::from(table % 4)), history: History(0) };
+    let (mut pending, mut next, mut step) = (PendingCall::new(host.now, Rank(0), open), 0, 0);
+    for input in values(data) {
+        if let Poll::Ready(outcome) = host.poll(&mut pending) {
+            match outcome {
+                Ok(Outcome::Rows(rows)) => rows[0].copy_to(&mut [0.0; 2], Some(&mut [Version(0); 2])),
+                Ok(Outcome::Accepted { .. }) => step += 1,
+                _ => {}
+            }
+            (pending, next) = (PendingCall::new(host.now, Rank(0), call(next, step)), (next + 1) % 3);
         }
+        let mut honest = || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0).1))?;
+        let mut reply = None;
+        match input {
+            Input::Honest => reply = honest(),
+            Input::Rows(tables) => {
+                reply = honest();
+                if let Some(ReplyBody::Rows(rows)) = &mut reply {
+                    rows.tables = tables;
+                }
+            }
+            Input::Clock(wrong) => {
+                reply = honest();
+                if let Some(ReplyBody::Rows(rows)) = &mut reply
+                    && let [TableRows::Found { clock, .. }] = &mut rows.tables[..]
+                {
+                    *clock = wrong;
+                }
+            }
+            Input::Raw(body) => reply = Some(body),
+            Input::Wait(time) => host.now = host.now + Duration::from_millis(time.into()) * u32::from(time),
+            Input::Reconnect => host.partition.handle_link(ShardId(0), true),
+            Input::Call(kind) => {
+                let other = PendingCall::new(host.now, Rank(0), call(kind, step));
+                host.group.cancel(std::mem::replace(&mut pending, other));
+            }
+        }
+        reply.into_iter().for_each(|body| host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body }));
+        host.run();
     }
 });

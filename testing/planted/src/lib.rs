@@ -86,7 +86,7 @@ bugs! {
     NoWaitForBackup = "no-wait-for-backup",
     /// A server lets its replicas log a table that is not in its saved map.
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
-    /// A cache applies its own pending gradients twice to a row that it has read again.
+    /// A solo cache applies a gradient twice to its copy of a row that has a push in flight.
     OwnGradientTwice = "own-gradient-twice",
     /// A peek sees the last parts that happen to have come already.
     PeekSeesLastParts = "peek-sees-last-parts",
@@ -102,6 +102,8 @@ bugs! {
     ServesEarlyRows = "serves-early-rows",
     /// A cache serves rows although their shard has not answered within `max_read_delay`.
     StaleAfterReadDelay = "stale-after-read-delay",
+    /// A host adds up its trainers' gradients in the order in which their batches came.
+    StepInArrivalOrder = "step-in-arrival-order",
     /// A restarted server is trusted to hold all that it acknowledged before.
     TrustsOwnDisk = "trusts-own-disk",
     /// A coordinator changes the map that it loaded before it has heard from the servers.

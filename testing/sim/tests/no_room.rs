@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embank_planted::Bug;
-use embank_sim::{Fault, Host, Plan, Stop, World};
+use embank_sim::{Fault, Host, Mode, Plan, Stop, World};
 
 const SEEDS: u64 = 3;
 
@@ -65,8 +65,6 @@ fn copying_without_asking_for_room_is_caught() {
 
 #[test]
 fn forty_random_seeds_with_little_memory_keep_the_promises() {
-    let run = |seed| {
-        embank_sim::run_with_little_memory(seed, false).unwrap_or_else(|why| panic!("seed {seed}: {why}"))
-    };
+    let run = |seed| Mode::LittleMemory.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     assert!((0..40).map(run).filter(|counters| counters.contains_key("copies without room")).count() > 5);
 }

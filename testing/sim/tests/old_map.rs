@@ -1,11 +1,11 @@
 //! A store that lost the map, or holds an old one, costs no row and gives no table's id to another.
 
 use embank_planted::Bug;
-use embank_sim::run_with_old_map;
+use embank_sim::Mode;
 
 #[test]
 fn forty_power_cuts_with_an_old_or_lost_map_keep_the_promises() {
-    let outcome = |seed| run_with_old_map(seed, false).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    let outcome = |seed| Mode::OldMap.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     assert!((0..40).map(outcome).all(|counters| counters["maps rewritten"] > 0));
 }
 
@@ -13,11 +13,11 @@ fn forty_power_cuts_with_an_old_or_lost_map_keep_the_promises() {
 fn each_of_the_three_defences_is_needed() {
     for bug in [Bug::ForgetsMap, Bug::ObeysUnsavedCatalog, Bug::TrustsStoredMap] {
         let is_caught = |seed: &u64| {
-            let outcome = embank_planted::with(bug, || run_with_old_map(*seed, false));
+            let outcome = embank_planted::with(bug, || Mode::OldMap.run(*seed));
             outcome.is_err_and(|why| why.contains("reused:") || why.contains("stranded:"))
         };
         let seed = (0..1000).find(is_caught).unwrap_or_else(|| panic!("{bug:?} was not caught"));
         println!("{bug:?} is caught by seed {seed}");
-        assert_eq!(run_with_old_map(seed, false).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
+        assert_eq!(Mode::OldMap.run(seed).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
     }
 }

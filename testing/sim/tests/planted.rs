@@ -1,18 +1,23 @@
 //! The simulator is trusted because it catches these bugs. Each must fail for the reason given.
 
 use embank_planted::Bug;
+use embank_sim::Mode;
 
 /// Far more than any of them needs, so that a change to the simulator does not make this flaky.
 const SEEDS: u64 = 2000;
 
 fn assert_caught(bug: Bug, reasons: &[&str]) {
+    assert_caught_in(Mode::Undeclared, bug, reasons);
+}
+
+fn assert_caught_in(mode: Mode, bug: Bug, reasons: &[&str]) {
     let is_caught = |seed: &u64| {
-        let result = embank_planted::with(bug, || embank_sim::run(*seed, false));
+        let result = embank_planted::with(bug, || mode.run(*seed));
         result.is_err_and(|why| reasons.iter().any(|reason| why.contains(reason)))
     };
     let seed = (0..SEEDS).find(is_caught).unwrap_or_else(|| panic!("{bug:?} passed {SEEDS} seeds"));
     println!("{bug:?} is caught by seed {seed}");
-    assert_eq!(embank_sim::run(seed, false).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
+    assert_eq!(mode.run(seed).map(drop), Ok(()), "seed {seed} fails without {bug:?} too");
 }
 
 #[test]
@@ -56,13 +61,8 @@ fn a_restarted_server_that_is_taken_at_its_word_is_caught() {
 }
 
 #[test]
-fn a_skipped_announcement_is_caught() {
-    assert_caught(Bug::SkippedAnnouncement, &["read bound:"]);
-}
-
-#[test]
-fn a_copy_that_outlives_a_lowered_budget_is_caught() {
-    assert_caught(Bug::CopyOutlivesBudget, &["budget:"]);
+fn a_copy_that_is_served_whatever_the_clock_says_is_caught() {
+    assert_caught(Bug::IgnoresClock, &["read bound:"]);
 }
 
 #[test]
@@ -83,4 +83,47 @@ fn an_own_gradient_that_is_applied_twice_is_caught() {
 #[test]
 fn a_version_that_falls_is_caught() {
     assert_caught(Bug::VersionFalls, &["version fell:", "wrong row:"]);
+}
+
+#[test]
+fn a_default_row_for_a_lookup_that_has_waited_is_caught() {
+    assert_caught(Bug::DefaultRowOnTimeout, &["version fell:", "read bound:", "own updates:"]);
+}
+
+#[test]
+fn each_bug_in_the_sharing_is_caught_for_its_own_reason() {
+    for (bug, reason) in [
+        (Bug::JointStepDropsGradient, "own updates:"),
+        (Bug::JointStepIgnoresBound, "write bound:"),
+        (Bug::LookupOvertakesStep, "own updates:"),
+        (Bug::ServesEarlyRows, "read bound:"),
+        (Bug::VersionFalls, "version fell:"),
+        (Bug::WaitsForDeadTrainer, "stuck:"),
+    ] {
+        assert_caught_in(Mode::OneHostJobs, bug, &[reason]);
+    }
+}
+
+#[test]
+fn each_dependence_on_the_order_of_arrival_is_caught() {
+    for bug in [Bug::StepInArrivalOrder, Bug::RoundInArrivalOrder, Bug::PeekSeesLastParts] {
+        assert_caught_in(Mode::Repeatable, bug, &["unrepeatable:"]);
+    }
+}
+
+#[test]
+fn a_mistake_that_every_run_makes_alike_is_caught_by_plain_training() {
+    assert_caught_in(Mode::Repeatable, Bug::JointStepDropsGradient, &["inexact:"]);
+}
+
+#[test]
+fn a_part_that_stays_in_its_round_after_its_host_has_left_is_caught() {
+    assert_caught_in(Mode::Restarts, Bug::PlainPushLeavesTwin, &["repeated:", "stuck:", "forked:"]);
+}
+
+#[test]
+fn a_round_that_is_dropped_or_half_applied_is_caught() {
+    for bug in [Bug::AcknowledgedButDropped, Bug::HalfAppliedPush] {
+        assert_caught_in(Mode::Repeatable, bug, &["half-applied:", "lost:"]);
+    }
 }

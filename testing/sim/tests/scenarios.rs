@@ -9,7 +9,7 @@ use embank_placement::{Change, Durability, RowsHeld};
 use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_sim::Host::{Coordinator, Etcd, Server, Worker};
-use embank_sim::{DiskFault, Fault, Plan, Stop, World};
+use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
 use crate::staging::{SEEDS, as_is, is_led_by, seconds, slow_copy, stage, trains, wait};
 
@@ -510,13 +510,13 @@ fn a_cluster_grows_from_four_to_eight_shrinks_to_three_and_restarts_with_no_wait
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
-        assert_eq!(embank_sim::run(seed, false), embank_sim::run(seed, false));
+        assert_eq!(Mode::Undeclared.run(seed), Mode::Undeclared.run(seed));
     }
 }
 
 #[test]
 fn two_hundred_random_seeds_keep_the_promises() {
     for seed in 0..200 {
-        assert_eq!(embank_sim::run(seed, false).map(drop), Ok(()), "seed {seed}");
+        assert_eq!(Mode::Undeclared.run(seed).map(drop), Ok(()), "seed {seed}");
     }
 }

@@ -5,7 +5,7 @@ mod staging;
 
 use embank_planted::Bug;
 use embank_sim::Host::{Server, Worker};
-use embank_sim::{DiskFault, Fault, Plan, Stop, World, run_with_removals};
+use embank_sim::{DiskFault, Fault, Mode, Plan, Stop, World};
 
 use crate::staging::{is_led_by, seconds, slow_copy, stage, trains, wait};
 
@@ -118,7 +118,7 @@ fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
 fn removed_rows_stay_removed_through_restarts_and_rebuilds() {
     let mut removals = 0;
     for seed in 0..100 {
-        let counters = run_with_removals(seed, false).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        let counters = Mode::Removals.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         removals += counters.get("removals asked for").unwrap_or(&0);
     }
     assert!(removals > 3000);
@@ -126,6 +126,6 @@ fn removed_rows_stay_removed_through_restarts_and_rebuilds() {
 
 #[test]
 fn a_removed_row_that_returns_after_a_restart_is_caught() {
-    let run = |seed| embank_planted::with(Bug::RemovedRowReturns, || run_with_removals(seed, false));
+    let run = |seed| embank_planted::with(Bug::RemovedRowReturns, || Mode::Removals.run(seed));
     assert!((0..100).any(|seed| run(seed).is_err_and(|why| why.contains("resurrected"))));
 }

@@ -342,7 +342,7 @@ impl Group {
         }
         let Progress::Split(batches) = progress else { unreachable!("a step only splits") };
         let is_ready = self.steps.unready_shards(batches).next().is_none();
-        planted!(Bug::JointStepIgnoresBound if !is_ready, self.steps.handle_ready(ShardId(0)));
+        planted!(Bug::JointStepIgnoresBound, let is_ready = is_ready || self.config.job.is_some());
         if self.steps.is_waiting(rank) || !is_ready {
             return Poll::Pending;
         }

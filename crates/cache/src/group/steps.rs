@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{Error, Result};
 
@@ -123,6 +124,10 @@ impl Steps {
             let new = || TableGradients { table, lr, parts: Vec::new(), typical: OnceLock::new() };
             tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
         }
+        planted!(
+            Bug::StepInArrivalOrder,
+            tables.values_mut().for_each(|it| it.parts.sort_by_key(|it| it.0.id))
+        );
         let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));

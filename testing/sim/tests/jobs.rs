@@ -1,0 +1,94 @@
+//! The promises hold for every kind of job, and the random runs really reach what they are meant to test.
+
+#[allow(dead_code, reason = "the other scenarios use the rest")]
+mod staging;
+
+use embank_sim::Host::Worker;
+use embank_sim::{Counters, Fault, Mode, Plan, Stop, Training};
+
+use crate::staging::{seconds, stage, trains, wait};
+
+fn run_seeds(mode: Mode, seeds: u64) -> Counters {
+    let mut total = Counters::new();
+    for seed in 0..seeds {
+        let counters = mode.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        counters.into_iter().for_each(|(what, times)| *total.entry(what).or_default() += times);
+    }
+    assert_eq!(mode.run(0), mode.run(0), "a seed replays exactly");
+    total
+}
+
+#[test]
+fn trainers_that_share_a_cache_keep_the_promises() {
+    let counters = run_seeds(Mode::OneHostJobs, 200);
+    assert!(counters["steps"] > 10_000 && counters["trainers killed"] > 100);
+}
+
+/// Replicas agree to the bit, a retry is the same bytes, and every update counts once.
+#[test]
+fn solo_jobs_keep_the_promises_on_the_compact_wire() {
+    run_seeds(Mode::Compact, 200);
+}
+
+#[test]
+fn a_solo_job_trains_as_one_plain_process_would() {
+    let counters = run_seeds(Mode::Exact, 100);
+    assert!(counters["tables compared with plain training"] > 200 && counters["rows evicted"] > 100);
+}
+
+#[test]
+fn a_synchronous_job_gives_the_bits_of_a_calm_run_through_any_fault() {
+    let counters = run_seeds(Mode::Repeatable, 200);
+    assert!(counters["runs compared with a calm one to the end"] > 150);
+    assert!(counters["tables compared with plain training"] > 50);
+    assert!(counters["rows peeked"] > 10_000 && counters["rows pushed early"] > 1000);
+}
+
+#[test]
+fn a_synchronous_job_that_ends_abruptly_loses_and_repeats_nothing() {
+    let counters = run_seeds(Mode::Restarts, 200);
+    assert!(counters["jobs started again"] > 200 && counters["unrepeatable events"] > 200);
+}
+
+#[test]
+fn a_free_running_job_keeps_the_promises() {
+    assert!(run_seeds(Mode::FreeRunning, 200)["rounds logged"] > 10_000);
+}
+
+#[test]
+fn tables_that_are_dropped_restored_or_given_other_bounds_harm_no_other_rows() {
+    assert!(run_seeds(Mode::TableChanges, 200)["calls that found their table changed"] > 200);
+}
+
+#[test]
+fn a_paused_host_holds_up_a_free_running_job_only_for_a_short_timer() {
+    stage(
+        3,
+        |plan| (plan.training, plan.staleness.write_bound) = (Training::FreeRunning, 16),
+        |world, _, _| {
+            world.inject(Fault::Pause(Worker(0)));
+            let before = world.steps();
+            world.run_for(seconds(5.0));
+            assert!(world.steps().iter().zip(before).skip(1).all(|(now, before)| now - before > 50));
+            assert!(world.take_longest_wait() < seconds(0.5));
+        },
+    );
+}
+
+#[test]
+fn a_synchronous_job_waits_for_a_paused_host_through_timeouts_and_a_failover() {
+    let adjust = |plan: &mut Plan| {
+        (plan.training, plan.call_timeout, plan.replica.writer_expiry) =
+            (Training::Synchronous, seconds(1.0), seconds(2.0));
+    };
+    let counters = stage(3, adjust, |world, primary, _| {
+        world.inject(Fault::Pause(Worker(0)));
+        world.run_for(seconds(1.0));
+        assert!(!trains(world, 10.0));
+        world.inject(Fault::Stop(primary, Stop::PowerCut));
+        wait(world, |world| !world.holders(0).contains(&primary));
+        world.inject(Fault::Resume(Worker(0)));
+        assert!(trains(world, 5.0) && world.updates_lost() == (0, 0));
+    });
+    assert!(counters["calls timed out"] > 100 && !counters.contains_key("jobs started again"));
+}
