@@ -475,7 +475,8 @@ impl Group {
 
     /// The oldest news on which a lookup that began at this time may be served.
     fn horizon(&self, began: Time) -> Time {
-        let delay = self.config.cache.max_read_delay.as_nanos().try_into().unwrap_or(u64::MAX);
+        // The host's clock may run slow, by as much as the primaries' leases allow for.
+        let delay = u64::try_from(self.config.cache.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
         planted!(Bug::StaleAfterReadDelay, let delay = u64::MAX);
         Time(began.0.saturating_sub(delay))
     }
