@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_planted::planted;
 use embank_shard::{Preview, Shard, WriterState};
-use embank_wire::{LogIndex, MAX_ROWS_BYTES, Read, ReadKind, Refusal, ReplyBody, TableRead, Time};
+use embank_wire::{LogIndex, MAX_ROWS_BYTES, Read, ReadKind, Refusal, ReplyBody, Sequence, TableRead, Time};
 
 use crate::Core;
 use crate::caller::{Caller, HOLD_TIMEOUTS};
@@ -75,13 +75,15 @@ enum Readiness<'a> {
 
 impl Reads {
     pub fn hold(&mut self, caller: Caller, bytes: usize, read: Read, rounds: &Rounds, core: &mut Core) {
-        let writer = read.writer.zip(core.state.shard()).map(|(writer, shard)| shard.writer(writer));
-        let awaited = match (writer, read.kind) {
-            (Some(WriterState::Open { applied }), ReadKind::Peek { .. }) if applied < read.after => {
-                Awaited::FirstParts
-            }
-            (Some(WriterState::Open { applied }), _) if applied < read.after => Awaited::Commit,
-            _ => Awaited::NoPush,
+        let applied = match read.writer.zip(core.state.shard()).map(|(writer, shard)| shard.writer(writer)) {
+            Some(WriterState::Open { applied }) => applied,
+            // A new primary may not have applied the entry that opened it yet.
+            _ => Sequence(0),
+        };
+        let awaited = match read.kind {
+            _ if applied >= read.after => Awaited::NoPush,
+            ReadKind::Peek { .. } => Awaited::FirstParts,
+            _ => Awaited::Commit,
         };
         if self.held_bytes[awaited as usize] > core.queue_limit(core.config.held_bytes) {
             return caller.refuse(Refusal::Busy, &mut core.out);
