@@ -52,7 +52,11 @@ pub(crate) fn attack(world: &mut World) {
 /// Attacks while an operator drops the workers' tables, changes their bounds and restores checkpoints.
 pub(crate) fn attack_with_table_changes(world: &mut World) {
     world.env.oracle.expects_drops = true;
+    let tables = world.map.catalog.tables.clone();
     attack_with(world, &[drop_table, drop_table, change_bounds, change_bounds, change_bounds, restore]);
+    // No job can start without its tables.
+    world.recover();
+    tables.iter().for_each(|table| open_table(world, &table.name, table));
 }
 
 fn attack_with(world: &mut World, extra: &[Attack]) {
@@ -93,22 +97,23 @@ pub(crate) fn attack_with_little_memory(world: &mut World) {
 /// Attacks while rows are removed and written again.
 pub(crate) fn attack_with_removals(world: &mut World) {
     let tables = world.map.catalog.tables.len();
-    let TableInfo { spec, staleness, .. } = world.map.catalog.tables[tables - 1];
-    for _ in 0..60 {
-        world.inject(Fault::Change(Change::OpenTable {
-            name: removals::TABLE.into(),
-            spec,
-            staleness: Some(staleness),
-        }));
-        if world.run_until(Duration::from_secs(1), |world| world.map.catalog.tables.len() > tables) {
-            break;
-        }
-    }
+    open_table(world, removals::TABLE, &world.map.catalog.tables[tables - 1].clone());
     let last = world.map.catalog.tables[tables - 1].clone();
     world.env.oracle.table_with_removals = Some(last.id);
     let (shards, until) = (world.env.plan.settings.shards, world.now() + ATTACK_DURATION);
     world.env.removals = Some(Removals::new(world.env.cluster(), shards, last, until));
     attack(world);
+}
+
+/// Asks for a table like `model` until there is one of that name.
+fn open_table(world: &mut World, name: &str, model: &TableInfo) {
+    for _ in 0..60 {
+        let (spec, staleness) = (model.spec, Some(model.staleness));
+        world.inject(Fault::Change(Change::OpenTable { name: name.into(), spec, staleness }));
+        if world.run_until(Duration::from_secs(1), |world| world.map.catalog.named(name).is_some()) {
+            break;
+        }
+    }
 }
 
 fn choose_victim(world: &mut World) -> usize {

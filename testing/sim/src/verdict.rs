@@ -61,9 +61,11 @@ impl World {
         while has_to_go_on {
             let (before, enough) = (self.steps(), 3 * self.env.plan.most_trainers());
             let goes_on = |world: &Self| {
-                world.workers.iter().zip(&before).all(|(it, before)| {
-                    it.is_done() || it.attempt.has_no_table() || it.attempt.steps > before + enough
-                })
+                world
+                    .workers
+                    .iter()
+                    .zip(&before)
+                    .all(|(it, before)| it.is_done() || it.attempt.steps > before + enough)
             };
             assert!(
                 self.run_until(RECOVERY_TIMEOUT, goes_on),
