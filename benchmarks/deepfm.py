@@ -9,7 +9,6 @@ import json
 import tempfile
 from pathlib import Path
 
-import compat
 import numpy as np
 import torch
 import torch.distributed as dist
@@ -24,6 +23,7 @@ OPTIMIZERS = {
     "rowwise-adagrad": embank.RowwiseAdagrad,
     "adam": embank.Adam,
 }
+COUNTERS = "host_rows", "rows_pulled", "rows_pushed", "rows_peeked"
 
 
 class DeepFM(nn.Module):
@@ -84,7 +84,7 @@ def batches(options, rank):
 
 
 def open_table(client, options):
-    staleness = compat.staleness(options.slack)
+    staleness = embank.Staleness(slack=options.slack)
     optimizer, init = OPTIMIZERS[options.optimizer](lr=options.lr), embank.Normal(0, 0.01, options.seed)
     return client.table("rows", dim=options.dim, optimizer=optimizer, init=init, staleness=staleness)
 
@@ -135,14 +135,15 @@ def train_rank(options, rank, meeting_place, report):
             dense.zero_grad()
             loss.backward()
             dense.step()
-            compat.step(sparse, loss)
+            sparse.step()
             scheduler.step()
-        compat.drain(sparse)
+        sparse.drain()
         stats, distinct = table.stats(), sum(len(ids.unique()) for ids, _ in own)
-        dist.all_reduce(counts := torch.tensor([distinct, stats.rows_pulled, stats.rows_pushed]))
+        dist.all_reduce(counts := torch.tensor([distinct, *(getattr(stats, name) for name in COUNTERS)]))
         if rank == 0:
-            figures = dict(zip(["distinct_rows", "rows_pulled", "rows_pushed"], counts.tolist(), strict=True))
-            assert compat.updates_applied(client, table) == figures["distinct_rows"], "not exactly once"
+            updates, *totals = counts.tolist()
+            assert client.table_stats(table.name)[1] == updates, "not exactly once"
+            figures = dict(zip(COUNTERS, totals, strict=True))
             ids, labels = load(options, "heldout")
             model.embedding = nn.Identity()
             loss = model(torch.from_numpy(table.read(ids)[0]), labels).item()
