@@ -34,16 +34,16 @@ PLANTED = {
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
 
 PLANTED_IN_JOBS = {
-    "no-dedup:leased": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    "no-dedup:leased": ("2", ["lose_acknowledgements", "kill_amid_failover:leased"] * 2),
     "acknowledged-but-dropped:free": ("1", ["pause_host:free"]),
     "half-applied-push:exact": ("3", []),
-    "plain-push-leaves-twin:leased": ("2", ["kill_host:leased", "kill_agent:leased"]),
+    "plain-push-leaves-twin:leased": ("2", ["kill_beside_pause:leased"]),
     "joint-step-drops-gradient:solo": ("10", []),
-    "joint-step-ignores-bound:leased": ("5", ["pause_host:leased"]),
+    "joint-step-ignores-bound:free": ("5", ["isolate_host:free"] * 3),
     "lookup-overtakes-step:exact": ("10", []),
-    "peek-sees-last-parts:repeatable": ("10", ["lose_acknowledgements"]),
+    "peek-sees-last-parts:repeatable": ("10", ["lose_acknowledgements", "lose_packets", "kill_server"] * 2),
     "round-in-arrival-order:repeatable": ("10", []),
-    "serves-early-rows:free": ("4", ["pause_host:free"]),
+    "serves-early-rows:free": ("4", ["pause_host:free", "pause_trainer:free", "isolate_host:free"]),
     "waits-for-dead-trainer:leased": ("9", ["kill_trainer:leased"]),
     "waits-for-slow-worker:free": ("9", ["pause_host:free"]),
 }
@@ -131,7 +131,9 @@ def judge(directory: Path) -> Outcome:
     for rule in verdict.rules.values():
         outcome.checked_in[rule.job, rule.promise] += rule.checked
         outcome.broken_in[rule.job, rule.promise] += rule.broken
-    (directory / "rules.txt").write_text(verdict.every_rule())
+    finishes = [call for call in calls if call.kind == "finish" and call.who.endswith("trainer0")]
+    counters = "".join(f"{call.who}: {call.data}\n" for call in finishes)
+    (directory / "coverage.txt").write_text(verdict.every_rule() + counters)
     outcome.report = f"{directory}\n{verdict}\n{outcome.summary()}"
     (directory / "verdict.txt").write_text(outcome.report + "\n")
     events = [call for call in history.calls if call.who == "operator"]

@@ -13,9 +13,10 @@ from testing.audit.hosts import Process
 from testing.audit.liveness import SLACK_S
 
 _TROUBLES = ["pause_trainer", "pause_host", "isolate_host", "kill_trainer", "kill_agent", "kill_host"]
+_TROUBLES += ["kill_amid_failover", "kill_beside_pause"]
 
 SCENARIOS = [
-    *(f"{trouble}:{job}" for job in ("leased", "free") for trouble in [*_TROUBLES, "kill_amid_failover"]),
+    *(f"{trouble}:{job}" for job in ("leased", "free") for trouble in _TROUBLES),
     *("pause_host:exact", "pause_trainer:repeatable", "isolate_host:repeatable", "pause_trainer:solo"),
 ]
 
@@ -69,6 +70,17 @@ class JobEpisode:
                 with faults.kill(server):
                     time.sleep(self._draw.uniform(0, 3))
             cluster.operator.await_redundancy(cluster.supervise)
+
+    def kill_beside_pause(self) -> None:
+        """A host gives up on a round and leaves. Then the host that it waited for wakes, and completes it."""
+        sleeper = (self._shared_host + 1) % len(self._attempt.kind.layout)
+        facts = {"name": f"kill_beside_pause:{self._attempt.job}", "worker": self._attempt.name}
+        with self._cluster.recorder.call("episode", **facts):
+            with self._paused(sleeper):
+                time.sleep(0.5)
+                with self._killed(self._shared_host, [self._trainer], cache=False):
+                    time.sleep(SLACK_S + 2)
+            time.sleep(1.0)
 
     def _hold(
         self, name: str, host: int, fault: AbstractContextManager[object], trainer: Process | None = None

@@ -1,7 +1,8 @@
 """The recording members of a job, and the onlooker that watches its table from outside.
 
-A trainer's calls follow from its `Attempt` and the rows that it is served, and never from timing: a call
-that times out is made again. No barrier joins the trainers, so only embank keeps them in step.
+A trainer's calls follow from its `Attempt` and the rows that it is served. A call that times out is made
+again, so timing changes nothing, except that on a counter table a trainer then steps on without lookups.
+No barrier joins the trainers, so only embank keeps them in step.
 
 SIGUSR1 makes a trainer name a last batch, after which all drain and leave. SIGTERM makes it leave at once.
 """
@@ -27,7 +28,10 @@ from testing.audit.workers import Rows
 
 T = TypeVar("T")
 
-FLUSH_INTERVAL_S = 1.0
+COUNTERS = ("unrepeatable_events", "host_rows", "rows_pushed", "rows_peeked", "evictions", "retries")
+"""Those of `stats()` that a trainer records at its end. Most only show which paths a run has taken."""
+
+_FLUSH_INTERVAL_S = 1.0
 _NAP_S = 4.0
 """Longer than `flush_interval` and the lateness that the rules allow."""
 _PAUSE_S = 0.03
@@ -76,7 +80,7 @@ class _Member:
         if self._counts:
             cramped = self._place and self._place[0] == 1
             size = 1 << 16 if cramped else 1 << 24
-            cache = embank.CacheConfig(size, "f32", max_read_delay=0.3, flush_interval=FLUSH_INTERVAL_S)
+            cache = embank.CacheConfig(size, "f32", max_read_delay=0.3, flush_interval=_FLUSH_INTERVAL_S)
         self._client = self._again(lambda: embank.connect(address, timeout=attempt.timeout, cache=cache))
         self._table = self._again(lambda: open_table(self._client, attempt))
         self._recorder.note(
@@ -139,7 +143,7 @@ class _Member:
 
 class Trainer(_Member):
     def run(self, address: str, out: Path) -> None:
-        attempt, self._batch = self._attempt, 0
+        attempt, self._batch, self._blind_until = self._attempt, 0, 0
         assert self._place
         self._last_batch = last_batch_file(out, attempt)
         signal.signal(signal.SIGUSR1, lambda *_: self._name_last_batch())
@@ -181,15 +185,18 @@ class Trainer(_Member):
         self._again(partial(self._settle, "drain", self._job.drain))
         self._again(lambda: self._fetch("read", np.arange(self._attempt.rows), **self._position(), last=True))
         stats = self._table.stats()
-        self._recorder.note("finish", unrepeatable_events=stats.unrepeatable_events, stats=str(stats))
+        self._recorder.note("finish", **{name: getattr(stats, name) for name in COUNTERS})
 
     def _take_step(self) -> None:
         rows, draw = self._rows(self._batch), np.random.default_rng([*self._key, self._batch, 1])
-        values = self._again(lambda: self._fetch("lookup", rows, **self._position()))
-        if draw.random() < 0.03:  # An evaluation, which one trainer may do alone.
-            self._again(lambda: self._fetch("read", rows, **self._position()))
-        if self._counts and draw.random() < 0.003:
-            self._again(partial(self._settle, "flush", self._table.flush))
+        if self._batch < self._blind_until:
+            rows = np.concatenate([np.arange(4), rows])
+        else:
+            values = self._again(partial(self._look_up, rows))
+            if draw.random() < 0.03:  # An evaluation, which one trainer may do alone.
+                self._again(lambda: self._fetch("read", rows, **self._position()))
+            if self._counts and draw.random() < 0.003:
+                self._again(partial(self._settle, "flush", self._table.flush))
         if ahead := int(draw.choice([0, 1, 2], p=[0.1, 0.1, 0.8])):
             with self._recorder.call("prefetch"):
                 self._table.prefetch(oracle.ids(self._rows(self._batch + ahead)), steps_ahead=ahead)
@@ -210,6 +217,16 @@ class Trainer(_Member):
                 self._job.step(updates)
 
         self._again(step)
+
+    def _look_up(self, rows: Rows) -> NDArray[np.float32]:
+        try:
+            return self._fetch("lookup", rows, **self._position())
+        except embank.Unavailable:
+            if not self._counts:
+                raise
+            # Now that nothing is acknowledged, only the write bound can stop a run of steps with no lookup.
+            self._blind_until = self._batch + self._attempt.bounds.write_bound + 4
+            return np.zeros(0, np.float32)
 
     def _settle(self, name: str, call: Callable[[], None]) -> None:
         first = self._job.next_step
