@@ -10,6 +10,7 @@ mod copies;
 mod execute;
 mod flush_timer;
 mod index;
+mod pages;
 mod plan;
 mod planted_bugs;
 mod reading;
@@ -78,7 +79,7 @@ impl ShardCache {
         // These must not queue behind a round that may never close.
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
-            Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
+            Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
             _ => {}
         }
         self.orders.push_back(order.clone());
@@ -132,6 +133,7 @@ impl ShardCache {
             self.carry_out(&order);
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
+        self.state.recall_overtaken_rows();
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -177,7 +179,7 @@ impl ShardCache {
             .copies
             .check_invariants(asked.chain(pushed).chain(planned).copied().chain(self.reader.pinned()));
         for (&table, known) in &self.state.tables {
-            let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.is_some());
+            let dirty = self.state.copies.select(|entry| entry.table == table && entry.held.exists());
             assert_eq!(dirty.len(), known.dirty_rows, "a table's dirty rows are counted");
         }
     }
@@ -187,6 +189,9 @@ impl ShardCache {
         let state = &mut self.state;
         if state.tables.values().all(|known| known.dirty_rows == 0) {
             self.flush_timer.skip_to(state.now);
+        }
+        for gradients in &step.tables {
+            state.tables.entry(gradients.table.handle).and_modify(|known| known.oldest_gathered = None);
         }
         let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
         state.step += 1;
@@ -207,7 +212,7 @@ impl ShardCache {
         self.reader.prefetch(&plan.step.announced, state);
         self.reader.release(&plan.step.finished, state);
         state.copies.unpin_all(&plan.pinned);
-        state.copies.buffers.trim();
+
         if self.flush_deadline().is_some() {
             self.push_old_gradients();
         }
@@ -258,7 +263,7 @@ impl ShardCache {
                 });
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
-            Order::Leave => {}
+            Order::Leave | Order::LeaveNow => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));
@@ -276,7 +281,7 @@ impl ShardCache {
         if state.mode == Mode::Solo {
             if !dirty.is_empty() {
                 writing::push_held(
-                    &state.copies.select(|entry| entry.held.is_some() && is_meant(&entry.table)),
+                    &state.copies.select(|entry| entry.held.exists() && is_meant(&entry.table)),
                     state,
                 );
             }
