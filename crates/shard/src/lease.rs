@@ -114,7 +114,11 @@ impl Calendar {
     pub fn after_round(&self, usage: RowUsage, step: Step, occurrences: u32) -> RowUsage {
         let occurrences = occurrences.max(1) as f32;
         let steps = usage.steps_since_move(step).unwrap_or(self.period(usage));
-        let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
+        let pace = match (usage.pace == 0.0, trial()) {
+ (true, 1) => occurrences / (step.0 + 1) as f32,
+ (true, 2 | 3) => occurrences - 1.0 + 1.0 / (step.0 + 1) as f32,
+ _ => occurrences / steps as f32 };
+ let past = usage.past + occurrences;
         let earned = (((self.batch(past) - self.hosts) / pace) as u32).max(1).ilog2();
         let period_log2 = earned.min(usage.period_log2() + 1).min(self.longest.next_power_of_two().ilog2());
         RowUsage { past, pace, moved_at_and_period: (step.0 as u32) << PERIOD_BITS | period_log2 }
@@ -134,7 +138,7 @@ impl Calendar {
         RowLease {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
-            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= URGENT_SHARE * batch),
+            is_urgent: self.is_adaptive && (if usage.pace == 0.0 { matches!(trial(), 0 | 3) || URGENT_SHARE * (step.0 as f32) < 1.0 } else { usage.pace >= URGENT_SHARE * batch }),
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }
@@ -157,4 +161,10 @@ impl Calendar {
     fn batch(&self, past: f32) -> f32 {
         past.min(self.batch_scale * past.sqrt())
     }
+}
+
+/// 0: the calendar. 1: a row's first pace is taken over the job's age. 2: but only for its first occurrence. 3: as 2, and unwritten rows stay urgent.
+fn trial() -> u32 {
+    static TRIAL: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("URGENT_TRIAL").map_or(0, |it| it.parse().unwrap()));
+    *TRIAL
 }
