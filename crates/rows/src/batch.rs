@@ -10,8 +10,6 @@ pub struct Batch {
     counts: Vec<u32>,
     inverse: Vec<u32>,
     occurrences: u64,
-    /// If it joins several trainers' batches: their number, and how many of them have each row.
-    joined: Option<(u16, Vec<u16>)>,
 }
 
 impl Batch {
@@ -46,7 +44,7 @@ impl Batch {
         let inverse = inverse.collect();
         distinct.truncate(found as usize);
         counts.truncate(found as usize);
-        Self { distinct, counts, inverse, occurrences: ids.len() as u64, joined: None }
+        Self { distinct, counts, inverse, occurrences: ids.len() as u64 }
     }
 
     /// The batch that has these [`Self::distinct`] rows and [`Self::counts`], unless those do not go together. It has
@@ -56,35 +54,6 @@ impl Batch {
         let is_sound =
             distinct.len() == counts.len() && !counts.contains(&0) && occurrences <= Self::MAX_IDS as u64;
         is_sound.then(|| Self { distinct, counts, occurrences, ..Self::default() })
-    }
-
-    /// The batch of a step that several trainers take together. Its ids are each part's distinct rows, one part
-    /// after another, so [`Self::sum`] adds up the parts' gradients and [`Self::expand`] deals out their rows.
-    ///
-    /// # Panics
-    /// If there are more than 65,535 parts.
-    pub fn join(parts: &[&Self]) -> Self {
-        let mut joint =
-            Self::new(&parts.iter().flat_map(|part| part.distinct()).copied().collect::<Vec<_>>());
-        let trainers = u16::try_from(parts.len()).expect("at most 65,535 trainers share a cache");
-        let updates = joint.counts.iter().map(|&parts| parts as u16).collect();
-        joint.counts.fill(0);
-        for (&row, &count) in joint.inverse.iter().zip(parts.iter().flat_map(|part| part.counts())) {
-            joint.counts[row as usize] = joint.counts[row as usize].saturating_add(count);
-        }
-        let occurrences = parts.iter().map(|part| part.occurrences).sum();
-        Self { joined: Some((trainers, updates)), occurrences, ..joint }
-    }
-
-    /// How many trainers' batches it holds.
-    pub fn trainers(&self) -> u16 {
-        self.joined.as_ref().map_or(1, |&(trainers, _)| trainers)
-    }
-
-    /// How many updates a step on this batch makes to its `i`th distinct row: one for each trainer that has it.
-    #[inline]
-    pub fn updates(&self, i: usize) -> u32 {
-        self.joined.as_ref().map_or(1, |(_, updates)| updates[i].into())
     }
 
     /// How many ids it was made from, duplicates included.
@@ -146,17 +115,6 @@ mod tests {
                 prop_assert_eq!(ids.iter().filter(|other| *other == id).count(), count as usize);
             }
         }
-    }
-
-    #[test]
-    fn a_joint_batch_counts_an_update_for_each_trainer_that_has_the_row() {
-        let joint = Batch::join(&[&Batch::new(&[7, 7, 1].map(RowId)), &Batch::new(&[2, 7].map(RowId))]);
-        assert_eq!((joint.distinct(), joint.counts()), (&[7, 1, 2].map(RowId)[..], &[3, 1, 1][..]));
-        assert_eq!(
-            ([0, 1, 2].map(|i| joint.updates(i)), joint.trainers(), joint.occurrences()),
-            ([2, 1, 1], 2, 5)
-        );
-        assert_eq!(joint.sum(&[1.0, 2.0, 4.0, 8.0], 1), [9.0, 2.0, 4.0]);
     }
 
     #[test]
