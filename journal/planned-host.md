@@ -92,7 +92,7 @@ and the share of rows that were peeked at. There were 8 hosts and 3 or 4 seeds, 
 | `shop`, 4 M samples | +0.017% ± 0.004, 46% | +0.021% ± 0.007, 21% | +0.021% ± 0.005, 22% | +0.016% ± 0.005, 41% |
 | `news` | -0.003% ± 0.003, 66% | +0.025% ± 0.025, 63% | +0.012% ± 0.023, 63% | -0.004% ± 0.004, 65% |
 | `clicks`, the first 2 M samples | +0.120% ± 0.011, 42% | +0.108% ± 0.020, 30% | +0.120% ± 0.020, 30% | +0.126% ± 0.028, 39% |
-| Frappe, at a rate that is too high | -5.5%, 98% | -5.4%, 97% | -5.3%, 97% | -5.5%, 98% |
+| Frappe, at a rate of 0.28 | -5.5%, 98% | -5.4%, 97% | -5.3%, 97% | -5.5%, 98% |
 
 The two middle rules halve the peeks on `shop` at no cost that these runs can see. But on `news`, where a new row can be hot at once, they make the seeds
 disagree eight times as much, and that is the very case that urgency is for. Three seeds cannot settle it and the calendar is one rule fewer, so the calendar stays.
