@@ -71,7 +71,10 @@ impl Preview {
             preview.stepped =
                 SteppedRows { applied, numbers: vec![None; preview.sums.len()], ..Default::default() };
         }
-        Some((RoundTerms { step: self.step, hosts: self.hosts, rate: preview.rate.get() }, preview))
+        Some((
+            RoundTerms { step: self.step, hosts: self.hosts, rate: preview.rate.get(), is_exact: false },
+            preview,
+        ))
     }
 
     fn change<'a>(&mut self, shard: &'a Shard, id: TableId) -> Option<(&mut TablePreview, &'a TableSpec)> {

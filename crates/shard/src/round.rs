@@ -28,17 +28,20 @@ pub struct Round {
     pub rates: Vec<(TableId, f32)>,
     /// In the order in which they are added up, and without their tags.
     pub pushes: Vec<Push>,
+    /// Whether all of its gradients are of this very step, so that no row steps at a mean of earlier rates.
+    pub is_exact: bool,
 }
 
 impl Round {
     /// The round of these tagged `pushes`, at the mean of the rates that they name.
     pub fn new(step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Self {
+        let is_exact = pushes.iter().all(|push| push.tag.as_ref().is_some_and(|tag| tag.is_exact));
         let mut rates = BTreeMap::<_, Mean>::new();
         for (table, rate) in pushes.iter_mut().filter_map(|push| push.tag.take()).flat_map(|tag| tag.rates) {
             rates.entry(table).or_default().add(rate);
         }
         let rates = rates.into_iter().filter_map(|(table, rate)| Some((table, rate.get()?))).collect();
-        Self { step, hosts, rates, pushes }
+        Self { step, hosts, rates, pushes, is_exact }
     }
 }
 
@@ -52,7 +55,12 @@ impl Shard {
         for (id, blocks) in blocks {
             let Some(table) = self.tables.get_mut(&id) else { continue };
             blocks.iter().for_each(|block| self.sums.add(&table.spec, block));
-            let terms = RoundTerms { step: round.step, hosts: round.hosts, rate: rates.get(&id).copied() };
+            let terms = RoundTerms {
+                step: round.step,
+                hosts: round.hosts,
+                rate: rates.get(&id).copied(),
+                is_exact: round.is_exact,
+            };
             self.snapshots.guard(id, |guard| {
                 table.take_round(at, terms, &self.sums, |slot, row| guard.before_change(slot, row))
             });
@@ -67,6 +75,7 @@ pub(crate) struct RoundTerms {
     pub step: Option<Step>,
     pub hosts: u32,
     pub rate: Option<f32>,
+    pub is_exact: bool,
 }
 
 /// Takes one round's steps on one table's rows, or on copies of them.
@@ -90,7 +99,7 @@ impl Stepper {
         let longest_lease = staleness.longest_lease(&optimizer);
         let rate = terms.rate.or(history.rates.is_empty().then_some(optimizer.lr()));
         rates::record(history, step, terms.hosts, rate, longest_lease);
-        let rates = MeanRates::new(history, step, longest_lease);
+        let rates = MeanRates::new(history, step, if terms.is_exact { 1 } else { longest_lease });
         Self { optimizer, step, rates, calendar: Calendar::new(spec, staleness, history) }
     }
 

@@ -98,6 +98,8 @@ pub struct RoundTag {
     /// do not count in a round, since a host also pushes rows that fall due in a step in which it had none.
     #[serde(deserialize_with = "columns::short_list")]
     pub rates: Vec<(TableId, f32)>,
+    /// Whether the host holds no gradient back whatever the leases are, as with a `max_read_delay` of 0.
+    pub is_exact: bool,
 }
 
 /// A host's part in a round.

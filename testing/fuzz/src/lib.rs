@@ -76,7 +76,7 @@ pub fn push(shard: &Shard, writer: u8, (table, id, updates, occurrences): Row, g
 /// A round of these pushes, at one rate for all tables.
 pub fn round(step: Option<Step>, pushes: Vec<Push>, lr: f32) -> LogEntry {
     let rates = (0..4).map(|table| (TableId(table), lr)).collect();
-    LogEntry::Round(Round { step, hosts: pushes.len() as u32, rates, pushes })
+    LogEntry::Round(Round { step, hosts: pushes.len() as u32, rates, pushes, is_exact: false })
 }
 
 /// A folder that now holds these files.

@@ -133,6 +133,7 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, limit: usize, state: &m
         hosts: job.hosts,
         part,
         rates,
+        is_exact: state.config.cache.max_read_delay.is_zero(),
     });
     state.stream.pushes.add(state.now, push);
 }

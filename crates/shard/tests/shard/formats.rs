@@ -23,7 +23,15 @@ fn entries() -> Vec<LogEntry> {
     let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
     let push = Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables };
     let rates = vec![(TableId(18), 2.0)];
-    let tag = RoundTag { job: JobId(19), step: Step(20), host: 21, hosts: 22, part: Part::Last, rates };
+    let tag = RoundTag {
+        job: JobId(19),
+        step: Step(20),
+        host: 21,
+        hosts: 22,
+        part: Part::Last,
+        rates,
+        is_exact: true,
+    };
     let part = Push { tag: Some(tag), ..push.clone() };
 
     let mut block = RowBlockBuilder::default();

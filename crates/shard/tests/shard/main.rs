@@ -83,7 +83,15 @@ impl Logged {
     /// The next push of `writer`, as the one part of a host at `rate`.
     fn part(&self, writer: WriterId, rate: Option<f32>, tables: Vec<TablePush>) -> Push {
         let rates = rate.into_iter().map(|rate| (TABLE, rate)).collect();
-        let tag = RoundTag { job: JobId(1), step: Step(0), host: 0, hosts: 1, part: Part::First, rates };
+        let tag = RoundTag {
+            job: JobId(1),
+            step: Step(0),
+            host: 0,
+            hosts: 1,
+            part: Part::First,
+            rates,
+            is_exact: false,
+        };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }
 
