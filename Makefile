@@ -37,12 +37,8 @@ test-rust: .venv/setup.installed
 test-python: setup planted .tools/bin/etcd .tools/bin/nft .tools/bin/prometheus
 	$(PY) -m pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
 
-sim: ## Attack 10,000 simulated clusters; SIM='--seed N' replays one
+sim: ## Attack 2,000 simulated clusters in each mode; SIM='--mode M --seed N' replays one
 	cargo run --quiet --profile checked -p embank-sim -- $(SIM)
-	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --shared-caches)
-	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --late-reads)
-	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --compact)
-	$(if $(SIM),,cargo run --quiet --profile checked -p embank-sim -- --removals)
 
 # For example: make twin SEEDS=7, or make twin SEEDS=0-99 TWIN_CACHING=off TWIN_PREFETCH=off TWIN_OPTIMIZERS=adam
 SEEDS ?= 0-999

@@ -54,6 +54,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [baseline](baseline.md): the first whole run, which later speed is held against.
 - [scale](scale.md): a thousand processes, and why frames bind rather than rows.
 - [audit](audit.md): refuting the promises from outside, and what that found.
+- [simulating-jobs](simulating-jobs.md): whole jobs under a seeded scheduler, compared bit by bit with a calm run, and the bugs that this found.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.
 
 **The first design of a training step, which rounds and leases replaced**

@@ -57,7 +57,7 @@ leaders. `embank up` does repair by itself, since it owns the only store and eve
 
 ## What checks it
 
-`make sim SIM=--old-map` ends each run with a power cut at the moment that a table is created, restores an old or a
+`make sim SIM='--mode old-map'` ends each run with a power cut at the moment that a table is created, restores an old or a
 blank map, and restarts the machines in any order while a trainer keeps creating tables. Each of the three defences is
 also a planted bug:
 

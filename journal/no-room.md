@@ -53,7 +53,7 @@ So the default is four: the fewest that heal at 80%, for 7% to 24% more of the s
 this at 120 servers, where each shard's part of a step is smaller and the cost is likely to be higher.
 
 **What checks it.** `testing/sim/tests/no_room.rs` and `tests/cluster/test_no_room.py` stage both outcomes, the second on
-twelve real servers. `make sim SIM='--little-memory --seeds 1200'` has no failure, with 2,895 copies that found no room.
+twelve real servers. `make sim SIM='--mode little-memory --seeds 1200'` has no failure, with 2,895 copies that found no room.
 No healthy pair loses a member. Once all is whole again a few swap their roles, to even out the primaries.
 
 ## A machine that never returns

@@ -138,7 +138,7 @@ The encoder first took 165 and 200, because the compiler unrolled its short loop
 values only to find them useless. It now judges that from the row's length, and with a cheaper initialiser takes 290.
 
 A test pins a digest of both directions at 133 widths, and compares the decoder with no vectors, with AVX2 and with AVX-512. `make test-arm` runs it on ARM under QEMU, where the digest is the same.
-`make sim SIM=--compact` attacks a cluster that trains through this format.
+`make sim SIM='--mode compact'` attacks a cluster that trains through this format.
 
 ## Not built
 

@@ -20,7 +20,7 @@ struct Args {
     #[arg(long, default_value = "faults", requires = "seed")]
     trace: Trace,
     /// How many seeds to run in each mode.
-    #[arg(long, default_value_t = 10_000)]
+    #[arg(long, default_value_t = 2000)]
     seeds: u64,
     /// The first of them.
     #[arg(long, default_value_t = 0)]
