@@ -1,6 +1,6 @@
 //! How large an error the compact wire gives a row: its part in the trade between model quality and traffic.
 //!
-//! `journal/predicted-rows.md` has the runs behind the constants. Errors are root mean squares.
+//! `journal/predicted-rows.md` and `journal/leases.md` have the runs behind the constants. Errors are root mean squares.
 
 use crate::compact::{Basis, Precision};
 use crate::ids::Version;
@@ -8,12 +8,10 @@ use crate::optimizer::Optimizer;
 use crate::simd::mean_square;
 use crate::table::TableSpec;
 
-/// A gradient's error, as a share of a typical one-sample gradient.
-const PUSH_ERROR: f32 = 0.15;
+/// A gradient's error, as a share of a typical one-sample gradient. With 0.15, 64 hosts missed the quality gate.
+const PUSH_ERROR: f32 = 0.1;
 /// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
-const MAX_PUSH_ERROR: f32 = 0.2;
-/// The same under Adagrad and Adam, which scale each column up. With 0.2, Adagrad on MovieLens cost 0.07%, not 0.02%.
-const MAX_COLUMN_ERROR: f32 = 0.1;
+const MAX_PUSH_ERROR: f32 = 0.1;
 /// The error of a row that is pulled for one sample, as a share of its own size.
 const PULL_ERROR: f32 = 0.09;
 /// The error of a row that a solo cache keeps, and never reads again while it has room.
@@ -95,11 +93,10 @@ impl TypicalGradient {
             _ if spec.dim < MIN_COARSE_DIM => 0.0,
             // Its held steps travel as a move, which is not in a gradient's units.
             Optimizer::Adam { .. } if steps > 1 => 0.0,
-            Optimizer::Adagrad { .. } | Optimizer::Adam { .. } => MAX_COLUMN_ERROR,
             Optimizer::Sgd { .. } if steps == 1 => f32::INFINITY,
             // It scales a row's small gradients up again, but cannot make up for those that never came.
             Optimizer::RowwiseAdagrad { .. } if steps == 1 && is_ordinary() => f32::INFINITY,
-            Optimizer::Sgd { .. } | Optimizer::RowwiseAdagrad { .. } => MAX_PUSH_ERROR,
+            _ => MAX_PUSH_ERROR,
         };
         Precision { absolute: PUSH_ERROR * self.size, relative }
     }
