@@ -166,7 +166,7 @@ pub enum ReadKind {
     /// host's first part, with the values that those parts give the rows.
     Peek { step: Step },
     /// For a free-running host, so many `steps_ahead` of its next one. The rows have in them what the open round
-    /// holds so far, which is enough for `after`.
+    /// holds so far, which is enough for `after`. For a later step, an urgent row that is due before it is deferred.
     Free { steps_ahead: u32 },
 }
 

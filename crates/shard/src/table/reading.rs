@@ -30,6 +30,7 @@ impl ShardTable {
             None => Calendar::new(spec, staleness, &push_stats.history),
         };
         let leased_for = self.leased_for(kind, has_pushed);
+        let is_early = matches!(kind, ReadKind::Ahead { .. } | ReadKind::Free { steps_ahead: 1.. });
         let (precision, probe) = (PullPrecision::new(spec), self.rows.probe(wanted.ids()));
         let mut found = FoundRowsBuilder::new(wanted.format(), spec, wanted.ids().len());
 
@@ -52,9 +53,7 @@ impl ShardTable {
             let lease = leased_for
                 .map_or(RowLease::default(), |(step, lacked)| calendar.lease(id, usage, step, lacked));
             match floats {
-                _ if matches!(kind, ReadKind::Ahead { .. }) && lease.is_urgent && !lease.is_lasting => {
-                    found.deferred()
-                }
+                _ if is_early && lease.is_urgent && !lease.is_lasting => found.deferred(),
                 None => found.unwritten(lease),
                 Some(_) if is_unchanged => found.unchanged(lease),
                 Some(floats) => {
