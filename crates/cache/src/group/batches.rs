@@ -110,8 +110,11 @@ impl Batches {
 
     /// Lets a job's lookup that has failed be made again as if for the first time, so that a timeout changes no result.
     pub fn undo_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
-        let has_job = self.has_job;
-        self.find(rank, batch).into_iter().for_each(|it| it.is_looked_up &= !has_job);
+        if self.has_job
+            && let Some(it) = self.find(rank, batch)
+        {
+            it.is_looked_up = false;
+        }
     }
 
     pub fn end_lookup(&mut self, rank: Rank, batch: &SplitBatch) {

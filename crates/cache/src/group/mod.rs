@@ -189,7 +189,9 @@ impl Group {
             Call::Open { table, history } => {
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
-                opened.into_iter().for_each(|table| self.out.send(Order::Open(table)));
+                if let Some(table) = opened {
+                    self.out.send(Order::Open(table));
+                }
                 self.discard_early_rows(handle);
                 return Poll::Ready(Ok(Outcome::Opened(handle)));
             }

@@ -90,7 +90,9 @@ impl Steps {
     }
 
     pub fn handle_waiting(&mut self, shard: ShardId, hosts: Vec<u32>) {
-        self.unready.entry(shard).and_modify(|awaited| *awaited = hosts);
+        if let Some(awaited) = self.unready.get_mut(&shard) {
+            *awaited = hosts;
+        }
     }
 
     /// A row takes one optimizer step on the sum of all trainers' gradients, so they must agree on its rate.
@@ -177,7 +179,7 @@ fn name(kind: &str, numbers: BTreeSet<u32>) -> Option<String> {
     match numbers.len() {
         0 => None,
         1 => Some(format!("{kind} {named}")),
-        ..=MAX_NAMED => Some(format!("{kind}s {named}")),
+        2..=MAX_NAMED => Some(format!("{kind}s {named}")),
         all => Some(format!("{kind}s {named} and {} more", all - MAX_NAMED)),
     }
 }

@@ -89,7 +89,9 @@ impl Wanted {
                 listed.push(slot);
             }
         }
-        is_outdated.then(|| state.reports.add(Report::Outdated(table)));
+        if is_outdated {
+            state.reports.add(Report::Outdated(table));
+        }
         if listed.is_empty() && !was_named {
             self.tables.remove(&table);
         }
@@ -336,10 +338,14 @@ pub(super) fn decode_exact(section: &Section, offset: usize, found: &FoundRows, 
             }
         };
         versions.push(version);
-        (state.mode == Mode::Solo).then(|| expire_if_older(table, id, version, state));
+        if state.mode == Mode::Solo {
+            expire_if_older(table, id, version, state);
+        }
     }
     assert_eq!(versions.len() * spec.dim, values.len(), "a shard answers for every row");
-    (state.mode == Mode::Solo).then(|| state.reports.add(Report::Outdated(table)));
+    if state.mode == Mode::Solo {
+        state.reports.add(Report::Outdated(table));
+    }
     Piece { shard: state.shard, offset, values, versions }
 }
 

@@ -195,7 +195,8 @@ fn prefetch_floats(copies: &Copies, rows: &[Row], i: usize, with_copy: bool) {
     match with_copy && (later.held.exists() || later.is_kept()) {
         true => copies.values.prefetch(later.copy),
         false => {
-            _ = copies.values.floats(later.copy).last().inspect(|&last| prefetch(std::slice::from_ref(last)))
+            let floats = copies.values.floats(later.copy);
+            prefetch(&floats[floats.len().saturating_sub(1)..]);
         }
     }
 }

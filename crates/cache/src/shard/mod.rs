@@ -100,7 +100,9 @@ impl ShardCache {
             Some(News::Waiting(hosts)) => state.reports.add(Report::Waiting(hosts)),
             Some(News::Dropped(id)) => {
                 let dropped = state.tables.values().find(|known| known.table.info.id == id);
-                dropped.inspect(|known| state.reports.add(Report::Dropped(known.table.handle)));
+                if let Some(known) = dropped {
+                    state.reports.add(Report::Dropped(known.table.handle));
+                }
             }
             Some(News::HistoryOver) => state.reports.add(Report::HistoryOver(self.history)),
             Some(News::Invalid(why)) => state.reports.add(Report::Broken(why)),
@@ -191,7 +193,9 @@ impl ShardCache {
             self.flush_timer.skip_to(state.now);
         }
         for gradients in &step.tables {
-            state.tables.entry(gradients.table.handle).and_modify(|known| known.oldest_gathered = None);
+            if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
+                known.oldest_gathered = None;
+            }
         }
         let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
         state.step += 1;
@@ -258,9 +262,11 @@ impl ShardCache {
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
             Order::Evict(tables) => {
                 writing::drop_copies(tables, state);
-                tables.iter().for_each(|&table| {
-                    drop(state.tables.entry(table).and_modify(|known| known.heard = None))
-                });
+                for table in tables {
+                    if let Some(known) = state.tables.get_mut(table) {
+                        known.heard = None;
+                    }
+                }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
             Order::Leave | Order::LeaveNow => {}
@@ -301,9 +307,9 @@ impl ShardCache {
 
     fn give_up(&mut self, reason: &Error) {
         let state = &mut self.state;
-        Vec::from_iter(state.tables.keys().copied())
-            .into_iter()
-            .for_each(|it| writing::forget(it, reason, state));
+        for table in Vec::from_iter(state.tables.keys().copied()) {
+            writing::forget(table, reason, state);
+        }
         state.stream.pushes.give_up(reason);
         for question in state.stream.reads.cancel(|_| true) {
             self.reader.handle_answer(question, &[], state.now, state);
@@ -326,9 +332,9 @@ impl ShardCache {
         let state = &mut self.state;
         let tables = Vec::from_iter(state.tables.keys().copied());
         let is_abrupt = |table: &Handle| is_in_round || state.tables[table].dirty_rows > 0;
-        Vec::from_iter(tables.iter().copied().filter(is_abrupt))
-            .into_iter()
-            .for_each(|it| state.count_unrepeatable(it));
+        for table in Vec::from_iter(tables.iter().copied().filter(is_abrupt)) {
+            state.count_unrepeatable(table);
+        }
         writing::drop_copies(&tables, state);
         for slot in std::mem::take(&mut self.calendar).into_values().flatten() {
             state.copies.count_as_kept(slot, false, &mut state.reports);

@@ -101,7 +101,9 @@ impl Plan {
             // It has failed since these were accepted, and the group knows why.
             let refused = gradients.parts.iter().map(|it| it.0.positions(state.shard).len() as u64).sum();
             let lost = Lost { refused, unknown: 0, reason: embank_wire::Error::Closed.into() };
-            (refused > 0).then(|| state.reports.add(Report::Lost(table, lost)));
+            if refused > 0 {
+                state.reports.add(Report::Lost(table, lost));
+            }
             return Vec::new();
         };
         known.lr = gradients.lr;
@@ -136,7 +138,9 @@ impl Plan {
                 }
             }
         }
-        (!rows.is_empty()).then(|| state.reports.counts(table).host_rows += rows.len() as u64);
+        if !rows.is_empty() {
+            state.reports.counts(table).host_rows += rows.len() as u64;
+        }
         rows
     }
 

@@ -56,12 +56,17 @@ impl Reader {
                 let known = &state.tables[&batch.table];
                 let is_news_old = known.heard.is_none_or(|(as_of, _)| as_of + half_delay < state.now);
                 wanted.add_lacking(batch.table, &joined.slots, known.oldest_good_clock(known.clock), state);
-                (is_news_old && !half_delay.is_zero()).then(|| wanted.add_table(batch.table));
+                if is_news_old && !half_delay.is_zero() {
+                    wanted.add_table(batch.table);
+                }
             }
             wanted.ask(Occasion::Announcement, state);
             let awaits = state.stream.reads.last_number();
-            batches()
-                .for_each(|batch| drop(self.batches.entry(batch.id).and_modify(|it| it.awaits = awaits)));
+            for batch in batches() {
+                if let Some(joined) = self.batches.get_mut(&batch.id) {
+                    joined.awaits = awaits;
+                }
+            }
         }
     }
 
@@ -113,7 +118,9 @@ impl Reader {
         let mut wanted = may_ask.then(|| Wanted::new(state.step, state));
         let mut lookups = std::mem::take(&mut self.lookups);
         lookups.retain_mut(|lookup| !self.try_to_serve(lookup, wanted.as_mut(), state));
-        wanted.into_iter().for_each(|wanted| wanted.ask(Occasion::Lookup, state));
+        if let Some(wanted) = wanted {
+            wanted.ask(Occasion::Lookup, state);
+        }
         let last = state.stream.reads.last_number();
         lookups.iter_mut().for_each(|lookup| lookup.awaits = lookup.awaits.min(last));
         self.lookups = lookups;
@@ -144,7 +151,9 @@ impl Reader {
                         .tables
                         .get_mut(&handle)
                         .filter(|it| is_dropped || it.table.info.revision == revision);
-                    known.into_iter().for_each(|known| known.is_unreadable = true);
+                    if let Some(known) = known {
+                        known.is_unreadable = true;
+                    }
                     state.reports.add(if is_dropped {
                         Report::Dropped(handle)
                     } else {
@@ -211,17 +220,19 @@ impl Reader {
             && let Some((piece, read_at)) =
                 gather(&joined.slots, known.table.spec().dim, lookup.step, oldest_clock, state)
         {
-            state.tables.entry(table).and_modify(|known| {
+            if let Some(known) = state.tables.get_mut(&table) {
                 let current_at = read_at + known.own_clock;
                 known.oldest_gathered =
                     Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
-            });
+            }
             state.reports.add(Report::Rows { ticket: lookup.ticket, piece, as_of });
             return true;
         }
         if let Some(wanted) = wanted {
             wanted.add_lacking(table, &joined.slots, oldest_clock, state);
-            lookup.bound.is_none().then(|| wanted.add_table(table));
+            if lookup.bound.is_none() {
+                wanted.add_table(table);
+            }
             lookup.awaits = ReadNumber(u64::MAX);
         }
         false

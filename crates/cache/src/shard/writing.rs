@@ -33,7 +33,9 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
         Mode::Synchronous => {
             let first_bytes = state.stream.pushes.pending().last().map_or(0, |first| first.bytes);
             push_part(plan, &mut rows, Part::Last, share_of_round(state) - first_bytes, state);
-            rows.first().inspect(|row| report_excess(row.table, state));
+            if let Some(left_over) = rows.first() {
+                report_excess(left_over.table, state);
+            }
         }
     }
     push_plainly(plan, rows, state);
@@ -53,7 +55,9 @@ pub(super) fn drop_copies(tables: &[Handle], state: &mut State) {
     push_held(&slots, state);
     let_go_of(&slots, state);
     for &table in tables {
-        state.tables.entry(table).and_modify(|it| it.void_reads = state.stream.reads.last_number());
+        if let Some(it) = state.tables.get_mut(&table) {
+            it.void_reads = state.stream.reads.last_number();
+        }
         state.reports.add(Report::Outdated(table));
     }
 }
@@ -69,9 +73,9 @@ pub(super) fn forget(table: Handle, reason: &embank_wire::Error, state: &mut Sta
     state.copies.held.trim();
     let counts = state.reports.counts(table);
     counts.dirty_rows = counts.dirty_rows.wrapping_sub(known.dirty_rows as u64);
-    (refused > 0).then(|| {
-        state.reports.add(Report::Lost(table, Lost { refused, unknown: 0, reason: reason.clone().into() }))
-    });
+    if refused > 0 {
+        state.reports.add(Report::Lost(table, Lost { refused, unknown: 0, reason: reason.clone().into() }));
+    }
 }
 
 /// Takes in the fates of pushes. Returns the tables whose copies may hold updates that were lost.
@@ -87,7 +91,9 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
         let lost = match fate {
             Fate::Acknowledged => {
                 let rise = entries.iter().map(|&(_, steps)| u64::from(steps)).max().unwrap_or(0);
-                state.tables.entry(handle).and_modify(|known| known.own_clock += rise);
+                if let Some(known) = state.tables.get_mut(&handle) {
+                    known.own_clock += rise;
+                }
                 state.reports.counts(handle).updates_acknowledged += updates;
                 continue;
             }

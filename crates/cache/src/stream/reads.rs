@@ -150,7 +150,9 @@ impl Reads {
         if !self.pending.iter().filter_map(|it| it.attempt).any(|earlier| earlier.id < attempt.id) {
             self.handle_waiting(now);
         }
-        attempt.writer.writer.inspect(|&writer| pushes.handle_applied(now, writer, rows.applied));
+        if let Some(writer) = attempt.writer.writer {
+            pushes.handle_applied(now, writer, rows.applied);
+        }
         let Question { kind, after, .. } = self.pending[i].question;
         let is_peeking = matches!(kind, ReadKind::Peek { .. } | ReadKind::Free { .. });
         let is_complete = is_peeking || pushes.settled() >= after;

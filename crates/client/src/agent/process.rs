@@ -43,13 +43,16 @@ thread_local! {
     static CHANNEL: OnceCell<Arc<Channel>> = const { OnceCell::new() };
 }
 
+/// A trainer's secret, and its service for as long as it has a connection.
+type Joined = (u128, Weak<Service<Trainer>>);
+
 #[derive(Default)]
 struct Agent {
     name: String,
     /// Started for the first trainer, as that one has declared the job.
     host: Mutex<Option<(Arc<RunningHost>, Declaration)>>,
-    /// Every trainer that has ever joined, with its secret.
-    trainers: Mutex<HashMap<Rank, (u128, Weak<Service<Trainer>>)>>,
+    /// Every trainer that has ever joined.
+    trainers: Mutex<HashMap<Rank, Joined>>,
     /// How many of them have closed, and so been told how their updates ended.
     closed: AtomicUsize,
 }

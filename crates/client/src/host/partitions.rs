@@ -125,7 +125,9 @@ impl Frames {
             let Some(outbox) = links.get(&shard) else { return };
             let (_, requests) = self.0.entry(outbox.id).or_insert_with(|| (outbox.clone(), Vec::new()));
             requests.push(Request { shard, cluster: shared.cluster, history, body });
-            is_retry.then(|| shared.traffic.lock().retries += 1);
+            if is_retry {
+                shared.traffic.lock().retries += 1;
+            }
         });
     }
 
