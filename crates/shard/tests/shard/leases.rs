@@ -11,6 +11,8 @@ use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push, read, tabl
 
 const HOSTS: u32 = 8;
 const RATE: Option<f32> = Some(0.2);
+/// The figures below are worked out for this, whatever the default is.
+const SLACK: Staleness = Staleness { slack: Some(0.05), read_bound: 128, write_bound: 64, adaptive: true };
 
 fn lease(logged: &Logged, id: u64, step: u64) -> RowLease {
     logged.ask(ReadKind::Current { step: Step(step) }, id, None, None).lease()
@@ -42,7 +44,7 @@ fn mature(staleness: Staleness, pace: u32) -> (Logged, WriterId, u64) {
 fn a_rows_lease_follows_the_formula_through_its_life() {
     // A rate below the floor, one above it, and one that falls.
     for (pace, rates) in [(1, [0.01, 0.01]), (20, [0.3, 0.3]), (5, [0.3, 0.001])] {
-        let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+        let mut logged = Logged::new(config(), ADAGRAD, SLACK);
         let (writer, mut step, mut past, mut expected) = (logged.open(), 0, 0.0, 1.0f64);
         for push in 0..2000 {
             let steps = u32::from(lease(&logged, 7, step).due_in) + 1;
@@ -67,7 +69,7 @@ fn a_rows_lease_follows_the_formula_through_its_life() {
 
 #[test]
 fn a_period_at_most_doubles_and_a_burst_ends_it_at_once() {
-    let (mut logged, writer, step) = mature(Staleness::default(), 1);
+    let (mut logged, writer, step) = mature(SLACK, 1);
     assert_eq!((period(&logged, 7), lease(&logged, 7, step).is_urgent), (62, false));
     logged.round(writer, (step, HOSTS), RATE, block(TABLE, 1000, &[(7, 1.0)]));
     assert_eq!((period(&logged, 7), lease(&logged, 7, step).is_urgent), (1, true));
@@ -80,10 +82,10 @@ fn a_period_at_most_doubles_and_a_burst_ends_it_at_once() {
 
 #[test]
 fn no_lease_is_longer_than_the_bounds_allow_even_one_earned_under_wider_ones() {
-    let (mut logged, ..) = mature(Staleness::default(), 1);
+    let (mut logged, ..) = mature(SLACK, 1);
     for (read_bound, write_bound, expected) in [(5, 64, 5), (128, 12, 10), (128, 3, 1), (1000, 1000, 64)] {
         logged.change_catalog(|it| {
-            it.tables[0].staleness = Staleness { read_bound, write_bound, ..Default::default() }
+            it.tables[0].staleness = Staleness { read_bound, write_bound, ..SLACK }
         });
         assert_eq!(period(&logged, 7), expected);
     }
@@ -151,15 +153,21 @@ fn a_read_ahead_defers_an_urgent_row_and_lends_any_other_for_one_step_if_it_is_d
 }
 
 #[test]
-fn a_free_running_lease_counts_the_tables_rounds_and_defers_nothing() {
+fn a_free_running_lease_counts_the_tables_rounds_and_only_early_reads_of_urgent_rows_are_deferred() {
     let mut logged = Logged::new(config(), ADAGRAD, Staleness { slack: Some(1.0), ..Staleness::default() });
     let writer = logged.open();
     for round in 0..100 {
-        let free = |id, steps_ahead| logged.ask(ReadKind::Free { steps_ahead }, id, None, None).lease();
-        assert_eq!(free(7, 0), lease(&logged, 7, round));
-        let is_lasting = lease(&logged, 7, round).due_in >= 2;
-        assert_eq!(free(7, 2), RowLease { is_lasting, ..lease(&logged, 7, round + 2) });
-        assert_eq!(free(8, 2), RowLease { is_urgent: true, ..RowLease::default() });
+        let free = |id, steps_ahead| logged.ask(ReadKind::Free { steps_ahead }, id, None, None);
+        assert_eq!(free(7, 0).lease(), lease(&logged, 7, round));
+        let early =
+            RowLease { is_lasting: lease(&logged, 7, round).due_in >= 2, ..lease(&logged, 7, round + 2) };
+        if early.is_urgent && !early.is_lasting {
+            assert_eq!(free(7, 2), Answer::Deferred);
+        } else {
+            assert_eq!(free(7, 2).lease(), early);
+        }
+        assert!(free(8, 0).lease().is_urgent);
+        assert_eq!(free(8, 2), Answer::Deferred);
         let part = logged.part(writer, RATE, vec![block(TABLE, 1, &[(7, 1.0)])]);
         logged.apply(LogEntry::Round(Round::new(None, HOSTS, vec![part])));
     }
@@ -178,7 +186,7 @@ fn plain_pushes_make_a_row_older_but_earn_it_no_lease() {
 
 #[test]
 fn a_job_that_counts_from_zero_again_judges_a_rows_pace_by_its_period() {
-    let (mut logged, writer, _) = mature(Staleness::default(), 1);
+    let (mut logged, writer, _) = mature(SLACK, 1);
     logged.round(writer, (3, HOSTS), RATE, block(TABLE, 62, &[(7, 1.0)]));
     assert_eq!(period(&logged, 7), 62);
     // Taken as spread over hundreds of millions of steps, this burst would go unnoticed.
@@ -189,7 +197,7 @@ fn a_job_that_counts_from_zero_again_judges_a_rows_pace_by_its_period() {
 #[test]
 fn steps_are_counted_right_where_their_stored_bits_wrap() {
     for first in [(1 << 28) - 2, (1 << 32) - 2] {
-        let (mut logged, writer, _) = mature(Staleness::default(), 1);
+        let (mut logged, writer, _) = mature(SLACK, 1);
         logged.round(writer, (first, HOSTS), RATE, block(TABLE, 1, &[(7, 1.0)]));
         logged.round(writer, (first + 4, HOSTS), RATE, block(TABLE, 60, &[(7, 1.0)]));
         assert_eq!(period(&logged, 7), 8, "a batch of about 200, at 15 a step");
