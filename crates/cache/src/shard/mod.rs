@@ -202,7 +202,8 @@ impl ShardCache {
         match state.mode {
             Mode::Solo => execute::hold(&plan, &plan.hot, state),
             Mode::Synchronous => writing::push_first_part(&mut plan, state),
-            Mode::FreeRunning => {}
+            // Its one part goes before the peek, which would otherwise lack this host's own gradients.
+            Mode::FreeRunning => writing::push_rest(&plan, state),
         }
         self.reader.begin_step(state);
         (self.plan, self.owes_ready) = (Some(plan), true);
@@ -212,7 +213,9 @@ impl ShardCache {
     fn finish_step(&mut self) {
         let (Some(plan), state) = (self.plan.take(), &mut self.state) else { return };
         execute::hold(&plan, &plan.held, state);
-        writing::push_rest(&plan, state);
+        if state.mode != Mode::FreeRunning {
+            writing::push_rest(&plan, state);
+        }
         self.reader.prefetch(&plan.step.announced, state);
         self.reader.release(&plan.step.finished, state);
         state.copies.unpin_all(&plan.pinned);
