@@ -26,6 +26,11 @@ const URGENT_SHARE: f32 = 0.08;
 /// Makes a row's due steps independent of its shard.
 const PHASE_SALT: u64 = 0x1ea5e;
 
+/// An experiment. From 1, a row's first pace is taken over the table's age. From 2, so is an unwritten row's.
+#[allow(clippy::disallowed_methods)]
+static TRIAL: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("EMBANK_TRIAL").map_or(0, |it| it.parse().unwrap_or(0)));
+
 /// The low bits of [`RowUsage::moved_at_and_period`] hold the period.
 const PERIOD_BITS: u32 = 4;
 
@@ -87,6 +92,9 @@ pub(crate) struct Calendar {
     longest: u32,
     is_adaptive: bool,
     hosts: f32,
+    /// How many rounds have trained the table.
+    age: u32,
+    trial: u32,
     /// A mature row's batch, over the root of its past.
     batch_scale: f32,
 }
@@ -99,6 +107,8 @@ impl Calendar {
             longest: staleness.longest_lease(&spec.optimizer),
             is_adaptive: staleness.adaptive,
             hosts,
+            age: history.rounds.clamp(1, u32::MAX.into()) as u32,
+            trial: *TRIAL,
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
     }
@@ -113,7 +123,8 @@ impl Calendar {
     #[inline]
     pub fn after_round(&self, usage: RowUsage, step: Step, occurrences: u32) -> RowUsage {
         let occurrences = occurrences.max(1) as f32;
-        let steps = usage.steps_since_move(step).unwrap_or(self.period(usage));
+        let unknown = if self.trial >= 1 && usage.pace == 0.0 { self.age } else { self.period(usage) };
+        let steps = usage.steps_since_move(step).unwrap_or(unknown);
         let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
         let earned = (((self.batch(past) - self.hosts) / pace) as u32).max(1).ilog2();
         let period_log2 = earned.min(usage.period_log2() + 1).min(self.longest.next_power_of_two().ilog2());
@@ -131,10 +142,11 @@ impl Calendar {
         let (due_in, since_earlier_due) =
             if since_due == 0 { (0, period) } else { (period - since_due, since_due) };
         let batch = if self.is_adaptive { self.batch(usage.past) } else { f32::INFINITY };
+        let is_new_urgent = self.trial < 2 || 1.0 / self.age as f32 >= URGENT_SHARE * self.batch(1.0);
         RowLease {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
-            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= URGENT_SHARE * batch),
+            is_urgent: self.is_adaptive && if usage.pace == 0.0 { is_new_urgent } else { usage.pace >= URGENT_SHARE * batch },
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }
