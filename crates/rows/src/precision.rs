@@ -28,6 +28,13 @@ const MIN_COARSE_DIM: usize = 8;
 /// Fitting directions to a row costs as much as encoding it several times, so at most one row in this many is used.
 const BASIS_STRIDE: usize = 8;
 
+/// An experiment: `EMBANK_TRIAL=PPGG` scales the pulls' error by PP% and the gradients' by GG%. 00 is 100%.
+#[allow(clippy::disallowed_methods)]
+static TRIAL: std::sync::LazyLock<[f32; 2]> = std::sync::LazyLock::new(|| {
+    let trial: u32 = std::env::var("EMBANK_TRIAL").map_or(0, |it| it.parse().unwrap_or(0));
+    [trial / 100, trial % 100].map(|percent| if percent == 0 { 1.0 } else { percent as f32 / 100.0 })
+});
+
 /// How finely a shard sends one table's rows.
 #[derive(Clone, Copy, Debug)]
 pub struct PullPrecision {
@@ -40,7 +47,7 @@ impl PullPrecision {
     pub fn new(spec: &TableSpec) -> Self {
         // SGD's steps never shrink, and with coarse rows its loss wandered.
         let is_coarse = spec.dim >= MIN_COARSE_DIM && !spec.optimizer.is_linear();
-        Self { error: if is_coarse { PULL_ERROR } else { 0.0 } }
+        Self { error: if is_coarse { PULL_ERROR * TRIAL[0] } else { 0.0 } }
     }
 
     /// For a copy that will serve about so many `samples`. Its error harms each of them, so the best use of the
@@ -101,6 +108,6 @@ impl TypicalGradient {
             Optimizer::RowwiseAdagrad { .. } if steps == 1 && is_ordinary() => f32::INFINITY,
             Optimizer::Sgd { .. } | Optimizer::RowwiseAdagrad { .. } => MAX_PUSH_ERROR,
         };
-        Precision { absolute: PUSH_ERROR * self.size, relative }
+        Precision { absolute: PUSH_ERROR * self.size * TRIAL[1], relative: relative * TRIAL[1] }
     }
 }
