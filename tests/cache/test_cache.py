@@ -71,7 +71,10 @@ def test_hits_put_less_than_a_byte_a_row_on_the_wire(worker: embank.Client) -> N
         table.lookup(ids)
         table.update(ids, gradients)
     after = table.stats()
-    assert (after.distinct_rows - before.distinct_rows, after.rows_requested) == (100_000, before.rows_requested)
+    assert (after.distinct_rows - before.distinct_rows, after.rows_requested) == (
+        100_000,
+        before.rows_requested,
+    )
     assert after.bytes_sent + after.bytes_received - before.bytes_sent - before.bytes_received < 10_000
 
 

@@ -59,7 +59,9 @@ def test_the_trainer_that_started_the_agent_dies_and_loses_nothing(start, join):
     assert agent_of(table) == agent
 
 
-def test_the_agent_delivers_the_last_trainers_updates_and_exits_though_a_forked_child_lives(start, connect, name):
+def test_the_agent_delivers_the_last_trainers_updates_and_exits_though_a_forked_child_lives(
+    start, connect, name
+):
     trainers = [start(trainer=trainer, trainers=2) for trainer in range(2)]
     for trainer in trainers:
         trainer.begin("[step(table) for _ in range(12)] and (agent_of(table), fork_a_sleeper())")
@@ -119,7 +121,9 @@ def test_a_trainer_that_scribbles_on_its_shared_memory_harms_no_other(start, joi
     table, scribbler = join(trainer=0, trainers=2), start(trainer=1, trainers=2)
     agent = agent_of(table)
     # A step that was refused is still open, so the scribbler makes up for those at the end.
-    scribbler.begin("[scribble_during_calls(table, 100), [job.step() for _ in range(100 - job.next_step)]][0]")
+    scribbler.begin(
+        "[scribble_during_calls(table, 100), [job.step() for _ in range(100 - job.next_step)]][0]"
+    )
     train(table, steps=100)
     assert scribbler.result() > 0
     table.flush()
@@ -296,7 +300,10 @@ def test_free_running_hosts_go_on_beside_one_that_is_paused_or_dead(start, join,
 def test_a_flush_does_not_wait_for_another_job_whose_shard_is_down(tmp_path, name):
     with Cluster(tmp_path, servers=4, shards=2) as cluster, contextlib.ExitStack() as stack:
         clients = [stack.enter_context(embank.connect(cluster.address, timeout=3)) for _ in range(4)]
-        tables = [declare_job(it, name, job=f"job-{n // 2}", trainer=n % 2, trainers=2) for n, it in enumerate(clients)]
+        tables = [
+            declare_job(it, name, job=f"job-{n // 2}", trainer=n % 2, trainers=2)
+            for n, it in enumerate(clients)
+        ]
         ours, theirs = tables[:2], tables[2:]
         probe = stack.enter_context(embank.connect(cluster.address, timeout=0.3)).table(name)
         for table in *tables, probe:
@@ -340,9 +347,7 @@ def test_a_lone_trainer_that_follows_a_killed_one_is_exact(start, connect, name)
     assert cached.stats().rows_pushed < plain.stats().rows_pushed / 10
 
 
-def test_a_trainer_that_is_paused_while_it_starts_the_agent_holds_up_nobody(
-    join, tmp_path, monkeypatch
-):
+def test_a_trainer_that_is_paused_while_it_starts_the_agent_holds_up_nobody(join, tmp_path, monkeypatch):
     python, entered, go_on = sys.executable, tmp_path / "entered", tmp_path / "go-on"
     slow = tmp_path / "slow-python"
     slow.write_text(

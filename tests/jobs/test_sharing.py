@@ -84,7 +84,9 @@ def test_nothing_is_left_running_or_mapped_and_the_counts_can_still_be_read(join
 
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_an_idle_agent_sleeps(join, hosts):
-    tables = [join(host=host, hosts=hosts, trainer=it, trainers=2) for host in range(hosts) for it in range(2)]
+    tables = [
+        join(host=host, hosts=hosts, trainer=it, trainers=2) for host in range(hosts) for it in range(2)
+    ]
     step(*tables)
     tables[0].flush()
     threads = list(Path(f"/proc/{agent_of(tables[0])}/task").iterdir())
@@ -171,7 +173,9 @@ def test_an_agent_and_a_trainer_of_different_builds_refuse_each_other(join):
     with own, socket.socket(socket.AF_UNIX) as trainer:
         trainer.connect(address := own.getpeername())
         trainer.sendall(greeting)
-        trainer.settimeout(5)  # It would wait longer than this for the next message of a trainer that it accepts.
+        trainer.settimeout(
+            5
+        )  # It would wait longer than this for the next message of a trainer that it accepts.
         assert embank.__version__.encode() in trainer.recv(100, socket.MSG_WAITALL)
         assert trainer.recv(1) == b""
     table.job.close()

@@ -80,7 +80,9 @@ def test_an_exception_that_cuts_a_step_short_is_not_hidden_by_the_report_of_its_
 
 
 @pytest.mark.parametrize(("ending", "status"), [("job.step()", 0), ("", 120)])
-def test_a_program_that_just_ends_saves_its_steps_and_fails_if_one_is_open(cluster, connect, name, ending, status):
+def test_a_program_that_just_ends_saves_its_steps_and_fails_if_one_is_open(
+    cluster, connect, name, ending, status
+):
     table = open_table(connect(), name)
     program = f"""if True:
         import embank

@@ -40,7 +40,9 @@ class Team:
     def run_with_a_fault(self, source: str, fault: Callable[[], object]) -> list:
         """The fault comes as soon as training is seen to be under way."""
         before = self.updates()
-        return self.run(source, lambda: wait_until(lambda: self.updates() > before, "training begins") and fault())
+        return self.run(
+            source, lambda: wait_until(lambda: self.updates() > before, "training begins") and fault()
+        )
 
     def run_with_a_fault_in_an_open_round(self, source: str, fault: Callable[[], object]) -> list:
         """The fault comes while the shards hold the other hosts' parts in memory, and wait for the last host's."""
@@ -56,7 +58,9 @@ class Team:
 
 
 @contextmanager
-def team_of(sizes: list[int], address: str, name: str, cache=None, first_step=0, **settings) -> Iterator[Team]:
+def team_of(
+    sizes: list[int], address: str, name: str, cache=None, first_step=0, **settings
+) -> Iterator[Team]:
     cache = {"wire": None} | (cache or {})
     settings = {"dim": model.DIM, "init": embank.Normal(std=0.1), **settings}
     job = {"job": uuid.uuid4().hex, "hosts": len(sizes), "first_step": first_step, "settings": settings}
@@ -87,7 +91,9 @@ def assert_exact(team: Team, first_rows: np.ndarray, steps: int) -> None:
 def test_with_no_slack_hosts_of_any_size_take_the_steps_of_one_process(
     cluster, name, optimizer, sizes, steps_ahead
 ):
-    with team_of(sizes, cluster.address, name, optimizer=optimizer, staleness=embank.Staleness(slack=0)) as team:
+    with team_of(
+        sizes, cluster.address, name, optimizer=optimizer, staleness=embank.Staleness(slack=0)
+    ) as team:
         first_rows = team.table.read(model.ALL_IDS)[0]
         team.run(f"model.train(table, 100, {steps_ahead})")
         assert_exact(team, first_rows, 100)
@@ -175,7 +181,9 @@ def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(cluster, name)
             team.run("model.train(table, 300), job.drain()")
             if resumes:
                 [next_step] = set(team.run("job.close() or job.next_step"))
-                team = stack.enter_context(team_of([2, 1], cluster.address, name, first_step=next_step, **job))
+                team = stack.enter_context(
+                    team_of([2, 1], cluster.address, name, first_step=next_step, **job)
+                )
             served = team.run("model.train(table, 100)")
             team.run("job.drain()")
             results.append((served, team.table.read(model.ALL_IDS)[0].tobytes()))

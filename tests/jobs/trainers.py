@@ -26,7 +26,9 @@ EXACT_WIRE = {"wire": "f32"}
 
 def open_table(client: embank.Client, name: str, **settings) -> embank.Table:
     """By default an update of `-ONES` adds one to each value, so a row counts its updates."""
-    return client.table(name, **{"dim": 2, "optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()} | settings)
+    return client.table(
+        name, **{"dim": 2, "optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()} | settings
+    )
 
 
 def declare_job(client: embank.Client, name: str, *, job=None, settings=None, **place) -> embank.Table:
