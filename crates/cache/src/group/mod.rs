@@ -342,7 +342,7 @@ impl Group {
         }
         let Progress::Split(batches) = progress else { unreachable!("a step only splits") };
         let is_ready = self.steps.unready_shards(batches).next().is_none();
-        planted!(Bug::JointStepIgnoresBound if !is_ready, self.steps.handle_ready(ShardId(0)));
+        planted!(Bug::JointStepIgnoresBound, let is_ready = is_ready || self.config.job.is_some());
         if self.steps.is_waiting(rank) || !is_ready {
             return Poll::Pending;
         }
@@ -475,7 +475,8 @@ impl Group {
 
     /// The oldest news on which a lookup that began at this time may be served.
     fn horizon(&self, began: Time) -> Time {
-        let delay = self.config.cache.max_read_delay.as_nanos().try_into().unwrap_or(u64::MAX);
+        // The host's clock may run slow, by as much as the primaries' leases allow for.
+        let delay = u64::try_from(self.config.cache.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
         planted!(Bug::StaleAfterReadDelay, let delay = u64::MAX);
         Time(began.0.saturating_sub(delay))
     }
