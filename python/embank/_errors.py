@@ -160,7 +160,7 @@ class HistoryChanged(Error):
 
 
 class UpdatesLost(Error):
-    """Updates that `update` or a job's `step` had accepted will never be acknowledged. Each is reported once."""
+    """Updates that `update` or `step` had accepted will never be acknowledged. Each is reported once."""
 
     refused: int
     """Updates that certainly were not applied."""

@@ -98,8 +98,8 @@ class Job:
         """Return once the updates of all steps so far are acknowledged. Every trainer calls it.
 
         A synchronous job of several hosts takes empty steps until it holds no gradient, so `next_step` rises.
-        Unlike `flush`, that keeps the job repeatable. The timeout applies to each of those steps. After an error,
-        calling it again goes on from there.
+        Unlike `flush`, that keeps the job repeatable. The timeout applies to each of those steps. After an
+        error, calling it again goes on from there.
 
         Raises:
             ValueError: Gradients were given to `update` since the last `step`.

@@ -190,8 +190,8 @@ class Table:
             )
         elif stats.oversized_rounds:
             self._warn(
-                "a step had more gradients for one shard than fit in a round, so some rows took two optimizer "
-                "steps, and runs will not repeat. Use more shards, smaller batches or a smaller wire format"
+                "a step had more gradients for one shard than fit in a round, so some rows stepped twice "
+                "and runs will not repeat. Use more shards, smaller batches or a smaller wire format"
             )
 
     def _warn(self, harm: str) -> None:

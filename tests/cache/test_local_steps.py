@@ -54,6 +54,7 @@ def test_more_buffered_rows_than_fit_in_flight_keep_their_rate(client, name, fir
     np.testing.assert_allclose(table.read(ids)[0], -first, rtol=1e-5)
 
 
+@pytest.mark.filterwarnings("ignore::embank.StalenessWarning")
 @pytest.mark.parametrize(("workers", "rare_rounds"), [(1, 0), (4, 3)])
 def test_copies_of_imported_rows_follow_them_when_they_turn_hot(client, name, workers, rare_rounds):
     client.import_table(name, np.zeros((4, 16), np.float32), optimizer=OPTIMIZERS[0])

@@ -33,6 +33,9 @@ WATCHED = embank.Staleness(read_bound=24, write_bound=4, adaptive=False), 0.02
 LOOSE = embank.Staleness(read_bound=500, write_bound=64), 0.5
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
+# These workers share their table without a job on purpose: the bounds hold all the same.
+pytestmark = pytest.mark.filterwarnings("ignore::embank.StalenessWarning")
+
 
 def open_table(client: embank.Client, staleness: embank.Staleness) -> embank.Table:
     optimizer = embank.Sgd(lr=1.0)

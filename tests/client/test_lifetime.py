@@ -303,7 +303,7 @@ def test_ctrl_c_ends_a_blocked_call_which_did_not_hold_the_gil(tmp_path, call):
         assert program.stdout.readline() == "blocked\n"
         os.kill(program.pid, signal.SIGINT)
         _, errors = program.communicate(timeout=PATIENCE_S)
-        assert "KeyboardInterrupt" in errors and "UpdatesLost" in errors
+        assert "\nKeyboardInterrupt\n" in errors and "UpdatesLost" in errors
 
 
 class Relay(socketserver.ThreadingTCPServer):

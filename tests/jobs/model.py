@@ -1,4 +1,4 @@
-"""A small click model, trained by one trainer of a job, and by a plain NumPy loop that stands for all of them."""
+"""A small click model, as one trainer of a job trains it, and as one NumPy loop would for all of them."""
 
 import hashlib
 import time
@@ -44,7 +44,7 @@ def train(table: embank.Table, steps: int, steps_ahead: int = 0, longest_pause_s
 
 
 def reference(first_rows: np.ndarray, optimizer, sizes: list[int], steps: int):
-    """The rows, their versions and the count of updates after so many steps on the joint batch of all hosts."""
+    """The rows, their versions and the count of updates after so many steps on the joint batch."""
     rows, versions, updates = first_rows.astype(np.float64), np.zeros(ROWS, np.int64), 0
     means, squares = np.zeros_like(rows), np.full_like(rows, getattr(optimizer, "initial_accumulator", 0))
     for step in range(steps):

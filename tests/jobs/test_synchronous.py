@@ -1,4 +1,4 @@
-"""Several hosts train as one: exactly if asked, and to the same bits on every run, whatever befalls the servers."""
+"""Several hosts train as one: exactly if asked, and to the same bits whatever befalls the servers."""
 
 import signal
 import time
@@ -25,7 +25,7 @@ optimizers = pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=lambda it: typ
 
 
 class Team:
-    """All trainers of one job, each in a process of its own. `table` is a bystander's view of what they train."""
+    """All trainers of one job, each in a process of its own. `table` is a bystander's handle."""
 
     def __init__(self, table: embank.Table, hosts: list[list[Trainer]]) -> None:
         self.table, self.hosts = table, hosts
@@ -45,7 +45,7 @@ class Team:
         )
 
     def run_with_a_fault_in_an_open_round(self, source: str, fault: Callable[[], object]) -> list:
-        """The fault comes while the shards hold the other hosts' parts in memory, and wait for the last host's."""
+        """The fault comes while the shards hold some hosts' parts in memory, and wait for the last one's."""
         late = self.trainers[-1]
         late.pause()
         return self.run(source, lambda: (time.sleep(0.5), fault(), late.signal(signal.SIGCONT)))

@@ -34,7 +34,7 @@ pub(crate) fn detached<T: Send>(
         (Err(Error::Interrupted), None) => Err(PyKeyboardInterrupt::new_err(())),
         (Err(error), interruption) => {
             let raised = to_python(py, error).unwrap_or_else(|failure| failure);
-            // Setting no cause would hide the exception that is being handled, such as the one that ends a `with` block.
+            // Setting no cause would hide the exception that was being handled.
             if interruption.is_some() {
                 raised.set_cause(py, interruption);
             }
@@ -63,7 +63,9 @@ fn to_python(py: Python<'_>, error: Error) -> PyResult<PyErr> {
         }
         Error::Interrupted | Error::Closed => "Error",
     };
-    Ok(PyErr::from_value(py.import("embank")?.getattr(class)?.call((message,), Some(&attributes))?))
+    let error = py.import("embank")?.getattr(class)?.call((message,), Some(&attributes))?;
+    // Unlike `from_value`, this chains it to any exception that is being handled, as `raise` does.
+    Ok(PyErr::from_type(error.get_type(), error.unbind()))
 }
 
 /// Fills in the `attributes` of a refusal, and names its class.

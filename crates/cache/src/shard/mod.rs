@@ -142,6 +142,7 @@ impl ShardCache {
         let stream =
             Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
         self.wakes_at = stream.into_iter().chain(self.flush_deadline()).chain(self.leaves_at).min();
+        planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
     /// Does the second half of a step, unless there is none or its peek is unanswered. Returns whether it did.

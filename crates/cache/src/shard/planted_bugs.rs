@@ -20,3 +20,9 @@ pub(super) fn serve_zeroes(ticket: Ticket, batch: &SplitBatch, horizon: Time, st
     }
     is_overdue
 }
+
+/// A silent server causes no event, so [`serve_zeroes`] needs a timer.
+pub(super) fn wake_soon(wakes_at: &mut Option<Time>, state: &State) {
+    let soon = state.stream.reads.pending().next().map(|_| state.now + Duration::from_millis(100));
+    *wakes_at = wakes_at.take().into_iter().chain(soon).min();
+}
