@@ -32,6 +32,8 @@ pub(crate) struct Attempt {
     pub has_ended: bool,
     /// Its trainers take no more steps, and close.
     pub is_finishing: bool,
+    /// The step that its first trainer is in.
+    pub first_trainers_step: u64,
     /// These two count earlier attempts too.
     pub steps: u64,
     pub longest_wait: Duration,
@@ -76,6 +78,7 @@ impl Attempt {
             must_reopen: false,
             has_ended: false,
             is_finishing: false,
+            first_trainers_step: plan.first_step,
             steps: 0,
             longest_wait: Duration::ZERO,
         }

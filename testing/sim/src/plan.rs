@@ -69,6 +69,8 @@ pub struct Plan {
     pub varies_lr: bool,
     /// The format in which half of the solo caches of those tables send their rows.
     pub lossy_wire: Format,
+    /// Whether each host's first trainer has a second thread, which looks rows up whatever the first is doing.
+    pub has_readers: bool,
     /// The most ids in a batch.
     pub most_ids: usize,
     /// After this a trainer gives up on a call.
@@ -113,6 +115,7 @@ impl Plan {
             script: None,
             first_step: 0,
             varies_lr: false,
+            has_readers: false,
             most_ids: 5,
             call_timeout: Duration::from_secs(60),
             thread_delay: Duration::from_micros(100),
@@ -225,6 +228,7 @@ impl Plan {
                 adaptive: rng.random_bool(0.6),
             };
         }
+        plan.has_readers = rng.random_bool(0.3);
         plan
     }
 
@@ -234,7 +238,7 @@ impl Plan {
         let step_time = plan.think * 3 / 2 + (plan.latency + plan.disk_latency + plan.thread_delay) * 4;
         plan.script = Some((Duration::from_secs(12).div_duration_f64(step_time) as u64).clamp(40, 150));
         // A writer that is forgotten leaves its updates in doubt, which no promise rules out.
-        plan.tombstones = 1024;
+        (plan.tombstones, plan.has_readers) = (1024, false);
         plan.workers = if plan.has_rounds() { plan.workers } else { 1 };
         plan
     }

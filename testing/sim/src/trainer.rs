@@ -20,9 +20,13 @@ use crate::workload::{Action, Batches, Workload};
 
 /// How long a trainer waits before it opens its tables again, and for its shards to hear that it has gone.
 const PAUSE: Duration = Duration::from_millis(100);
+/// Two threads' calls overlap, so the checks take a reader for a trainer of its own.
+const READER: Rank = Rank(u32::MAX);
 
 pub(crate) struct Trainer {
-    pub rank: Rank,
+    rank: Rank,
+    /// It is a second thread of that trainer, and takes no steps.
+    pub is_reader: bool,
     workload: Workload,
     /// The first of them is under way.
     actions: VecDeque<Action>,
@@ -50,6 +54,7 @@ impl Trainer {
     pub fn new(rank: Rank, attempt: &Attempt, env: &Env) -> Self {
         Self {
             rank,
+            is_reader: false,
             workload: Workload::new(&env.plan, attempt.worker, rank.0, attempt.number, attempt.tables.len()),
             actions: VecDeque::new(),
             call: None,
@@ -60,6 +65,10 @@ impl Trainer {
             is_leaving: false,
             told_lost: 0,
         }
+    }
+
+    pub fn reader(attempt: &Attempt, env: &Env) -> Self {
+        Self { is_reader: true, ..Self::new(Rank(0), attempt, env) }
     }
 
     /// Stands for the process that holds the cache, which delivers what is left once all trainers have gone.
@@ -81,10 +90,13 @@ impl Trainer {
         }
     }
 
-    pub fn die(self, now: Time, attempt: &mut Attempt, env: &mut Env) {
+    /// Ends it, in the middle of a call or not.
+    pub fn end(self, now: Time, attempt: &mut Attempt, env: &mut Env) {
         self.call.into_iter().for_each(|call| drop(attempt.cache.group.cancel(call.pending)));
-        attempt.cache.group.handle_departure(now, self.rank);
-        attempt.end_job(env);
+        if !self.is_reader {
+            attempt.cache.group.handle_departure(now, self.rank);
+            attempt.end_job(env);
+        }
     }
 
     /// Takes one turn, at `now` on the host's clock. Call it at [`Self::wakes_at`].
@@ -118,6 +130,7 @@ impl Trainer {
             self.plan_iteration(attempt, env);
         }
         let action = self.actions[0].clone();
+        self.step = if self.is_reader { attempt.first_trainers_step } else { self.step };
         let batches = match &action {
             Action::Prefetch(batches, _)
             | Action::Lookup(batches)
@@ -142,6 +155,7 @@ impl Trainer {
                 tables
                     .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
             ),
+            Action::Evict(table) => Call::Evict(attempt.tables[table].1.iter().map(|it| it.handle).collect()),
             Action::Settle => Call::Settle,
             Action::Leave => {
                 attempt.end_job(env);
@@ -173,6 +187,7 @@ impl Trainer {
             }
             None if attempt.is_finishing => self.leave(),
             _ if attempt.has_no_table() => self.actions.push_back(Action::Think),
+            _ if self.is_reader => self.actions = self.workload.next_reading(&mut env.rng).into(),
             _ => {
                 self.actions = self.workload.next_iteration().into();
                 if env.plan.script.is_some() && self.rank == Rank(0) && env.chance(0.03) {
@@ -183,7 +198,8 @@ impl Trainer {
     }
 
     fn leave(&mut self) {
-        (self.actions, self.is_leaving) = ([Action::Leave].into(), true);
+        self.actions = [if self.is_reader { Action::Think } else { Action::Leave }].into();
+        self.is_leaving = true;
     }
 
     fn gradients(&self, table: &OpenTable, batch: &Batch, attempt: &Attempt, env: &Env) -> (Vec<f32>, f32) {
@@ -197,7 +213,11 @@ impl Trainer {
     fn complete(&mut self, call: &Calling, outcome: Outcome, attempt: &mut Attempt, env: &mut Env) {
         let action = self.actions.pop_front().expect("it was under way");
         attempt.longest_wait = attempt.longest_wait.max(env.now - self.waits_since.take().unwrap_or(env.now));
-        let caller = Caller { rank: self.rank, step: self.step, began: call.began };
+        let caller = Caller {
+            rank: if self.is_reader { READER } else { self.rank },
+            step: self.step,
+            began: call.began,
+        };
         match (&action, outcome) {
             (_, Outcome::Rows(fetched)) => {
                 for ((table, batch), fetched) in call.batches.iter().zip(&fetched) {
@@ -209,7 +229,9 @@ impl Trainer {
                         _ => Kind::Read,
                     };
                     match kind {
-                        Kind::Lookup => promises.check_lookup(caller, &rows, attempt.has_ended, env),
+                        Kind::Lookup => {
+                            promises.check_lookup(caller, &rows, attempt.has_ended || self.is_reader, env)
+                        }
                         _ => promises.check_read(caller, &rows, env),
                     }
                     if !matches!(action, Action::Evaluate(_)) {
@@ -228,6 +250,9 @@ impl Trainer {
                 }
                 self.trace(format_args!("has handed its step over"), attempt, env);
                 (self.step, attempt.steps) = (self.step + 1, attempt.steps + 1);
+                if self.rank == Rank(0) {
+                    attempt.first_trainers_step = self.step;
+                }
             }
             (Action::Flush(None) | Action::Settle, _) => {
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));

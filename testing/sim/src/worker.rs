@@ -113,7 +113,7 @@ impl Worker {
         if !self.is_closing && !self.trainers.is_empty() {
             env.count("trainers killed", 1);
             let trainer = self.trainers.remove(env.rng.random_range(0..self.trainers.len()));
-            trainer.die(self.clock.read(env), &mut self.attempt, env);
+            trainer.end(self.clock.read(env), &mut self.attempt, env);
             self.attempt.cache.pass_on(env);
             env.wake(self.host(), Duration::ZERO);
         }
@@ -158,6 +158,7 @@ impl Worker {
         self.attempt.open_tables(self.clock.read(env), &self.map.catalog, env);
         let ranks = (0..env.plan.trainers(self.attempt.worker)).map(Rank);
         self.trainers = ranks.map(|rank| Trainer::new(rank, &self.attempt, env)).collect();
+        self.trainers.extend(env.plan.has_readers.then(|| Trainer::reader(&self.attempt, env)));
         (self.is_closing, self.is_done) = (false, false);
         self.relink(env, |_, _| true);
         env.wake(self.host(), Duration::ZERO);
@@ -188,7 +189,9 @@ impl Worker {
                 break;
             }
         }
-        if self.trainers.is_empty() {
+        if self.trainers.iter().all(|it| it.is_reader) {
+            self.trainers.drain(..).for_each(|reader| reader.end(now, &mut self.attempt, env));
+            self.attempt.cache.pass_on(env);
             return self.close(env);
         }
         let turns = self.trainers.iter().map(|it| it.wakes_at).chain(self.attempt.cache.next_turn());
@@ -206,7 +209,7 @@ impl Worker {
         }
         self.trainers[i].take_turn(now, &mut self.attempt, env);
         if self.trainers[i].is_done() {
-            self.attempt.cache.group.handle_departure(now, self.trainers.remove(i).rank);
+            self.trainers.remove(i).end(now, &mut self.attempt, env);
         }
         self.attempt.cache.pass_on(env);
         true

@@ -22,6 +22,7 @@ pub(crate) enum Action {
     Step(Batches),
     /// Flushes these tables, or all.
     Flush(Option<Vec<usize>>),
+    Evict(usize),
     Drain,
     /// The end of a drain.
     Settle,
@@ -109,6 +110,18 @@ impl Workload {
             (is_job && mix(self.job_seed ^ self.iteration).is_multiple_of(48)).then_some(Action::Drain),
         );
         actions
+    }
+
+    /// The calls of a thread that only reads.
+    pub fn next_reading(&self, rng: &mut SmallRng) -> Vec<Action> {
+        let batches = self.draw_batches(rng);
+        let call = match rng.random_range(0..16) {
+            0 => Action::Read(batches),
+            1 => Action::Prefetch(batches, 1),
+            2 if self.training == Training::Undeclared => Action::Evict(rng.random_range(0..self.tables)),
+            _ => Action::Lookup(batches),
+        };
+        [call].into_iter().chain(rng.random_bool(0.3).then_some(Action::Think)).collect()
     }
 
     /// A few rows of most tables.
