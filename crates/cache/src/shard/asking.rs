@@ -172,7 +172,7 @@ fn describe(table: &Table, slots: &[Slot], format: Format, state: &State) -> Wan
     // One float of state lets a solo host step any copy, and tells the compact format how a row's gradients usually are.
     let is_state_cheap = table.spec().state_floats() == 1 && (is_solo || table.format == Format::Compact);
     for entry in slots.iter().map(|&slot| &state.copies[slot]) {
-        // A solo host's expired copy may lack an update of its own that its version counts.
+        // A solo host's expired copy is known to be out of date.
         let is_reusable = if is_solo { entry.expires == u64::MAX } else { entry.copy.exists() };
         let (held, is_kept) = (is_reusable.then_some(entry.version), entry.is_kept());
         rows.add(WantedRow { id: entry.id, held, with_state: is_state_cheap || is_kept, is_kept });

@@ -140,7 +140,8 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
             }
             all_entries[row.slot as usize].pins += 1;
             all_entries[row.slot as usize].flags |= Flags::PUSHED;
-            entries.push((row.slot, update.steps));
+            // An earlier lookup may still be served a copy that lacks this step, and its version must not count it.
+            entries.push((row.slot, if earlier.is_some() { update.steps } else { 0 }));
             // If only the plan pins it, nobody will look at a copy that lacks this step.
             if earlier.is_none() && entry.pins == 1 {
                 state.copies.drop_copy(row.slot);

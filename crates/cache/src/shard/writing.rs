@@ -90,7 +90,7 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
         state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
         let lost = match fate {
             Fate::Acknowledged => {
-                let rise = entries.iter().map(|&(_, steps)| u64::from(steps)).max().unwrap_or(0);
+                let rise = entries.iter().map(|&(_, steps)| u64::from(steps.max(1))).max().unwrap_or(0);
                 if let Some(known) = state.tables.get_mut(&handle) {
                     known.own_clock += rise;
                 }

@@ -34,7 +34,7 @@ pub(crate) struct Block {
     pub handle: Handle,
     pub push: TablePush,
     pub updates: u64,
-    /// The entries that wait for the acknowledgement, each with the steps by which its row's version then rises.
+    /// The entries that wait for the acknowledgement, each with the steps by which its copy's version then rises.
     pub entries: Vec<(u32, u16)>,
 }
 
