@@ -35,7 +35,7 @@ The gradients are noise, and do not depend on the values looked up. Letting them
 that those alone could be compared. But comparing every lookup names the first step that differs, and keeps the plain loop from amplifying rounding.
 
 `tests/planted.rs` shows that each judge catches something: three dependences on the order of arrival by the second, and a
-gradient that every run drops alike by the third.
+learning rate that every run gets wrong alike by the third.
 
 ## What it found
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use embank_planted::planted;
 use embank_rows::{Optimizer, TableId, TableSpec};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{Push, Staleness, Step};
@@ -107,6 +108,7 @@ impl Stepper {
     #[inline]
     pub fn step(&self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
         let rate = self.rates.over(self.calendar.steps_held(usage, self.step));
+        planted!(Bug::RoundIgnoresSchedule, let rate = self.optimizer.lr());
         self.optimizer.step(floats, sum.gradient, rate);
         self.calendar.after_round(usage, self.step, sum.occurrences)
     }

@@ -96,6 +96,8 @@ bugs! {
     RemovedRowReturns = "removed-row-returns",
     /// A restart applies entries again to rows that were saved after them.
     ReplaysOverNewerRows = "replays-over-newer-rows",
+    /// A round steps at its table's default learning rate, whatever its hosts name.
+    RoundIgnoresSchedule = "round-ignores-schedule",
     /// A round's gradients are added up in the order in which they came.
     RoundInArrivalOrder = "round-in-arrival-order",
     /// A host hands out rows that it looked up in advance, however long ago that was.

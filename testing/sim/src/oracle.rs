@@ -22,6 +22,7 @@ pub(crate) struct Oracle {
     catalog_revision: u64,
     rows: BTreeMap<(TableId, RowId), RowUpdates>,
     writers: BTreeMap<(ShardId, WriterId), WriterPushes>,
+    rounds: BTreeMap<(ShardId, JobId, Step), RoundParts>,
     /// The epoch of each entry that any replica has called committed.
     committed: BTreeMap<(ShardId, LogIndex), Epoch>,
     digests: BTreeMap<(ShardId, History, LogIndex), u64>,
@@ -50,6 +51,15 @@ struct RowUpdates {
     steps_acknowledged: Steps,
     /// The values that exact reads have shown.
     values: BTreeMap<Version, Vec<f32>>,
+}
+
+/// What has become of one synchronous round's parts.
+#[derive(Default)]
+struct RoundParts {
+    /// The hosts that have sent their last parts.
+    hosts: BTreeSet<u32>,
+    /// A part has been applied outside the round, which therefore can never be whole.
+    is_broken: bool,
 }
 
 /// A row's optimizer steps.
@@ -169,6 +179,9 @@ impl Oracle {
                 steps: at.steps().into(),
             })
         }));
+        if let Some(tag) = push.tag.as_ref().filter(|tag| tag.part == Part::Last) {
+            self.rounds.entry((shard, tag.job, tag.step)).or_default().hosts.insert(tag.host);
+        }
         let pushes = self.writers.entry((shard, push.writer)).or_insert_with(|| WriterPushes {
             worker,
             acknowledged: Sequence(0),
@@ -219,6 +232,15 @@ impl Oracle {
             pushes.acknowledged = pushes.acknowledged.next();
             let sent =
                 pushes.sent.remove(&pushes.acknowledged).expect("a push was acknowledged, but never sent");
+            if let Some(tag) = sent.push.tag.as_ref().filter(|tag| tag.part != Part::Free) {
+                let round = self.rounds.entry((reply.shard, tag.job, tag.step)).or_default();
+                round.is_broken |= round.hosts.len() < tag.hosts as usize;
+                assert!(
+                    sent.was_plain || !round.is_broken,
+                    "half-applied: step {}'s round lacks a host",
+                    tag.step
+                );
+            }
             for row in &sent.rows {
                 let known = self.rows.entry((row.table, row.id)).or_default();
                 known.acknowledged.push((now, pushes.worker, row.updates));

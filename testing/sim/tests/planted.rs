@@ -113,12 +113,12 @@ fn each_dependence_on_the_order_of_arrival_is_caught() {
 
 #[test]
 fn a_mistake_that_every_run_makes_alike_is_caught_by_plain_training() {
-    assert_caught_in(Mode::Repeatable, Bug::JointStepDropsGradient, &["inexact:"]);
+    assert_caught_in(Mode::Repeatable, Bug::RoundIgnoresSchedule, &["inexact:"]);
 }
 
 #[test]
 fn a_part_that_stays_in_its_round_after_its_host_has_left_is_caught() {
-    assert_caught_in(Mode::Restarts, Bug::PlainPushLeavesTwin, &["repeated:", "stuck:", "forked:"]);
+    assert_caught_in(Mode::Restarts, Bug::PlainPushLeavesTwin, &["half-applied:"]);
 }
 
 #[test]
