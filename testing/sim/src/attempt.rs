@@ -28,8 +28,8 @@ pub(crate) struct Attempt {
     pub promises: AllPromises,
     /// A trainer has found that a table was changed.
     pub must_reopen: bool,
-    /// One of its trainers has left the job, or heard that it is over.
-    pub has_ended: bool,
+    /// One of its trainers has left the job or heard that it is over, or a shard has refused a part in a way that ends it.
+    pub may_have_ended: bool,
     /// Its trainers take no more steps, and close.
     pub is_finishing: bool,
     /// The step that its first trainer is in.
@@ -76,7 +76,7 @@ impl Attempt {
             handles: Vec::new(),
             promises: AllPromises::default(),
             must_reopen: false,
-            has_ended: false,
+            may_have_ended: false,
             is_finishing: false,
             first_trainers_step: plan.first_step,
             steps: 0,
@@ -139,7 +139,7 @@ impl Attempt {
 
     /// Notes that this host takes no more steps, of which the launcher of a synchronous job then knows.
     pub fn end_job(&mut self, env: &mut Env) {
-        self.has_ended = true;
+        self.may_have_ended = true;
         if env.plan.script.is_none() || env.transcript.is_cut {
             env.next_attempt = env.next_attempt.max(self.number + 1);
         }

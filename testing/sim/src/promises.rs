@@ -161,8 +161,8 @@ impl Promises {
         );
     }
 
-    /// Once its job `has_ended`, a host may take a step that the caller has not handed over.
-    pub fn check_lookup(&mut self, caller: Caller, rows: &Rows, has_ended: bool, env: &mut Env) {
+    /// The caller `may_see_more` than the steps before its own if it is a second thread, or if its job has ended.
+    pub fn check_lookup(&mut self, caller: Caller, rows: &Rows, may_see_more: bool, env: &mut Env) {
         env.count("lookups checked", 1);
         self.check_rising(caller, false, rows, env);
         if env.oracle.is_exempt(self.table) {
@@ -185,7 +185,7 @@ impl Promises {
             let (own, accepted) = (cells[worker] as u64, env.oracle.accepted(table, id, Some(worker)));
             let since = |step| row.accepted.iter().filter(|&&it| it >= step).count() as u64;
             let lost = row.in_doubt + self.lost.min(row.unacknowledged.len() as u64);
-            let most = if has_ended || self.lost > 0 { accepted } else { accepted - since(caller.step) };
+            let most = if may_see_more { accepted } else { accepted - since(caller.step) };
             let least = (accepted - since(first_unseen)).saturating_sub(lost);
             let is_each_once = (least..=most).contains(&own);
             assert!(

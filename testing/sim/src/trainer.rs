@@ -229,9 +229,12 @@ impl Trainer {
                         _ => Kind::Read,
                     };
                     match kind {
-                        Kind::Lookup => {
-                            promises.check_lookup(caller, &rows, attempt.has_ended || self.is_reader, env)
-                        }
+                        Kind::Lookup => promises.check_lookup(
+                            caller,
+                            &rows,
+                            attempt.may_have_ended || self.is_reader,
+                            env,
+                        ),
                         _ => promises.check_read(caller, &rows, env),
                     }
                     if !matches!(action, Action::Evaluate(_)) {
@@ -283,12 +286,7 @@ impl Trainer {
             }
             Error::HistoryChanged | Error::Refused(Cause::JobEnded { .. }) if attempt.is_job => {
                 env.transcript.is_cut |= error == Error::HistoryChanged;
-                let has_lost_part =
-                    ["is full", "writer expired"].iter().any(|it| error.to_string().contains(it));
-                let has_reason = attempt.has_ended
-                    || has_lost_part
-                    || attempt.lost() > 0
-                    || error == Error::HistoryChanged;
+                let has_reason = attempt.may_have_ended || error == Error::HistoryChanged;
                 assert!(has_reason, "ended: worker {} hears that {error}", attempt.worker);
                 attempt.end_job(env);
                 // All but steps go on working, until the history ends too.

@@ -8,7 +8,7 @@ use embank_cache::Rank;
 use embank_placement::ClusterMap;
 use embank_replica::ConnectionId;
 use embank_rows::{ShardId, TableId};
-use embank_wire::{Read, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
+use embank_wire::{Read, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Time};
 use rand::Rng;
 
 use crate::attempt::Attempt;
@@ -269,6 +269,11 @@ impl Worker {
 
     /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
     fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
+        let is_fatal = matches!(
+            reply.body,
+            ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. }
+        );
+        self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
         let promises = &mut self.attempt.promises;
         if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =
             reply.body
