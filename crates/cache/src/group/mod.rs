@@ -132,7 +132,9 @@ impl Group {
             Report::Outdated(table) => self.discard_early_rows(table),
             Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
             Report::Lost(table, lost) => {
-                let is_dropped = matches!(*lost.reason, Error::Refused(Cause::TableDropped { .. }));
+                // A partition that has forgotten the table no longer knows why.
+                let reason = self.tables.for_writing(table).err().unwrap_or(*lost.reason.clone());
+                let is_dropped = matches!(reason, Error::Refused(Cause::TableDropped { .. }));
                 if self.config.mode() != Mode::Solo && !is_dropped {
                     self.end_job(now, lost.reason.to_string());
                 }

@@ -63,7 +63,9 @@ impl Tables {
             return Ok((handle, Some(table)));
         };
         open.failure.clone().map_or(Ok(()), Err)?;
-        if info.revision <= open.table.info.revision {
+        if (&info.name, info.spec) != (&open.table.info.name, open.table.info.spec) {
+            return Err(Error::Invalid(format!("table {} is open under another name or shape", info.id)));
+        } else if info.revision <= open.table.info.revision {
             return Ok((handle, None));
         }
         (open.table, open.are_bounds_changed) = (table.clone(), false);

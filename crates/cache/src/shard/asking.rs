@@ -321,7 +321,12 @@ impl Arrived {
 }
 
 /// Decodes the answer to an exact read. A solo host's copies that it shows to be older are not served again.
-pub(super) fn decode_exact(section: &Section, offset: usize, found: &FoundRows, state: &mut State) -> Piece {
+pub(super) fn decode_exact(
+    section: &Section,
+    offset: usize,
+    found: &FoundRows,
+    state: &mut State,
+) -> Option<Piece> {
     let (spec, table) = (section.table.spec(), section.table.handle);
     let (mut values, mut versions) = (vec![0.0; section.rows.ids().len() * spec.dim], Vec::new());
     for ((id, found), row) in
@@ -342,11 +347,15 @@ pub(super) fn decode_exact(section: &Section, offset: usize, found: &FoundRows, 
             expire_if_older(table, id, version, state);
         }
     }
-    assert_eq!(versions.len() * spec.dim, values.len(), "a shard answers for every row");
     if state.mode == Mode::Solo {
         state.reports.add(Report::Outdated(table));
     }
-    Piece { shard: state.shard, offset, values, versions }
+    (versions.len() * spec.dim == values.len()).then_some(Piece {
+        shard: state.shard,
+        offset,
+        values,
+        versions,
+    })
 }
 
 fn expire_if_older(table: Handle, id: RowId, version: Version, state: &mut State) {

@@ -165,8 +165,10 @@ impl Reader {
             };
             if let (&Destination::Trainer { ticket, offset }, Some((_, rows))) = (&section.destination, found)
             {
-                let piece = decode_exact(&section, offset, rows, state);
-                state.reports.add(Report::Rows { ticket, piece, as_of });
+                // A malformed answer is as good as none, and the call times out.
+                if let Some(piece) = decode_exact(&section, offset, rows, state) {
+                    state.reports.add(Report::Rows { ticket, piece, as_of });
+                }
                 continue;
             }
             let arrived = Arrived::new(&question, section, found, state);
@@ -221,7 +223,7 @@ impl Reader {
                 gather(&joined.slots, known.table.spec().dim, lookup.step, oldest_clock, state)
         {
             if let Some(known) = state.tables.get_mut(&table) {
-                let current_at = read_at + known.own_clock;
+                let current_at = read_at.saturating_add(known.own_clock);
                 known.oldest_gathered =
                     Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
             }

@@ -79,7 +79,7 @@ impl State {
     /// Recalls the rows that were gathered in advance, once a trainer could be shown a version more than R above theirs.
     pub fn recall_overtaken_rows(&mut self) {
         for (&table, known) in &mut self.tables {
-            let oldest_good = known.oldest_good_clock(known.clock + known.own_clock);
+            let oldest_good = known.oldest_good_clock(known.clock.saturating_add(known.own_clock));
             if known.oldest_gathered.take_if(|oldest| *oldest < oldest_good).is_some() {
                 self.reports.add(Report::Outdated(table));
             }

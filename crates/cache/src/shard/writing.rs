@@ -85,7 +85,8 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
         let is_applied = matches!(fate, Fate::Acknowledged);
         for (i, &(slot, steps)) in entries.iter().enumerate() {
             entries.get(i + 2 * AHEAD).inspect(|it| state.copies.prefetch_entry(it.0));
-            state.copies[slot].version.0 += u64::from(steps) * u64::from(is_applied);
+            let version = &mut state.copies[slot].version.0;
+            *version = version.saturating_add(u64::from(steps) * u64::from(is_applied));
         }
         state.copies.unpin_all(&Vec::from_iter(entries.iter().map(|&(slot, _)| slot)));
         let lost = match fate {
