@@ -27,10 +27,13 @@ impl Host {
             is_synchronous: kind % 4 < 3,
             first_step: Step(0),
         });
-        let wire = [None, Some(Format::F32), Some(Format::Int8), Some(Format::Compact)][usize::from(kind / 4 % 4)];
-        let cache = CacheConfig { bytes: [1 << 20, 1024, 0][usize::from(kind / 16 % 3)], wire, ..Default::default() };
+        let wire =
+            [None, Some(Format::F32), Some(Format::Int8), Some(Format::Compact)][usize::from(kind / 4 % 4)];
+        let cache =
+            CacheConfig { bytes: [1 << 20, 1024, 0][usize::from(kind / 16 % 3)], wire, ..Default::default() };
         let timeout = Duration::from_millis(100);
-        let config = HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
+        let config =
+            HostConfig { cache, job, shards, leave_timeout: timeout, full_timeout: timeout, seed: 0 };
         let mut partition = Partition::new(&config, (0..shards).map(ShardId));
         (0..shards).for_each(|shard| partition.handle_link(ShardId(shard), true));
         Self { group: Group::new(config), partition, now: Time(0), requests: Vec::new() }

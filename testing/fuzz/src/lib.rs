@@ -63,7 +63,13 @@ pub fn settings() -> ShardConfig {
 pub type Row = (u8, u8, u32, u32);
 
 /// The next push of one of the writers that [`shard`] has opened.
-pub fn push(shard: &Shard, writer: u8, (table, id, updates, occurrences): Row, gradient: f32, lr: f32) -> Push {
+pub fn push(
+    shard: &Shard,
+    writer: u8,
+    (table, id, updates, occurrences): Row,
+    gradient: f32,
+    lr: f32,
+) -> Push {
     let writer = WriterId(u64::from(writer % 4) + 2);
     let sequence =
         if let WriterState::Open { applied } = shard.writer(writer) { applied.next() } else { Sequence(1) };

@@ -34,7 +34,9 @@ impl Session for Trainer {
         host.now = host.now + Duration::from_millis(3);
         let batches = || operands.iter().map(|it| (it.table, it.batch.clone())).collect();
         let gradients = |it: &Operand| match it.floats {
-            Floats::Gradients { values, lr } => Ok(Gradients::new(it.table, it.batch.clone(), values.to_vec(), lr)?),
+            Floats::Gradients { values, lr } => {
+                Ok(Gradients::new(it.table, it.batch.clone(), values.to_vec(), lr)?)
+            }
             _ => Err(Error::Closed),
         };
         let call = match operation.clone() {
@@ -92,7 +94,11 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         let (trainer, operation, parts) = match input {
             Input::Call(trainer, operation, shapes) => {
                 let lr = matches!(operation, Operation::Step).then_some(0.1);
-                let part = |(table, rows): (u8, u8)| Part { table: Handle((table % 4).into()), rows: rows.into(), lr };
+                let part = |(table, rows): (u8, u8)| Part {
+                    table: Handle((table % 4).into()),
+                    rows: rows.into(),
+                    lr,
+                };
                 (trainer, operation, shapes.into_iter().map(part).collect())
             }
             Input::Request(trainer, Request::Call { operation, parts, .. }) => (trainer, operation, parts),

@@ -15,7 +15,11 @@ static BLOCKS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let mut shard = embank_fuzz::shard();
     for step in 0..24 {
         let push = push(&shard, step, (step, step / 12, 1, 1), 1.0, 0.1);
-        let entry = if step % 3 == 0 { LogEntry::Push(push) } else { round(Some(Step(step.into())), vec![push], 0.1) };
+        let entry = if step % 3 == 0 {
+            LogEntry::Push(push)
+        } else {
+            round(Some(Step(step.into())), vec![push], 0.1)
+        };
         shard.apply(shard.applied().next(), &entry);
     }
     shard.apply(shard.applied().next(), &LogEntry::Remove { table: TableId(1), ids: vec![RowId(0)] });

@@ -35,7 +35,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 write(&mut shard, &entry);
             }
             Step::Round(step, rows, lr) => {
-                let pushes = (0..4).zip(rows).map(|(host, (row, gradient))| push(&shard, host, row, gradient, 0.1));
+                let pushes =
+                    (0..4).zip(rows).map(|(host, (row, gradient))| push(&shard, host, row, gradient, 0.1));
                 let entry = round(step, pushes.collect(), lr);
                 write(&mut shard, &entry);
             }
@@ -54,7 +55,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             }
             Step::Write(entry) => write(&mut shard, &entry),
             Step::Read(read) => {
-                let answers = shard.read(&read, preview.as_mut()).into_iter().flat_map(|answer| answer.tables);
+                let answers =
+                    shard.read(&read, preview.as_mut()).into_iter().flat_map(|answer| answer.tables);
                 for (wanted, answer) in read.tables.iter().zip(answers) {
                     let TableRows::Found { rows, .. } = answer else { continue };
                     let spec = shard.catalog().table(wanted.table).expect("it was read").spec;

@@ -62,7 +62,8 @@ fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((&[kind, table], data)) = data.split_first_chunk() else { return };
     let (mut host, mut shard) = (Host::new(kind, 1, 1), embank_fuzz::shard());
-    let open = Call::Open { table: catalog().tables.swap_remove(usize::from(table % 4)), history: History(0) };
+    let open =
+        Call::Open { table: catalog().tables.swap_remove(usize::from(table % 4)), history: History(0) };
     let (mut pending, mut next, mut step) = (PendingCall::new(host.now, Rank(0), open), 0, 0);
     for input in values(data) {
         if let Poll::Ready(outcome) = host.poll(&mut pending) {
@@ -73,7 +74,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             }
             (pending, next) = (PendingCall::new(host.now, Rank(0), call(next, step)), (next + 1) % 3);
         }
-        let mut honest = || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0).1))?;
+        let mut honest =
+            || (!host.requests.is_empty()).then(|| answer(&mut shard, host.requests.remove(0).1))?;
         let mut reply = None;
         match input {
             Input::Honest => reply = honest(),
@@ -99,7 +101,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 host.group.cancel(std::mem::replace(&mut pending, other));
             }
         }
-        reply.into_iter().for_each(|body| host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body }));
+        reply
+            .into_iter()
+            .for_each(|body| host.partition.handle_reply(host.now, Reply { shard: ShardId(0), body }));
         host.run();
     }
 });
