@@ -5,6 +5,7 @@
 
 mod batches;
 mod fetches;
+mod planted_bugs;
 mod steps;
 mod tables;
 

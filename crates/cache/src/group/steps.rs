@@ -126,10 +126,7 @@ impl Steps {
             let new = || TableGradients { table, lr, parts: Vec::new(), typical: OnceLock::new() };
             tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
         }
-        planted!(
-            Bug::StepInArrivalOrder,
-            tables.values_mut().for_each(|it| it.parts.sort_by_key(|it| it.0.id))
-        );
+        planted!(Bug::StepInArrivalOrder, super::planted_bugs::sort_by_arrival(tables.values_mut()));
         let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
