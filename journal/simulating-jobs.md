@@ -54,10 +54,16 @@ The seed is the first that showed the bug at the time. Seeds move whenever the s
 | Host | When a part with no rows met an unknown fate, nothing was reported. The host went on to the next step, and the job ended with a false complaint about unequal steps | `restarts` 33 |
 | Host | A lost read was never sent again while later reads were being answered | `repeatable` 130 |
 | Host | A lookup that overlapped a step got the row from before it, under the version from after it | `table-changes` 141 |
+| Host | A step with gradients for a table that had just been dropped ended the whole job | `table-changes` 211 |
 | Host | A new history went unnoticed if all of a cache's tables had been dropped. This one was found by reading, while looking into a seed that was stuck for another reason | |
 
 One thing is left as it is. Each lookup that is repeated during an outage adds an empty read, and all of them are answered before the
 lookup is served. At the default timeout that is one a minute.
+
+The fuzzers share a small driver of the same entry points. `agent` found that opening a table's id again under another shape broke
+the cache's accounts. An exact read that was answered with too few rows made the cache panic. That was found by reading, since
+`replies` missed it in 200,000 runs. Both inputs are now seeds. In `replies` a real shard answers between the hostile replies, because
+raw bytes alone would hardly get a host through a step.
 
 ## Wrong guesses
 
@@ -65,6 +71,9 @@ lookup is served. At the default timeout that is one a minute.
   one part waits for another: a bound, a timer, or something that is given up.
 - I took the first read-bound failures for a check that was too strict, since the old one did not count what a host had been told.
   But the promise says so in as many words.
+- I expected `PlainPushLeavesTwin` to apply a push twice. It cannot, since the log skips a sequence number that it has applied. What it does
+  is let a round close without a host that has left, and the oracle needed a check for just that.
+- The checks first took any lost update as a reason for a job to end. Naming the exact reasons showed the bug with dropped tables in one seed of six.
 - Three kinds of "stuck" were the simulator's own: a host that had finished while the others began a new attempt, a job that started
   with no table, and one whose table never came back.
 
