@@ -120,6 +120,9 @@ impl Batches {
     pub fn end_lookup(&mut self, rank: Rank, batch: &SplitBatch) {
         if let Some(it) = self.find(rank, batch) {
             it.lookups -= 1;
+            // Another thread may have taken a step meanwhile, and gathered older rows than this lookup has shown.
+            let known = self.known.get_mut(&(batch.table, rank)).into_iter().flatten();
+            self.discarded.extend(known.filter_map(|it| it.early.take()));
             self.sweep((batch.table, rank));
         }
     }
