@@ -55,6 +55,7 @@ The seed is the first that showed the bug at the time. Seeds move whenever the s
 | Host | A lost read was never sent again while later reads were being answered | `repeatable` 130 |
 | Host | A lookup that overlapped a step got the row from before it, under the version from after it | `table-changes` 141 |
 | Host | A step with gradients for a table that had just been dropped ended the whole job | `table-changes` 211 |
+| Host | A thread whose lookup overlapped another's step could then be served older rows, which that step had gathered in advance | `free-running` 212 |
 | Host | A new history went unnoticed if all of a cache's tables had been dropped. This one was found by reading, while looking into a seed that was stuck for another reason | |
 
 One thing is left as it is. Each lookup that is repeated during an outage adds an empty read, and all of them are answered before the

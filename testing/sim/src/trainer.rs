@@ -291,6 +291,8 @@ impl Trainer {
                 attempt.end_job(env);
                 // All but steps go on working, until the history ends too.
                 self.actions.pop_front();
+                // A drain that has raised is over.
+                self.actions.retain(|action| !matches!(action, Action::Settle));
                 if error == Error::HistoryChanged || env.chance(0.5) {
                     self.leave();
                 }
