@@ -156,7 +156,7 @@ impl Trainer {
                     .map(|all| all.iter().flat_map(|&i| &attempt.tables[i].1).map(|it| it.handle).collect()),
             ),
             Action::Evict(table) => Call::Evict(attempt.tables[table].1.iter().map(|it| it.handle).collect()),
-            Action::Settle => Call::Settle,
+            Action::Settle(_) => Call::Settle,
             Action::Leave => {
                 attempt.end_job(env);
                 Call::Leave
@@ -170,7 +170,7 @@ impl Trainer {
             Action::Drain => {
                 env.count("drains", 1);
                 let steps = attempt.cache.group.steps_to_drain();
-                self.actions[0] = steps.map_or(Action::Flush(None), |_| Action::Settle);
+                self.actions[0] = steps.map_or(Action::Flush(None), |_| Action::Settle(self.step));
                 (0..steps.unwrap_or(0)).for_each(|_| self.actions.push_front(Action::Step(Batches::new())));
                 return None;
             }
@@ -257,7 +257,9 @@ impl Trainer {
                     attempt.first_trainers_step = self.step;
                 }
             }
-            (Action::Flush(None) | Action::Settle, _) => {
+            (Action::Flush(None) | Action::Settle(_), _) => {
+                let caller =
+                    if let Action::Settle(step) = action { Caller { step, ..caller } } else { caller };
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
                 assert_eq!(
                     self.told_lost,
@@ -292,7 +294,7 @@ impl Trainer {
                 // All but steps go on working, until the history ends too.
                 self.actions.pop_front();
                 // A drain that has raised is over.
-                self.actions.retain(|action| !matches!(action, Action::Settle));
+                self.actions.retain(|action| !matches!(action, Action::Settle(_)));
                 if error == Error::HistoryChanged || env.chance(0.5) {
                     self.leave();
                 }

@@ -24,8 +24,8 @@ pub(crate) enum Action {
     Flush(Option<Vec<usize>>),
     Evict(usize),
     Drain,
-    /// The end of a drain.
-    Settle,
+    /// The end of a drain that began in this step.
+    Settle(u64),
     Think,
     Leave,
     Stop,
