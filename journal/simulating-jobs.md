@@ -64,7 +64,7 @@ lookup is served. At the default timeout that is one a minute.
 
 The fuzzers share a small driver of the same entry points. `agent` found that opening a table's id again under another shape broke
 the cache's accounts. An exact read that was answered with too few rows made the cache panic. That was found by reading, since
-`replies` missed it in 200,000 runs. Both inputs are now seeds. In `replies` a real shard answers between the hostile replies, because
+`replies` missed it in 200,000 runs. It did find that a row sent without the optimizer state that was asked for did the same. These inputs are now seeds. In `replies` a real shard answers between the hostile replies, because
 raw bytes alone would hardly get a host through a step.
 
 ## Wrong guesses

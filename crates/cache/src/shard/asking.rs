@@ -251,9 +251,13 @@ impl Arrived {
             Answer::Row(version, lease, buffer)
         };
         let mut rows = Vec::with_capacity(slots.len());
-        rows.extend(
-            wanted.iter().zip(found.into_iter().flat_map(|(_, rows)| rows.iter(format, spec))).map(decode),
-        );
+        let state_bytes = format.state_bytes(spec.state_floats());
+        let is_as_asked = |(row, found): &(WantedRow, Found<'_>)| match found {
+            Found::Row { state, .. } => state.len() == if row.with_state { state_bytes } else { 0 },
+            _ => true,
+        };
+        let answers = wanted.iter().zip(found.into_iter().flat_map(|(_, rows)| rows.iter(format, spec)));
+        rows.extend(answers.take_while(is_as_asked).map(decode));
         let clock = found.map_or(0, |(clock, _)| clock);
         Self {
             table,
