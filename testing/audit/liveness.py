@@ -32,7 +32,7 @@ def check_any_client(history: History, verdict: Verdict) -> None:
     calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
     for writer in history.writers:
         settings = history.settings[writer.who]
-        if not (settings.get("place") and settings["attempt"].kind.synchronous):  # Its bound is S steps.
+        if not (settings.get("place") and settings["attempt"].kind.hosts_meet):  # Its bound is S steps.
             _updates_leave_within_flush_interval(history, verdict, writer)
     _calls_end_at_their_timeout(history, verdict, calls)
     _other_shards_serve(history, verdict, calls)

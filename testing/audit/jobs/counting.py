@@ -15,16 +15,21 @@ from testing.audit.verdict import Verdict
 def check(history: History, verdict: Verdict) -> None:
     safety.check_any_client(history, verdict)
     for writer in history.writers:
-        if history.settings[writer.who]["place"]:
-            _own_updates_show_in_time(history, verdict, writer)
-        else:
+        if _steps_its_copies(history, writer.who):
             safety.own_updates_show_once(history, verdict, writer)
+        else:
+            _own_updates_show_in_time(history, verdict, writer)
         _nothing_is_dropped_in_silence(history, verdict, writer)
     _a_version_has_one_value(verdict, "3", history.reads, history.reads)
     _lookups_belong_to_their_versions(history, verdict)
     _the_table_counts_its_updates(history, verdict)
     for checkpoint in history.checkpoints.values():
         _a_version_has_one_value(verdict, "8", history.restored(checkpoint), history.reads)
+
+
+def _steps_its_copies(history: History, writer: str) -> bool:
+    """Whether it trains solo: as an intruder, or in a job of one host."""
+    return not history.settings[writer]["place"] or history.attempts[0].kind.is_solo
 
 
 def _by_version(served: Served, values: Array) -> Staircase:
@@ -73,9 +78,9 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
     total = lookups.counts.sum(axis=1)
     claim = "a lookup holds an update for each step of its version"
     verdict.rows("3", claim, lookups, total < lookups.version, lambda i: f"it holds {total[i]:g}")
-    # An intruder adds its own steps to a copy's version, which then names no state of the shard.
-    intruders = [history.names.index(w.who) for w in history.writers if not history.settings[w.who]["place"]]
-    lookups = lookups.where(~np.isin(lookups.who, intruders))
+    # A solo writer adds its own steps to a copy's version, which then may name no state of the shard.
+    solo = [history.names.index(each.who) for each in history.writers if _steps_its_copies(history, each.who)]
+    lookups = lookups.where(~np.isin(lookups.who, solo))
     for writer in history.writers:
         due = _by_version(reads, reads.counts[:, writer.column])
         least = due.before(lookups.row, _as_time(lookups.version + 0.5))
@@ -85,7 +90,7 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
 
     # Any other push may come between a peek and its round, so only a job that is alone is held to this.
     first = history.attempts[0]
-    if first.has_intruder or not first.kind.synchronous:
+    if first.has_intruder or not first.kind.hosts_meet:
         return
     lookups = lookups.where(lookups.latest < history.broken_at(first.name))
     top = reads.version.max(initial=0) + 2  # Counts down from the top, to find the least of the later reads.
@@ -121,7 +126,7 @@ def _own_updates_show_in_time(history: History, verdict: Verdict, writer: Update
     lookups, reads = own(history.lookups), own(history.reads)
     claim = "a trainer sees its own updates within S steps"
     safety.holds_at_least(verdict, "7", claim, writer, lookups, overdue(lookups))
-    if settings["attempt"].kind.synchronous:
+    if settings["attempt"].kind.hosts_meet:
         safety.holds_at_least(verdict, "5", "an update is sent within S steps", writer, reads, overdue(reads))
 
     settled = writer.counts_by(np.where(writer.flush >= 0, _as_time(writer.flush), np.inf), writer.flush)

@@ -18,6 +18,7 @@ _TROUBLES += ["kill_amid_failover", "kill_beside_pause"]
 SCENARIOS = [
     *(f"{trouble}:{job}" for job in ("leased", "free") for trouble in _TROUBLES),
     *("pause_host:exact", "pause_trainer:repeatable", "isolate_host:repeatable", "pause_trainer:solo"),
+    *("isolate_host:joint", "kill_trainer:joint", "kill_agent:joint"),
 ]
 
 
@@ -72,14 +73,14 @@ class JobEpisode:
             cluster.operator.await_redundancy(cluster.supervise)
 
     def kill_beside_pause(self) -> None:
-        """A host gives up on a round and leaves. Then the host that it waited for wakes, and completes it."""
+        """A host gives up on a round and leaves. Then the host that it waited for wakes, and sends its part."""
         sleeper = (self._shared_host + 1) % len(self._attempt.kind.layout)
         facts = {"name": f"kill_beside_pause:{self._attempt.job}", "worker": self._attempt.name}
         with self._cluster.recorder.call("episode", **facts):
             with self._paused(sleeper):
                 time.sleep(0.5)
                 with self._killed(self._shared_host, [self._trainer], cache=False):
-                    time.sleep(SLACK_S + 2)
+                    time.sleep(self._attempt.timeout + 0.5)
             time.sleep(1.0)
 
     def _hold(

@@ -26,7 +26,7 @@ def check(history: History, verdict: Verdict) -> None:
     served = [call for call in served if (call.who, call.data.get("batch")) not in refused]
     if attempt.kind.oracle == "reference":
         steps = [call for call in calls if call.kind == "update" and call.error in (None, OPEN)]
-        _against_the_reference(verdict, steps, served, is_solo=len(attempt.kind.layout) == 1)
+        _against_the_reference(verdict, steps, served, attempt.kind.is_solo)
     if attempt.kind.is_repeated:
         _against_the_calm_run(history, verdict, [c for c in served if is_part_of(c.who, attempt.name)])
     for call in history.of("finish"):

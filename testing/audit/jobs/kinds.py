@@ -17,8 +17,17 @@ class Kind:
     oracle: Oracle
 
     @property
+    def is_solo(self) -> bool:
+        return len(self.layout) == 1
+
+    @property
+    def hosts_meet(self) -> bool:
+        """Whether it is a synchronous job in the sense of the promises."""
+        return self.synchronous and not self.is_solo
+
+    @property
     def is_repeated(self) -> bool:
-        return self.oracle != "counts" and len(self.layout) > 1
+        return self.hosts_meet and self.oracle != "counts"
 
 
 # Three hosts, because a sum of two floats is the same in either order.
@@ -27,6 +36,7 @@ KINDS = {
     "free": Kind((2, 1, 1), False, "counts"),
     "exact": Kind((2, 1, 1), True, "reference"),
     "repeatable": Kind((2, 1, 1), True, "calm run"),
+    "joint": Kind((2,), True, "counts"),
     "solo": Kind((3,), True, "reference"),
 }
 

@@ -59,7 +59,7 @@ def open_table(client: embank.Client, attempt: Attempt) -> embank.Table:
         dim=4,
         optimizer=embank.Adagrad(lr=ADAGRAD_LR, initial_accumulator=ADAGRAD_START),
         init=embank.Zeros(),
-        staleness=embank.Staleness(slack=0.0 if len(attempt.kind.layout) > 1 else None),
+        staleness=embank.Staleness(slack=None if attempt.kind.is_solo else 0.0),
     )
 
 
@@ -79,7 +79,7 @@ class _Member:
         attempt, cache = self._attempt, embank.CacheConfig()
         if self._counts:
             cramped = self._place and self._place[0] == 1
-            size = 1 << 16 if cramped else 1 << 24
+            size = 1 << 14 if cramped else 1 << 24
             cache = embank.CacheConfig(size, "f32", max_read_delay=0.3, flush_interval=_FLUSH_INTERVAL_S)
         self._client = self._again(lambda: embank.connect(address, timeout=attempt.timeout, cache=cache))
         self._table = self._again(lambda: open_table(self._client, attempt))
@@ -166,7 +166,7 @@ class Trainer(_Member):
             pass
         except _ENDINGS:
             for kind in ("read", "lookup"):  # These go on working after a job's end, but not after a restore.
-                time.sleep(0.5)
+                time.sleep(1.0)
                 with suppress(embank.Error):
                     self._fetch(kind, self._rows(self._batch), **self._position(), ended=True)
         if self._place == (0, 0) and not self._counts and not self._last_batch.exists():
@@ -180,7 +180,7 @@ class Trainer(_Member):
             if self._batch % _BATCHES_BETWEEN_DRAINS == 0:
                 self._again(partial(self._settle, "drain", self._job.drain))
             self._pause()
-        if not self._attempt.kind.synchronous:
+        if not self._attempt.kind.hosts_meet:
             time.sleep(_NAP_S)  # What it holds must leave unasked.
         self._again(partial(self._settle, "drain", self._job.drain))
         self._again(lambda: self._fetch("read", np.arange(self._attempt.rows), **self._position(), last=True))
