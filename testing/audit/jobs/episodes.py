@@ -73,7 +73,7 @@ class JobEpisode:
             cluster.operator.await_redundancy(cluster.supervise)
 
     def kill_beside_pause(self) -> None:
-        """A host gives up on a round and leaves. Then the host that it waited for wakes, and sends its part."""
+        """A host gives up on a round and leaves. Then the host that it waited for wakes."""
         sleeper = (self._shared_host + 1) % len(self._attempt.kind.layout)
         facts = {"name": f"kill_beside_pause:{self._attempt.job}", "worker": self._attempt.name}
         with self._cluster.recorder.call("episode", **facts):

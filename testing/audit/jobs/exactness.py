@@ -11,7 +11,7 @@ from testing.audit.record import OPEN, Call, is_part_of
 from testing.audit.verdict import Verdict
 
 _ROUNDING = 2e-5
-"""Ten times what f32 differs from the reference by, and a tenth of a typical step of the oldest row."""
+"""What f32 may differ from the reference by. A row's 10,000th step is still about 25 times as large."""
 
 
 def check(history: History, verdict: Verdict) -> None:

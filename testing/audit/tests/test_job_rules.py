@@ -1,0 +1,208 @@
+"""Each rule about jobs acquits a short lawful history, and convicts the same history with one thing wrong."""
+
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import pytest
+
+from testing.audit import campaign, oracle
+from testing.audit.history import by_table
+from testing.audit.jobs.kinds import ADAGRAD_LR, ADAGRAD_START, Attempt
+from testing.audit.record import Call
+
+ROW = np.array([5])
+TAG = 3
+S = 2
+
+
+class Story:
+    """A history of one row. `ann` and `bob` share host 0 of the job, and `cat` is on host 1."""
+
+    def __init__(self, job: str) -> None:
+        self.attempt = attempt = Attempt(job, number=0, seed=0, load_factor=1.0)
+        self.calls: list[Call] = []
+        self.now, self.step = 0.0, 0
+        self.ann, self.bob, self.cat = (attempt.who(*place) for place in attempt.places[:3])
+        self.onlooker = f"{attempt.name}-onlooker"
+        for place in [*attempt.places[:3], None]:
+            self.start(attempt.who(*place) if place else self.onlooker, attempt, place)
+
+    def start(self, who: str, attempt: Attempt, place: tuple[int, int] | None) -> None:
+        limits: dict[str, Any] = {"read_bound": 4, "write_bound": S, "max_read_delay": 1, "flush_interval": 9}
+        facts: dict[str, Any] = {"attempt": attempt, "table": attempt.table, "writer": attempt.column(place)}
+        self.add(who, "start", place=place, job="", timeout=5, **limits, **facts)
+
+    def add(self, who: str, kind: str, seconds: float = 0.01, error: str | None = None, **data: Any) -> Call:
+        self.calls.append(
+            Call(who, kind, self.now, self.now + seconds, self.now, self.now + seconds, error, data)
+        )
+        self.now += seconds + 0.001
+        return self.calls[-1]
+
+    def update(self, times: int = 1) -> None:
+        for _ in range(times):
+            self.add(self.ann, "update", step=self.step, rows=ROW, tags=np.array([TAG]))
+            self.step += 1
+
+    def serve(self, who: str, kind: str, count: int, version: int, **facts: Any) -> Call:
+        values = np.zeros((1, 2 * oracle.WRITERS), np.float32)
+        values[0, 0], values[0, oracle.WRITERS] = count, TAG * count
+        facts |= {"table": self.attempt.table} if who == "operator" else {"step": self.step}
+        return self.add(who, kind, rows=ROW, values=values, versions=np.array([version]), **facts)
+
+    def absence(self, trouble: str, place: tuple[int, int | None]) -> None:
+        self.add("operator", "absence", worker=self.attempt.name, trouble=trouble, place=place).latest += 60
+
+    def adagrad(self, who: str, kind: str, total: float, version: int, **facts: Any) -> None:
+        """Serves the row as one step on the gradient `total` leaves it, here and in the calm run."""
+        values = np.full((1, 4), -ADAGRAD_LR * total / (ADAGRAD_START + total**2) ** 0.5)
+        facts |= {"rows": ROW, "values": values, "versions": np.array([version]), "digest": ""}
+        self.add(who, kind, **facts)
+        if who != self.onlooker:
+            self.start(f"calm-{who}", replace(self.attempt, calm=True), (0, 0))
+            self.add(f"calm-{who}", kind, **facts)
+
+    def joint_step(self) -> None:
+        for who, gradient in [(self.ann, 0.25), (self.cat, 0.5)]:
+            self.add(who, "update", batch=0, rows=ROW, gradients=np.full((1, 4), gradient))
+
+
+def leased_a_drained_update_is_lost(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.add(story.ann, "flush", name="drain")
+    story.serve(story.onlooker, "read", 2 - wrong, version=1)
+    return "1"
+
+
+def leased_a_dead_trainers_update_is_dropped_though_its_cache_lives(story: Story, wrong: bool) -> str:
+    story.update()
+    story.add("operator", "death", name=story.ann)
+    story.add("operator", "cache death", name=f"leased-0.host{int(wrong)}")
+    story.serve("operator", "read", 0, version=0, after="leased-0")
+    return "2"
+
+
+def leased_more_is_lost_than_was_reported(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.add(story.ann, "close", error="UpdatesLost", unknown=2 - wrong)
+    story.serve("operator", "read", 0, version=0, after="leased-0")
+    return "2"
+
+
+def leased_the_table_miscounts(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.add("operator", "count", table=story.attempt.table, updates=2 + wrong)
+    story.serve("operator", "read", 2, version=1)
+    story.add("operator", "count", table=story.attempt.table, updates=3)
+    return "2"
+
+
+def leased_a_round_is_seen_half_applied(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.serve(story.onlooker, "read", 1, version=1)
+    story.serve(story.onlooker, "read", 2, version=2 - wrong)
+    return "3"
+
+
+def leased_a_lookup_lacks_what_its_version_holds(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.serve(story.onlooker, "read", 2, version=1)
+    story.serve(story.cat, "lookup", 2 - wrong, version=1)
+    return "3"
+
+
+def leased_an_update_is_held_for_too_many_steps(story: Story, wrong: bool) -> str:
+    story.update()
+    story.step += S - 1 + wrong
+    story.serve(story.ann, "read", 0, version=0)
+    return "5"
+
+
+def leased_a_job_ends_without_cause(story: Story, wrong: bool) -> str:
+    story.add("operator", "abandon", name=f"leased-{int(wrong)}")
+    story.add(story.ann, "update", error="JobEnded")
+    return "6"
+
+
+def leased_a_drain_waits_longer_than_its_steps_allow(story: Story, wrong: bool) -> str:
+    story.add(story.ann, "flush", seconds=9, error="Unavailable", steps_taken=1 - wrong)
+    return "6"
+
+
+def free_an_own_update_shows_too_late(story: Story, wrong: bool) -> str:
+    story.update()
+    story.step += S - 1 + wrong
+    story.serve(story.ann, "lookup", 0, version=0)
+    return "7"
+
+
+def free_an_own_update_is_missing_after_a_flush(story: Story, wrong: bool) -> str:
+    story.update()
+    story.add(story.ann if wrong else story.cat, "flush")
+    story.serve(story.ann, "lookup", 0, version=0)
+    return "7"
+
+
+def leased_a_peek_runs_two_steps_ahead(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.serve(story.cat, "lookup", 1 + wrong, version=0)
+    story.serve(story.onlooker, "read", 1, version=1)
+    return "7"
+
+
+def free_a_host_waits_for_another(story: Story, wrong: bool) -> str:
+    story.add("operator", "episode", worker="free-0.host0").latest += 5
+    story.serve(story.cat if wrong else story.bob, "lookup", 0, version=0, seconds=4)
+    return "9"
+
+
+def leased_a_timeout_names_the_wrong_host(story: Story, wrong: bool) -> str:
+    story.absence("pause_host", (1, None))
+    message = f"step 1 still waits for hosts 0, {1 + wrong}"
+    story.add(story.ann, "lookup", seconds=5, error="Unavailable", message=message)
+    return "9"
+
+
+def leased_a_trainer_waits_for_a_dead_one(story: Story, wrong: bool) -> str:
+    story.absence("kill_trainer", (0, 0))
+    story.add(story.bob if wrong else story.cat, "lookup", seconds=5, error="Unavailable", message="host 0")
+    return "9"
+
+
+def exact_a_lookup_lacks_a_hosts_gradient(story: Story, wrong: bool) -> str:
+    story.joint_step()
+    story.adagrad(story.ann, "lookup", 0.25 if wrong else 0.75, version=1, batch=1)
+    return "10"
+
+
+def exact_a_read_shows_half_a_round(story: Story, wrong: bool) -> str:
+    story.joint_step()
+    story.adagrad(story.onlooker, "read", 0.25 if wrong else 0.75, version=1)
+    return "3"
+
+
+def repeatable_one_bit_differs(story: Story, wrong: bool) -> str:
+    story.add(story.ann, "lookup", batch=0, digest="one")
+    story.start(f"calm-{story.ann}", replace(story.attempt, calm=True), (0, 0))
+    story.add(f"calm-{story.ann}", "lookup", batch=0, digest="two" if wrong else "one")
+    return "10"
+
+
+def repeatable_a_failover_cuts_the_job_short(story: Story, wrong: bool) -> str:
+    story.add("operator", "episode", name="kill_server" if wrong else "fill_disk").latest += 5
+    story.add(story.ann, "update", error="UpdatesLost", batch=0)
+    return "10"
+
+
+@pytest.mark.parametrize(
+    "tell",
+    [tell for tell in list(globals().values()) if "wrong" in getattr(tell, "__annotations__", ())],
+)
+@pytest.mark.parametrize("wrong", [False, True])
+def test_only_the_broken_promise_is_refuted(tell: Any, wrong: bool) -> None:
+    """The first word of a story's name is its job."""
+    story = Story(tell.__name__.partition("_")[0])
+    promise = tell(story, wrong)
+    verdict = campaign.verdict_on(by_table(sorted(story.calls, key=lambda call: call.who)))
+    assert verdict.broken == ({promise} if wrong else set()), str(verdict)
