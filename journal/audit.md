@@ -77,3 +77,33 @@ Legal, but nobody would want it:
   sandboxes: the shell that had started the campaign in the background ended while exactly those three were paused.
 - **On separate machines it demanded a destroyed machine back within a minute.** It now demands two copies of
   every shard on those that are left.
+
+## Declared jobs
+
+When rounds and leases replaced the training path, the audit was extended by someone who had again not read the implementation.
+
+**The jobs share a cluster with the old workers.** The alternative was a second, smaller harness. This way every scenario strikes every job,
+and each job is a stranger to five others, which is what promise 9 is about. The price is about 35 more processes in a run.
+
+**No barrier, and short timeouts.** Under DDP a barrier hides much of the timing that promise 10 claims not to matter. Here only embank keeps
+the trainers in step, they pause at random, and most have a timeout of 1.5 s, so that a fault makes them repeat their calls.
+
+**The calm run comes last, on another cluster.** A twin table on the same cluster would meet the same faults, and agree with a wrong answer.
+
+| | Seed | What the record showed | Outcome |
+|---|---|---|---|
+| E | 0 | A free-running trainer's own update was missing from its lookups for up to 26 steps, with S = 16. No fault was needed | Fixed: a copy now ends when the gradients that it lacks are pushed |
+| F | 100, 102 | The same in a synchronous job. A row was read anew while the host held a gradient for it, and the new copy got a whole new lease | Gone after the same fix |
+| G | 101 | With a timeout of 1.5 s, one error blamed all eight shards and did not name the paused host | FINDING_G |
+
+Five of the new rules were wrong in their first runs, and asked for more than is promised:
+
+- A restore was expected to empty a table that was created after the checkpoint. It is documented to leave it alone.
+- The calm run's trainers, on their own cluster, were expected to get an error after the first cluster's restore.
+- A `drain` was given one timeout in all. It takes up to S steps, and waits anew in each.
+- A solo writer's copy was expected to match the shard's row of the same version. Its version includes its own steps, and only `read` is promised to match.
+- A `slack=0` lookup was expected to include a round that a full disk had refused. The next `step` raises, so that lookup trains nothing. A lookup whose gradients are accepted is still judged.
+
+Three planted bugs were missed at first, because no scenario reached them: `no-dedup` in a synchronous job needs a host that leaves amid a failover,
+and `serves-early-rows` and `peek-sees-last-parts` need longer runs. Two were never seen. With `joint-step-ignores-bound`, trainers that were cut off still stopped at exactly
+S updates. With `plain-push-leaves-twin`, a leaving host's parts were gone before the paused host woke.
