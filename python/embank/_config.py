@@ -11,9 +11,15 @@ DEFAULTS = _native.defaults()
 
 @dataclass(frozen=True)
 class Sgd:
-    """`w -= lr * g`, as `torch.optim.SGD` without momentum."""
+    """`w -= lr * g`, as `torch.optim.SGD` without momentum.
+
+    `weight_decay`, here and in the other optimizers, adds `weight_decay * w` to a row's gradient, as PyTorch
+    does. But PyTorch decays every row in every step, and embank decays a row only in the steps in which it
+    has a gradient, once in each.
+    """
 
     lr: float
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -23,6 +29,7 @@ class Adagrad:
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -32,6 +39,7 @@ class RowwiseAdagrad:
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -41,6 +49,7 @@ class Adam:
     lr: float = 1e-3
     betas: tuple[float, float] = DEFAULTS["adam_betas"]
     eps: float = DEFAULTS["adam_eps"]
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)

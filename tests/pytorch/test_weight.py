@@ -53,9 +53,27 @@ class Towers(nn.Module):
 
 
 def test_a_dense_optimizers_weight_decay_warns_once(model):
-    with pytest.warns(RuntimeWarning, match="weight_decay does not reach") as caught:
+    with pytest.warns(RuntimeWarning, match=r"weight_decay does not reach.*weight_decay=") as caught:
         train(model, Optimizer(model, dense=torch.optim.AdamW(model.parameters())))
     assert len(caught) == 1
+
+
+def test_rows_that_are_in_every_batch_decay_as_in_pytorch_and_need_no_warning(client):
+    plain, settings = new_model(), {"lr": 0.1, "weight_decay": 0.3}
+    model = convert(new_model(), client, optimizer=embank.Adagrad(**settings))
+    train(plain, torch.optim.Adagrad(plain.parameters(), **settings))
+    train(model, Optimizer(model, dense=torch.optim.Adagrad(model.parameters(), **settings)))
+    assert_close(model(IDS), plain(IDS))
+
+
+@pytest.mark.parametrize("weight", ["weight", "anchor"])
+def test_a_penalty_raises_and_names_the_option_that_replaces_it(model, weight):
+    def step():
+        (loss_of(model(IDS)) + getattr(model[0], weight).square().sum()).backward()
+        Optimizer(model).step()
+
+    with pytest.raises(embank.torch.WeightError, match=r"weight_decay of 2 \* c"):
+        step()
 
 
 def test_dense_parameters_may_be_decayed_penalised_and_scheduled_on_their_own(model):

@@ -91,7 +91,12 @@ fn start_cluster(args: &Args, data: &Path, root: &Path) -> Result<(Child, String
 impl Bench {
     fn idle(&self) -> Result<()> {
         let ids: Vec<RowId> = self.workload.share_of_ids(0, 1)?.collect();
-        let optimizer = Some(Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.1 });
+        let optimizer = Some(Optimizer::RowwiseAdagrad {
+            lr: 0.05,
+            eps: 1e-10,
+            initial_accumulator: 0.1,
+            weight_decay: 0.0,
+        });
         let (dim, options) = (self.args.dim, ImportOptions { optimizer, ..ImportOptions::default() });
         self.cluster.import_rows(TABLE, Some(&ids), &vec![0.0; ids.len() * dim], dim, &options)?;
         self.wait_until_idle()?;

@@ -210,10 +210,12 @@ impl TableArgs {
         const SPREAD: f32 = 0.0173;
         let (eps, initial_accumulator) = (1e-8, self.initial_accumulator);
         let optimizer = match self.optimizer {
-            OptimizerKind::Sgd => Optimizer::Sgd { lr },
-            OptimizerKind::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator },
-            OptimizerKind::RowwiseAdagrad => Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator },
-            OptimizerKind::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps },
+            OptimizerKind::Sgd => Optimizer::sgd(lr),
+            OptimizerKind::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator, weight_decay: 0.0 },
+            OptimizerKind::RowwiseAdagrad => {
+                Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay: 0.0 }
+            }
+            OptimizerKind::Adam => Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps, weight_decay: 0.0 },
         };
         TableSpec { dim: self.dim, optimizer, init: Init::Uniform { low: -SPREAD, high: SPREAD, seed } }
     }

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, connect, exchange};
 
-const SGD: Optimizer = Optimizer::Sgd { lr: 0.1 };
+const SGD: Optimizer = Optimizer::sgd(0.1);
 /// A silent writer lasts two minutes, and is looked for every 15 seconds.
 const UNTIL_EXPIRED: Duration = Duration::from_secs(160);
 

@@ -66,7 +66,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 impl OptimizerKind {
     fn with_rate(self, lr: f32) -> Optimizer {
         match self {
-            Self::Sgd => Optimizer::Sgd { lr },
+            Self::Sgd => Optimizer::sgd(lr),
             Self::Adagrad => Optimizer::adagrad(lr),
             Self::RowwiseAdagrad => Optimizer::rowwise_adagrad(lr),
             Self::Adam => Optimizer::adam(lr),

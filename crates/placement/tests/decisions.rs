@@ -298,7 +298,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
     let mut cluster = Cluster::new(1, 2, 1);
     let open = |dim, write_bound| Change::OpenTable {
         name: "ads".to_owned(),
-        spec: TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros },
+        spec: TableSpec { dim, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
         staleness: Some(Staleness { write_bound, ..Staleness::default() }),
     };
     assert_eq!(

@@ -105,15 +105,14 @@ pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyRe
 fn describe<'py>(py: Python<'py>, name: &str, spec: TableSpec, staleness: Staleness) -> PyResult<Any<'py>> {
     let class = |name| py.import("embank")?.getattr(name);
     let optimizer = match spec.optimizer {
-        Optimizer::Sgd { lr } => class("Sgd")?.call1((wide(lr),)),
-        Optimizer::Adagrad { lr, eps, initial_accumulator } => {
-            class("Adagrad")?.call1((wide(lr), wide(eps), wide(initial_accumulator)))
+        Optimizer::Sgd { lr, weight_decay } => class("Sgd")?.call1((wide(lr), wide(weight_decay))),
+        Optimizer::Adagrad { lr, eps, initial_accumulator, weight_decay } => {
+            class("Adagrad")?.call1((wide(lr), wide(eps), wide(initial_accumulator), wide(weight_decay)))
         }
-        Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator } => {
-            class("RowwiseAdagrad")?.call1((wide(lr), wide(eps), wide(initial_accumulator)))
-        }
-        Optimizer::Adam { lr, beta1, beta2, eps } => {
-            class("Adam")?.call1((wide(lr), (wide(beta1), wide(beta2)), wide(eps)))
+        Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay } => class("RowwiseAdagrad")?
+            .call1((wide(lr), wide(eps), wide(initial_accumulator), wide(weight_decay))),
+        Optimizer::Adam { lr, beta1, beta2, eps, weight_decay } => {
+            class("Adam")?.call1((wide(lr), (wide(beta1), wide(beta2)), wide(eps), wide(weight_decay)))
         }
     }?;
     let init = match spec.init {
@@ -126,20 +125,20 @@ fn describe<'py>(py: Python<'py>, name: &str, spec: TableSpec, staleness: Stalen
 }
 
 pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
-    let adagrad = || PyResult::Ok((field(it, "lr")?, field(it, "eps")?, field(it, "initial_accumulator")?));
+    let float = |name| field::<f32>(it, name);
     if is(it, "Sgd")? {
-        Ok(Optimizer::Sgd { lr: field(it, "lr")? })
-    } else if is(it, "Adagrad")? {
-        adagrad().map(|(lr, eps, initial_accumulator)| Optimizer::Adagrad { lr, eps, initial_accumulator })
-    } else if is(it, "RowwiseAdagrad")? {
-        adagrad().map(|(lr, eps, initial_accumulator)| Optimizer::RowwiseAdagrad {
-            lr,
-            eps,
-            initial_accumulator,
+        Ok(Optimizer::Sgd { lr: float("lr")?, weight_decay: float("weight_decay")? })
+    } else if is(it, "Adagrad")? || is(it, "RowwiseAdagrad")? {
+        let (lr, eps) = (float("lr")?, float("eps")?);
+        let (initial_accumulator, weight_decay) = (float("initial_accumulator")?, float("weight_decay")?);
+        Ok(if is(it, "Adagrad")? {
+            Optimizer::Adagrad { lr, eps, initial_accumulator, weight_decay }
+        } else {
+            Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay }
         })
     } else if is(it, "Adam")? {
-        let [beta1, beta2] = field(it, "betas")?;
-        Ok(Optimizer::Adam { lr: field(it, "lr")?, beta1, beta2, eps: field(it, "eps")? })
+        let ([beta1, beta2], weight_decay) = (field(it, "betas")?, float("weight_decay")?);
+        Ok(Optimizer::Adam { lr: float("lr")?, beta1, beta2, eps: float("eps")?, weight_decay })
     } else {
         let kinds = "embank.Sgd(...), Adagrad(...), RowwiseAdagrad(...) or Adam(...)";
         Err(PyTypeError::new_err(format!("optimizer must be {kinds}, not {it:?}")))

@@ -71,7 +71,7 @@ impl Pair {
         };
 
         let mut map = ClusterMap::new(ClusterId(1), ClusterSettings::new(1, 2));
-        let spec = TableSpec { dim: 1, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+        let spec = TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
         let table = TableInfo {
             id: TABLE,
             name: "t".into(),

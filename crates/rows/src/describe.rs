@@ -22,20 +22,24 @@ impl TableSpec {
 impl Display for Optimizer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Sgd { lr } => write!(f, "Sgd(lr={lr:?})"),
-            Self::Adagrad { lr, eps, initial_accumulator } => {
-                write!(f, "Adagrad(lr={lr:?}, eps={eps:?}, initial_accumulator={initial_accumulator:?})")
+            Self::Sgd { lr, .. } => write!(f, "Sgd(lr={lr:?}"),
+            Self::Adagrad { lr, eps, initial_accumulator, .. } => {
+                write!(f, "Adagrad(lr={lr:?}, eps={eps:?}, initial_accumulator={initial_accumulator:?}")
             }
-            Self::RowwiseAdagrad { lr, eps, initial_accumulator } => {
+            Self::RowwiseAdagrad { lr, eps, initial_accumulator, .. } => {
                 write!(
                     f,
-                    "RowwiseAdagrad(lr={lr:?}, eps={eps:?}, initial_accumulator={initial_accumulator:?})"
+                    "RowwiseAdagrad(lr={lr:?}, eps={eps:?}, initial_accumulator={initial_accumulator:?}"
                 )
             }
-            Self::Adam { lr, beta1, beta2, eps } => {
-                write!(f, "Adam(lr={lr:?}, betas=({beta1:?}, {beta2:?}), eps={eps:?})")
+            Self::Adam { lr, beta1, beta2, eps, .. } => {
+                write!(f, "Adam(lr={lr:?}, betas=({beta1:?}, {beta2:?}), eps={eps:?}")
             }
+        }?;
+        if self.decays() {
+            write!(f, ", weight_decay={:?}", self.weight_decay())?;
         }
+        write!(f, ")")
     }
 }
 

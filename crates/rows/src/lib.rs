@@ -8,6 +8,7 @@
 mod batch;
 mod block;
 mod compact;
+mod decay;
 mod describe;
 mod format;
 mod ids;
@@ -23,6 +24,7 @@ mod table;
 pub use batch::Batch;
 pub use block::{Block, BlockBuilder, BlockRows};
 pub use compact::{Basis, Precision};
+pub use decay::Uses;
 pub use format::{Format, decode_int8, encode_int8};
 pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;

@@ -10,6 +10,7 @@
 //! | Both Adagrads | The one gradient that makes the same move | The squares that were added |
 //! | Adam | How far the values moved | The new moments |
 
+use crate::decay::Uses;
 use crate::optimizer::{
     MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, add_squares, rowwise_step, square,
 };
@@ -26,13 +27,15 @@ pub struct RowUpdate<'a> {
     pub gradient: &'a [f32],
     /// A float for each of the row's optimizer state, or none if this is a plain gradient.
     pub state: &'a [f32],
+    /// The steps whose weight decay `gradient` lacks. It means nothing in a table without any.
+    pub uses: Uses,
 }
 
 impl<'a> RowUpdate<'a> {
     /// One step's gradient.
     #[inline]
     pub fn plain(gradient: &'a [f32], lr: f32) -> Self {
-        Self { lr, steps: 1, gradient, state: &[] }
+        Self { lr, steps: 1, gradient, state: &[], uses: Uses::NOW }
     }
 }
 
@@ -63,7 +66,7 @@ impl HeldSteps {
         self.has_state
     }
 
-    /// The update in `buffer`, of a row with `dim` values.
+    /// The update in `buffer`, of a row with `dim` values. Its steps have had their weight decay.
     #[inline]
     pub fn update(self, buffer: &[f32], dim: usize) -> RowUpdate<'_> {
         let (gradient, state) = buffer.split_at(dim);
@@ -72,6 +75,7 @@ impl HeldSteps {
             steps: self.steps,
             gradient,
             state: if self.has_state { state } else { &[] },
+            uses: Uses::default(),
         }
     }
 
@@ -334,7 +338,7 @@ mod tests {
                 let mut row = vec![0.0; 2 + optimizer.state_floats(2)];
                 for floats in &updates {
                     let state: Vec<_> = floats[2..row.len()].iter().map(|x| x * 1e18).collect();
-                    optimizer.apply(&mut row, RowUpdate { lr: MAX_LR, steps: 2, gradient: &floats[..2], state: &state });
+                    optimizer.apply(&mut row, RowUpdate { steps: 2, state: &state, ..RowUpdate::plain(&floats[..2], MAX_LR) });
                     optimizer.step(&mut row, &floats[..2], MAX_LR);
                 }
                 prop_assert!(row.iter().all(|x| x.is_finite()), "{optimizer:?}: {row:?}");

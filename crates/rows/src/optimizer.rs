@@ -21,18 +21,42 @@ pub const MAX_SQUARE: f32 = 1e30;
 const MAX_SUM: f32 = 1e37;
 const MIN_EPS: f32 = 1e-20;
 
-/// How a gradient changes a row. `lr` is the default rate; each push names its own.
+/// How a gradient changes a row. `lr` is the default rate; each push names its own. [`Self::decayed`] applies
+/// `weight_decay`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named as in PyTorch")]
 pub enum Optimizer {
     /// As `torch.optim.SGD` without momentum.
-    Sgd { lr: f32 },
+    Sgd {
+        lr: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
     /// As `torch.optim.Adagrad`: one sum of squares for each value.
-    Adagrad { lr: f32, eps: f32, initial_accumulator: f32 },
+    Adagrad {
+        lr: f32,
+        eps: f32,
+        initial_accumulator: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
     /// Adagrad with one sum for the row, of the gradient's mean square.
-    RowwiseAdagrad { lr: f32, eps: f32, initial_accumulator: f32 },
+    RowwiseAdagrad {
+        lr: f32,
+        eps: f32,
+        initial_accumulator: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
     /// As `torch.optim.SparseAdam`, except that each row corrects its bias by its own count of steps.
-    Adam { lr: f32, beta1: f32, beta2: f32, eps: f32 },
+    Adam {
+        lr: f32,
+        beta1: f32,
+        beta2: f32,
+        eps: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
 }
 
 /// Refuses gradients that are not finite, or so large that they could overflow a row.
@@ -62,20 +86,35 @@ impl Optimizer {
     /// Adam's default `eps`.
     pub const ADAM_EPS: f32 = 1e-8;
 
+    /// SGD without weight decay.
+    pub const fn sgd(lr: f32) -> Self {
+        Self::Sgd { lr, weight_decay: 0.0 }
+    }
+
     /// Adagrad with the default settings.
     pub fn adagrad(lr: f32) -> Self {
-        Self::Adagrad { lr, eps: Self::ADAGRAD_EPS, initial_accumulator: Self::INITIAL_ACCUMULATOR }
+        Self::Adagrad {
+            lr,
+            eps: Self::ADAGRAD_EPS,
+            initial_accumulator: Self::INITIAL_ACCUMULATOR,
+            weight_decay: 0.0,
+        }
     }
 
     /// Row-wise Adagrad with the default settings.
     pub fn rowwise_adagrad(lr: f32) -> Self {
-        Self::RowwiseAdagrad { lr, eps: Self::ADAGRAD_EPS, initial_accumulator: Self::INITIAL_ACCUMULATOR }
+        Self::RowwiseAdagrad {
+            lr,
+            eps: Self::ADAGRAD_EPS,
+            initial_accumulator: Self::INITIAL_ACCUMULATOR,
+            weight_decay: 0.0,
+        }
     }
 
     /// Adam with the default settings.
     pub fn adam(lr: f32) -> Self {
         let [beta1, beta2] = Self::ADAM_BETAS;
-        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS }
+        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS, weight_decay: 0.0 }
     }
 
     /// The optimizer of a table with rows of `dim`, unless the user says otherwise.
@@ -89,14 +128,30 @@ impl Optimizer {
 
     /// The table's default learning rate.
     pub fn lr(&self) -> f32 {
-        let (Self::Sgd { lr }
+        let (Self::Sgd { lr, .. }
         | Self::Adagrad { lr, .. }
         | Self::RowwiseAdagrad { lr, .. }
         | Self::Adam { lr, .. }) = *self;
         lr
     }
 
-    /// Whether two steps equal one step on their sum.
+    /// What a row's values are multiplied by and added to its gradient, in each step that uses it.
+    #[inline]
+    pub fn weight_decay(&self) -> f32 {
+        let (Self::Sgd { weight_decay, .. }
+        | Self::Adagrad { weight_decay, .. }
+        | Self::RowwiseAdagrad { weight_decay, .. }
+        | Self::Adam { weight_decay, .. }) = *self;
+        weight_decay
+    }
+
+    /// Whether it has any weight decay.
+    #[inline]
+    pub fn decays(&self) -> bool {
+        self.weight_decay() > 0.0
+    }
+
+    /// Whether two steps equal one step on the sum of their gradients, with any weight decay counted in those.
     pub fn is_linear(&self) -> bool {
         matches!(self, Self::Sgd { .. })
     }
@@ -151,30 +206,6 @@ impl Optimizer {
         }
     }
 
-    /// The mean square that the optimizer divides by, in a row with this `state`.
-    #[inline]
-    pub fn squares(&self, state: &[f32]) -> f32 {
-        let mean = |squares| vectorised!({ mean_of(squares, |x| x.min(MAX_SQUARE)) });
-        match self {
-            Self::Sgd { .. } => 0.0,
-            Self::Adagrad { .. } => mean(state),
-            Self::RowwiseAdagrad { .. } => state[0],
-            Self::Adam { .. } => mean(&state[1 + state.len() / 2..]) / state[1].max(f32::EPSILON),
-        }
-    }
-
-    /// Writes a state that gives steps of about the right length, from its mean [`Self::squares`] alone.
-    #[inline]
-    pub fn estimate_state(&self, squares: f32, state: &mut [f32]) {
-        state.fill(squares);
-        if let Self::Adam { .. } = self {
-            let (corrections, moments) = state.split_at_mut(2);
-            corrections.fill(1.0);
-            let means = moments.len() / 2;
-            moments[..means].fill(0.0);
-        }
-    }
-
     fn first_squares(&self) -> f32 {
         match *self {
             Self::Adagrad { initial_accumulator, .. } | Self::RowwiseAdagrad { initial_accumulator, .. } => {
@@ -199,6 +230,8 @@ impl Optimizer {
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
         check_lr(self.lr())?;
+        let decay = self.weight_decay();
+        require!((0.0..=MAX_LR).contains(&decay), "weight_decay must be from 0 to {MAX_LR:e}; got {decay}");
         if let Self::Adagrad { eps, .. } | Self::RowwiseAdagrad { eps, .. } | Self::Adam { eps, .. } = *self {
             require!((MIN_EPS..=1.0).contains(&eps), "eps must be from {MIN_EPS:e} to 1; got {eps}");
         }
@@ -274,10 +307,10 @@ pub(crate) mod tests {
     use super::*;
 
     pub(crate) const ALL: [Optimizer; 4] = [
-        Optimizer::Sgd { lr: 0.1 },
-        Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
-        Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
-        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS },
+        Optimizer::sgd(0.1),
+        Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
+        Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
+        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS, weight_decay: 0.0 },
     ];
 
     /// The textbook formulas, in double precision.
@@ -365,7 +398,7 @@ pub(crate) mod tests {
 
     #[test]
     fn adams_bias_corrections_reach_one() {
-        let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.9999, eps: 1e-8 };
+        let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.9999, eps: 1e-8, weight_decay: 0.0 };
         let mut row = [0.0; 5];
         (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
         assert_eq!(row[1..3], [1.0, 1.0]);

@@ -80,7 +80,8 @@ impl Run {
         // As small beside this shard as the usual sizes are beside one of several gigabytes.
         let saver =
             Saver::new(SaveConfig { block_bytes: 64 << 10, min_extent_bytes: 0, garbage_share }, &shard);
-        let optimizer = Optimizer::RowwiseAdagrad { lr: 0.01, eps: 1e-8, initial_accumulator: 0.1 };
+        let optimizer =
+            Optimizer::RowwiseAdagrad { lr: 0.01, eps: 1e-8, initial_accumulator: 0.1, weight_decay: 0.0 };
         let (spec, staleness) = (TableSpec { dim: DIM, optimizer, init: Init::Zeros }, Default::default());
         let tables =
             vec![TableInfo { id: TABLE, name: "t".into(), spec, staleness, revision: 1, loading: false }];

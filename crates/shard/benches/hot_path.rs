@@ -26,7 +26,8 @@ fn main() {
     let rows = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(10_000_000) / BATCH * BATCH;
     let config = ShardConfig::new(ShardId(0), 1, 1);
     let mut shard = Shard::new(config);
-    let optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0 };
+    let optimizer =
+        Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
     let spec = TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.01, seed: 0 } };
     let table = TableInfo {
         id: TABLE,

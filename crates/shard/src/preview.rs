@@ -94,7 +94,7 @@ impl TablePreview {
     #[inline]
     pub fn row(
         &mut self,
-        (spec, stepper): (&TableSpec, &Stepper),
+        (spec, stepper): (&TableSpec, &mut Stepper),
         id: RowId,
         stored: Option<Row<'_>>,
     ) -> Option<(&[f32], RowUsage)> {

@@ -85,6 +85,7 @@ pub(crate) struct Stepper {
     rates: MeanRates,
     /// As it is after the round.
     pub calendar: Calendar,
+    scratch: Vec<f32>,
 }
 
 impl Stepper {
@@ -100,14 +101,21 @@ impl Stepper {
         let rate = terms.rate.or(history.rates.is_empty().then_some(optimizer.lr()));
         rates::record(history, step, terms.hosts, rate, longest_lease);
         let rates = MeanRates::new(history, step, if terms.is_exact { 1 } else { longest_lease });
-        Self { optimizer, step, rates, calendar: Calendar::new(spec, staleness, history) }
+        Self {
+            optimizer,
+            step,
+            rates,
+            calendar: Calendar::new(spec, staleness, history),
+            scratch: Vec::new(),
+        }
     }
 
     /// Changes a row's `floats`, and returns its new usage.
     #[inline]
-    pub fn step(&self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
+    pub fn step(&mut self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
         let rate = self.rates.over(self.calendar.steps_held(usage, self.step));
-        self.optimizer.step(floats, sum.gradient, rate);
+        let gradient = self.optimizer.decayed(sum.gradient, floats, sum.uses, &mut self.scratch);
+        self.optimizer.step(floats, gradient, rate);
         self.calendar.after_round(usage, self.step, sum.occurrences)
     }
 }

@@ -1,6 +1,6 @@
 //! Adds up one table's gradients, row by row, in the order in which they are given.
 
-use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, accumulate, largest_magnitude, mix};
+use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate, largest_magnitude, mix};
 use embank_wire::PushedRows;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -13,8 +13,8 @@ pub(crate) struct Sums {
     /// It changes no result, and keeps anybody from choosing ids that collide.
     hash_seed: u64,
     places: HashTable<u32>,
-    /// Each row's id and occurrences.
-    rows: Vec<(RowId, u32)>,
+    /// Each row's id, occurrences and uses.
+    rows: Vec<(RowId, u32, Uses)>,
     dim: usize,
     /// The rows' sums, and then room for more. It is never cleared, since a new row's first term overwrites its part.
     floats: Vec<f32>,
@@ -26,6 +26,7 @@ pub(crate) struct Sums {
 pub(crate) struct RowSum<'a> {
     pub id: RowId,
     pub occurrences: u32,
+    pub uses: Uses,
     pub gradient: &'a [f32],
 }
 
@@ -53,11 +54,12 @@ impl Sums {
             {
                 Entry::Vacant(entry) => {
                     entry.insert(rows.len() as u32);
-                    rows.push((pushed.id, pushed.occurrences));
+                    rows.push((pushed.id, pushed.occurrences, at.uses()));
                 }
                 Entry::Occupied(entry) => {
                     let place = *entry.get() as usize;
                     rows[place].1 = rows[place].1.saturating_add(pushed.occurrences);
+                    rows[place].2 |= at.uses();
                     add_within_limit(&mut sums[place * dim..][..dim], term);
                 }
             }
@@ -87,7 +89,7 @@ impl Sums {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = RowId> {
-        self.rows.iter().map(|&(id, _)| id)
+        self.rows.iter().map(|&(id, ..)| id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = RowSum<'_>> {
@@ -104,8 +106,8 @@ impl Sums {
 
     #[inline]
     fn at(&self, place: usize) -> RowSum<'_> {
-        let (id, occurrences) = self.rows[place];
-        RowSum { id, occurrences, gradient: &self.floats[place * self.dim..][..self.dim] }
+        let (id, occurrences, uses) = self.rows[place];
+        RowSum { id, occurrences, uses, gradient: &self.floats[place * self.dim..][..self.dim] }
     }
 }
 

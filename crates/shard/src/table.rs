@@ -6,7 +6,7 @@ mod stored;
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableSpec, Version, mix};
+use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
 use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{LogIndex, PushedRows, Staleness};
@@ -92,7 +92,7 @@ impl ShardTable {
         let probe = self.rows.probe(ids.iter().copied());
         let done = self.already_applied(at, &probe, ids.iter().copied());
         let (spec, mut places) = (self.spec, 0..);
-        let mut scratch = vec![0.0; spec.row_floats()];
+        let (mut scratch, mut decayed) = (vec![0.0; spec.row_floats()], Vec::new());
         for block in blocks {
             let mut most_steps = 0;
             for ((pushed, update_at), i) in block.iter(&spec).zip(&mut places) {
@@ -105,7 +105,8 @@ impl ShardTable {
                 let row = self.change(at, (&probe, i, pushed.id), update_at.steps(), &mut before_change);
                 let update = block.decode(update_at, spec.dim, &mut scratch);
                 planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
-                spec.optimizer.apply(row.floats, update);
+                let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut decayed);
+                spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update });
                 row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
             }
             self.push_stats.clock += u64::from(most_steps);
@@ -121,7 +122,7 @@ impl ShardTable {
         mut before_change: impl FnMut(Slot, Row<'_>),
     ) {
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
-        let stepper = Stepper::begin(&self.spec, &self.staleness, &mut self.push_stats.history, terms);
+        let mut stepper = Stepper::begin(&self.spec, &self.staleness, &mut self.push_stats.history, terms);
         if sums.is_empty() {
             return;
         }

@@ -18,7 +18,7 @@ fn resident_bytes() -> u64 {
 }
 
 fn shard_of(tables: u32, rows: u64, dim: usize) -> Shard {
-    let spec = TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+    let spec = TableSpec { dim, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
     let staleness = Staleness::default();
     let table = |id| TableInfo { id, name: format!("{id}"), spec, staleness, revision: 1, loading: true };
     let ids = || (1..=tables).map(TableId);

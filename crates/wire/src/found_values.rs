@@ -123,7 +123,7 @@ mod tests {
 
     /// Sends rows that have moved so far from their first values, all in one direction. Returns the bytes of each.
     fn send(rows: u64, moved: f32) -> usize {
-        let spec = TableSpec { dim: 64, optimizer: Optimizer::Sgd { lr: 1.0 }, init: INIT };
+        let spec = TableSpec { dim: 64, optimizer: Optimizer::sgd(1.0), init: INIT };
         let first = |id| {
             let mut values = vec![0.0; 64];
             INIT.fill(RowId(id), &mut values);

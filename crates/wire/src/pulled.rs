@@ -322,7 +322,8 @@ mod tests {
 
     #[test]
     fn only_the_floats_that_are_sent_take_room() {
-        let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
+        let optimizer =
+            Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
         let lease =
             RowLease { due_in: u16::MAX, is_lasting: true, is_urgent: true, max_occurrences: u32::MAX };
         let (version, none) = (Version(300), RowLease::default());

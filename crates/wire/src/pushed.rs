@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use embank_rows::{
     Basis, Block, BlockBuilder, Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowAt, RowId, RowUpdate,
-    TableSpec,
+    TableSpec, Uses,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,11 @@ const IS_LONG: u64 = 1;
 const HAS_LR: u64 = 2;
 const HAS_STATE: u64 = 4;
 const FLAG_BITS: u32 = 3;
-/// The most that a row takes besides its floats: id, occurrences, updates, steps and learning rate.
-const MAX_HEADER_BYTES: usize = 8 + 5 + 5 + 3 + 4;
+/// In place of a row's steps, which are at least 1, this says that its [`Uses`] come first. Only rows with weight decay
+/// have those.
+const USES_FOLLOW: u64 = 0;
+/// The most that a row takes besides its floats: id, occurrences, updates, uses, steps and learning rate.
+const MAX_HEADER_BYTES: usize = 8 + 5 + 5 + 11 + 3 + 4;
 
 /// What a push says about one row, besides its update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,7 @@ pub struct UpdateAt {
     gradient: RowAt,
     steps: u16,
     has_state: bool,
+    uses: Uses,
 }
 
 impl UpdateAt {
@@ -44,6 +48,12 @@ impl UpdateAt {
     #[inline]
     pub fn steps(self) -> u16 {
         self.steps
+    }
+
+    /// See [`RowUpdate::uses`].
+    #[inline]
+    pub fn uses(self) -> Uses {
+        self.uses
     }
 }
 
@@ -93,6 +103,7 @@ impl PushedRows {
                 gradient: gradients.next()?,
                 steps: 1,
                 has_state: false,
+                uses: Uses::NOW,
             };
             let flags = columns::take(&mut counts)?;
             if flags & IS_LONG == 0 {
@@ -100,7 +111,11 @@ impl PushedRows {
             }
             let occurrences = (flags >> FLAG_BITS).try_into().ok()?;
             let updates = columns::take(&mut counts)?.try_into().ok().filter(|&updates| updates > 0)?;
-            at.steps = columns::take(&mut counts)?.try_into().ok().filter(|&steps| steps > 0)?;
+            let mut steps = columns::take(&mut counts)?;
+            if steps == USES_FOLLOW {
+                (at.uses, steps) = (Uses(columns::take(&mut counts)?), columns::take(&mut counts)?);
+            }
+            at.steps = steps.try_into().ok().filter(|&steps| steps > 0)?;
             if flags & HAS_LR != 0 {
                 at.lr = f32::from_le_bytes(counts.split_off(..4)?.try_into().ok()?);
             }
@@ -135,11 +150,11 @@ impl PushedRows {
         let (gradient, state) = scratch.split_at_mut(dim);
         self.block().decode(at.gradient, gradient);
         if !at.has_state {
-            return RowUpdate { steps: at.steps, ..RowUpdate::plain(gradient, at.lr) };
+            return RowUpdate { steps: at.steps, uses: at.uses, ..RowUpdate::plain(gradient, at.lr) };
         }
         let encoded = &self.states[at.state_offset as usize..][..self.format.state_bytes(state.len())];
         self.format.decode_state(encoded, state);
-        RowUpdate { lr: at.lr, steps: at.steps, gradient, state }
+        RowUpdate { lr: at.lr, steps: at.steps, gradient, state, uses: at.uses }
     }
 
     /// Makes sure that the rows are whole, fit the table, and cannot overflow what they are applied to.
@@ -237,18 +252,22 @@ impl PushedRowsBuilder {
             gradient: self.gradients.add(update.gradient, precision, noise),
             steps: update.steps,
             has_state,
+            uses: update.uses,
         };
         self.ids.extend_from_slice(&row.id.0.to_le_bytes());
         let flags = IS_LONG | (HAS_LR * u64::from(has_lr)) | (HAS_STATE * u64::from(has_state));
-        if (flags, row.updates, update.steps) == (IS_LONG, 1, 1) {
+        let has_uses = update.uses != Uses::NOW;
+        if (flags, row.updates, update.steps, has_uses) == (IS_LONG, 1, 1, false) {
             columns::put(&mut self.counts, u64::from(row.occurrences) << 1);
             return at;
         }
-        for count in
-            [(u64::from(row.occurrences) << FLAG_BITS) | flags, row.updates.into(), update.steps.into()]
-        {
-            columns::put(&mut self.counts, count);
+        columns::put(&mut self.counts, (u64::from(row.occurrences) << FLAG_BITS) | flags);
+        columns::put(&mut self.counts, row.updates.into());
+        if has_uses {
+            columns::put(&mut self.counts, USES_FOLLOW);
+            columns::put(&mut self.counts, update.uses.0);
         }
+        columns::put(&mut self.counts, update.steps.into());
         if has_lr {
             self.counts.extend_from_slice(&update.lr.to_le_bytes());
         }
@@ -293,23 +312,30 @@ mod tests {
     const ROW: PushedRow = PushedRow { id: RowId(u64::MAX), updates: 3, occurrences: 300 };
 
     fn spec(dim: usize) -> TableSpec {
-        let optimizer = Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 };
+        let optimizer =
+            Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
         TableSpec { dim, optimizer, init: Init::Zeros }
     }
 
     fn push(row: PushedRow, gradient: &[f32], state: &[f32], lr: f32) -> PushedRows {
         let mut builder = PushedRowsBuilder::new(Format::F32, gradient.len(), 0.1, 1);
-        builder.add_update(row, RowUpdate { lr, steps: 3, gradient, state }, Precision::FINEST, 0);
+        builder.add_update(
+            row,
+            RowUpdate { steps: 3, state, ..RowUpdate::plain(gradient, lr) },
+            Precision::FINEST,
+            0,
+        );
         builder.finish()
     }
 
     #[test]
     fn rows_come_back_as_they_were_added() {
-        let local_steps = RowUpdate { lr: 0.5, steps: 3, gradient: &[3.0, 4.0], state: &[5.0, 6.0] };
+        let local_steps =
+            RowUpdate { lr: 0.5, steps: 3, gradient: &[3.0, 4.0], state: &[5.0, 6.0], uses: Uses::default() };
         let updates = [
             RowUpdate::plain(&[1.0, -2.0], 0.1),
             local_steps,
-            RowUpdate::plain(&[7.0, 8.0], 0.0),
+            RowUpdate { uses: Uses(u64::MAX), ..RowUpdate::plain(&[7.0, 8.0], 0.0) },
             local_steps,
         ];
         let mut builder = PushedRowsBuilder::new(Format::F32, 2, 0.1, 1);
@@ -364,7 +390,7 @@ mod tests {
     fn pushes_that_would_harm_a_row_fail_the_check() {
         let sound = push(ROW, &[1.0], &[1.0], 0.5);
         sound.check(&spec(1)).unwrap();
-        assert!(sound.check(&TableSpec { optimizer: Optimizer::Sgd { lr: 1.0 }, ..spec(1) }).is_err());
+        assert!(sound.check(&TableSpec { optimizer: Optimizer::sgd(1.0), ..spec(1) }).is_err());
         for harmful in [
             push(ROW, &[1.0, 2.0], &[], 0.1),
             push(ROW, &[f32::NAN], &[], 0.1),

@@ -1,6 +1,6 @@
 //! A table's limits on staleness, as plain data.
 
-use embank_rows::{Invalid, Optimizer, require};
+use embank_rows::{Invalid, Optimizer, Uses, require};
 use serde::{Deserialize, Serialize};
 
 /// A table's limits on staleness. They can be changed between training runs.
@@ -44,7 +44,8 @@ impl Staleness {
         if self.slack == Some(0.0) || (self.adaptive && self.slack_under(optimizer) == 0.0) {
             return 0;
         }
-        self.read_bound.min(self.write_bound.saturating_sub(2)).min(Self::MAX_LEASE_STEPS)
+        let most = if optimizer.decays() { Uses::MAX_STEPS } else { Self::MAX_LEASE_STEPS };
+        self.read_bound.min(self.write_bound.saturating_sub(2)).min(most)
     }
 
     /// Refuses bounds that no worker could keep.

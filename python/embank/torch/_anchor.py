@@ -26,6 +26,10 @@ NAME = "anchor_weight"
 """Much code picks the weights out of ``named_parameters()`` by this word, or by their two dimensions."""
 
 LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.dense_parameters(model)."
+MOVE_THE_PENALTY = (
+    "In place of a penalty of c * weight.square().sum(), give the rows' optimizer a weight_decay of 2 * c, "
+    "as in embank.Adagrad(lr, weight_decay=...), which decays the rows in use."
+)
 
 # Zeroing, decaying, clamping to [-1, 1] and normalising all change this, and every dtype holds it exactly.
 _FIRST_VALUE = 4.0

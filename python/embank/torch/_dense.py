@@ -17,6 +17,7 @@ import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from embank import Table
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
 from embank.torch._gradients import WAITING, check_anchors
 from embank.torch._table_module import MODULES, TableModule, live_modules
@@ -49,7 +50,8 @@ def unscale_as_asked(optimizer: torch.optim.Optimizer, modules: Sequence[TableMo
 class Settings:
     """Compares each table's parameter group with the dense optimizer's group that holds its anchor."""
 
-    def __init__(self) -> None:
+    def __init__(self, tables: Sequence[Table]) -> None:
+        self._decaying = {it.name for it in tables if getattr(it.optimizer, "weight_decay", 0)}
         self._first_rates: WeakKeyDictionary[torch.optim.Optimizer, dict[int, float]] = WeakKeyDictionary()
         self._has_warned = False
 
@@ -83,11 +85,13 @@ class Settings:
     def _check_options(self, group: Group, names: list[str]) -> None:
         if group.get("maximize"):
             raise WeightError(f"maximize=True cannot reach the rows of {names}. Negate the loss instead.")
-        if group.get("weight_decay") and not self._has_warned:
+        names = [name for name in names if name not in self._decaying]
+        if group.get("weight_decay") and names and not self._has_warned:
             self._has_warned = True
             warnings.warn(
                 f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows "
-                f"in use, add a penalty on their module's output to the loss. {LEAVE_IT_OUT}",
+                "in use, give their own optimizer one, as in embank.Adagrad(lr, weight_decay=...). "
+                f"{LEAVE_IT_OUT}",
                 RuntimeWarning,
                 stacklevel=2,
             )

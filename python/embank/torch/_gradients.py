@@ -20,6 +20,7 @@ from torch.utils.hooks import RemovableHandle
 from embank import Batch
 from embank.torch._anchor import (
     LEAVE_IT_OUT,
+    MOVE_THE_PENALTY,
     AnchorGradient,
     WeightError,
     is_foreign,
@@ -148,9 +149,8 @@ class PendingGradients:
         if is_foreign(value, self._dtype or anchor.dtype):
             raise WeightError(
                 f"the loss depends on the parameter that stands in for the rows of {self.names}, probably "
-                "through a penalty over model.parameters(), which cannot reach them. Put the penalty on the "
-                "module's output, which decays the rows in use, or leave the table dense with convert's "
-                f"`include`. {LEAVE_IT_OUT}"
+                "through a penalty over model.parameters(), which cannot reach them. "
+                f"{MOVE_THE_PENALTY} Or leave the table dense with convert's `include`. {LEAVE_IT_OUT}"
             )
         if self._anchor.was_replaced() if self._anchor else was_returned and type(anchor.grad) is Tensor:
             raise WeightError(

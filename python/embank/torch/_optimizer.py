@@ -107,7 +107,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
             dense.register_load_state_dict_post_hook(self._adopt)
         self._ranks = Ranks(group)
         self._divisor = self._ranks.size if average else 1
-        self._settings, self._steered = Settings(), set[str]()
+        self._settings, self._steered = Settings(self.tables), set[str]()
         self._first_rates = self._pushed_rates = self._rates()
         numbers = {key: number for number, key in enumerate(by_identity)}
         self._numbers = [[numbers[identity(table)] for table in it.tables] for it in self._owners]

@@ -16,7 +16,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map
 
 from embank import Table
-from embank.torch._anchor import WeightError, is_about_layout, name_of
+from embank.torch._anchor import MOVE_THE_PENALTY, WeightError, is_about_layout, name_of
 from embank.torch._job import flush_before_read
 
 _LEAVE_DENSE = "leave the table dense: convert(..., include=lambda name, module: name != ...)"
@@ -118,7 +118,7 @@ class Weight(nn.Parameter):
         if not self.is_small:
             raise WeightError(
                 f"the table {self.table.name!r} is too large for its weight to be used as one tensor. Call "
-                "the module with the ids that you need, and put any penalty on its output. To read all "
+                "the module with the ids that you need, and make any penalty the rows' weight_decay. To read all "
                 "rows for evaluation, raise convert's `small_table_bytes`. To train or change the weight, "
                 f"{_LEAVE_DENSE}."
             )
@@ -203,7 +203,7 @@ def _refuse_training(table: str) -> Callable[[Tensor], None]:
         raise WeightError(
             f"the loss depends on the weight of the table {table!r} other than by a call of its module, as "
             "through a penalty, a tied layer or a score for every row. That gradient cannot reach the rows. "
-            f"Put a penalty on the module's output instead. Otherwise {_LEAVE_DENSE}."
+            f"{MOVE_THE_PENALTY} Otherwise {_LEAVE_DENSE}."
         )
 
     return torch.utils.hooks.unserializable_hook(refuse)  # type: ignore[no-any-return,no-untyped-call]

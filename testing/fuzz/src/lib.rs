@@ -27,11 +27,11 @@ pub fn values<T: DeserializeOwned>(mut data: &[u8]) -> impl Iterator<Item = T> {
 /// One narrow table for each optimizer, so that short inputs can be whole rows. The last is being loaded.
 pub fn catalog() -> Catalog {
     let optimizers = [
-        Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 },
-        Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 },
-        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: 1e-8 },
-        Optimizer::Sgd { lr: 0.1 },
-        Optimizer::Sgd { lr: 0.1 },
+        Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 },
+        Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 },
+        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: 1e-8, weight_decay: 0.0 },
+        Optimizer::sgd(0.1),
+        Optimizer::sgd(0.1),
     ];
     let tables = (0..).zip(optimizers).map(|(id, optimizer)| TableInfo {
         id: TableId(id),
@@ -63,7 +63,13 @@ pub fn settings() -> ShardConfig {
 pub type Row = (u8, u8, u32, u32);
 
 /// The next push of one of the writers that [`shard`] has opened.
-pub fn push(shard: &Shard, writer: u8, (table, id, updates, occurrences): Row, gradient: f32, lr: f32) -> Push {
+pub fn push(
+    shard: &Shard,
+    writer: u8,
+    (table, id, updates, occurrences): Row,
+    gradient: f32,
+    lr: f32,
+) -> Push {
     let writer = WriterId(u64::from(writer % 4) + 2);
     let sequence =
         if let WriterState::Open { applied } = shard.writer(writer) { applied.next() } else { Sequence(1) };

@@ -118,7 +118,12 @@ impl Plan {
             thread_delay: Duration::from_micros(100),
             weights: vec![TableSpec {
                 dim: 3,
-                optimizer: Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 },
+                optimizer: Optimizer::Adagrad {
+                    lr: 0.1,
+                    eps: 1e-10,
+                    initial_accumulator: 0.0,
+                    weight_decay: 0.0,
+                },
                 init: Init::Uniform { low: -1.0, high: 1.0, seed },
             }],
             lossy_wire: Format::Int8,
@@ -279,8 +284,7 @@ impl Plan {
 
     /// The counting table, and then the others.
     pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
-        let counts =
-            TableSpec { dim: self.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+        let counts = TableSpec { dim: self.workers, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
         let names = ["counts", "weights", "more weights"].map(String::from);
         names.into_iter().zip([counts].into_iter().chain(self.weights.iter().copied()))
     }
@@ -314,8 +318,8 @@ impl Plan {
 
 fn draw_table(usual: TableSpec, rng: &mut SmallRng) -> TableSpec {
     let (lr, eps) = (0.1, 1e-10);
-    let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0 };
-    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps };
+    let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0, weight_decay: 0.0 };
+    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps, weight_decay: 0.0 };
     let optimizer = pick(rng, &[usual.optimizer, row_wise, adam]);
     TableSpec { optimizer, dim: pick(rng, &[1, 8, 11, 16]), ..usual }
 }

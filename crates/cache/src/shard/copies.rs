@@ -9,7 +9,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use embank_rows::{HeldSteps, RowId, Version, mix, prefetch};
+use embank_rows::{HeldSteps, RowId, Uses, Version, mix, prefetch};
 
 use super::buffers::{Buffer, Buffers};
 use super::index::{self, Slot, Tag};
@@ -76,6 +76,8 @@ pub(super) struct Held {
     pub occurrences: u32,
     /// The step in which a job of several hosts pushes them.
     pub due: u64,
+    /// The steps that they came from, as seen from step 0. A solo host notes none, since it decays the row itself.
+    pub uses: Uses,
 }
 
 impl Entry {

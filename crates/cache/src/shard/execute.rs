@@ -1,7 +1,7 @@
 //! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
 
 use embank_planted::planted;
-use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, accumulate, mix, prefetch};
+use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, Uses, accumulate, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{AHEAD, Copies, Flags};
@@ -55,6 +55,7 @@ pub(super) fn hold(plan: &Plan, rows: &[Row], state: &mut State) {
         let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts the step that has it");
         let (spec, is_solo) = (known.table.spec(), state.mode == Mode::Solo);
         let (mut summands, mut newly_dirty) = (Summands::new(plan, rows[0].table, spec.dim), 0);
+        let (this_step, mut decayed) = (Uses::NOW.before(state.step), Vec::new());
         for (i, row) in rows.iter().enumerate() {
             prefetch_floats(&state.copies, rows, i, is_solo);
             let Copies { entries, values, held, .. } = &mut state.copies;
@@ -69,9 +70,11 @@ pub(super) fn hold(plan: &Plan, rows: &[Row], state: &mut State) {
             if is_solo {
                 let (copy, ()) = values.get_mut(entry.copy);
                 planted!(Bug::OwnGradientTwice if entry.is(Flags::PUSHED), spec.optimizer.step(copy, gradient, known.lr));
+                let gradient = spec.optimizer.decayed(gradient, copy, Uses::NOW, &mut decayed);
                 held.steps.step(&spec.optimizer, copy, floats, gradient, known.lr);
             } else {
                 held.steps.add_gradient(floats, gradient, 1.0);
+                held.uses |= this_step;
             }
         }
         known.dirty_rows += newly_dirty;
@@ -118,10 +121,15 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
         let (entry, held) = (state.copies[row.slot], state.copies.drop_held(row.slot));
         let Copies { entries: all_entries, values, held: buffers, .. } = &mut state.copies;
         let earlier = entry.held.exists().then(|| buffers.floats(entry.held));
-        let update = match earlier {
+        let mut update = match earlier {
             Some(floats) if is_solo => held.steps.update(floats, dim),
             _ => RowUpdate::plain(summands.sum(rows, i, earlier), known.lr),
         };
+        update.uses = Uses::NOW;
+        if spec.optimizer.decays() {
+            update.uses = held.uses.after(state.step);
+            update.uses |= if row.updates > 0 { Uses::NOW } else { Uses::default() };
+        }
         let (updates, occurrences) =
             (held.updates + row.updates, held.occurrences.saturating_add(row.occurrences));
         let precision = match format {

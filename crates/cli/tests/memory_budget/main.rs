@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, MIB, Table, connect, exchange};
 
 const BUDGET_MIB: u64 = 256;
-const SGD: Optimizer = Optimizer::Sgd { lr: 0.1 };
+const SGD: Optimizer = Optimizer::sgd(0.1);
 /// The answer to a read of this many of the widest rows is as large as one may be.
 const MOST_WIDE_ROWS: usize = 63;
 /// How long the servers are given to do their worst.

@@ -19,7 +19,7 @@ const ROWS: u64 = 12;
 const ROWS_PER_PART: u64 = 4;
 const SPEC: TableSpec = TableSpec {
     dim: 8,
-    optimizer: Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0 },
+    optimizer: Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 },
     init: Init::Normal { mean: 0.0, std: 0.1, seed: 0 },
 };
 

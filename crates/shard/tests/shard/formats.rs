@@ -1,6 +1,6 @@
 //! The bytes of the log. Fields are numbered by their order, so moving one would make old logs mean something else.
 
-use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Version};
+use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Uses, Version};
 use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
@@ -10,7 +10,7 @@ use embank_wire::{
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
 fn entries() -> Vec<LogEntry> {
-    let optimizer = Optimizer::Adam { lr: 0.5, beta1: 0.25, beta2: 0.125, eps: 1.0 };
+    let optimizer = Optimizer::Adam { lr: 0.5, beta1: 0.25, beta2: 0.125, eps: 1.0, weight_decay: 0.0625 };
     let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
     let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
     let tables =
@@ -18,7 +18,7 @@ fn entries() -> Vec<LogEntry> {
     let catalog = Catalog { revision: 8, history: History(9), last_table: TableId(10), tables };
 
     let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 1);
-    let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0] };
+    let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0], uses: Uses(38) };
     rows.add_update(PushedRow { id: RowId(12), updates: 13, occurrences: 14 }, update, Precision::FINEST, 0);
     let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
     let push = Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables };

@@ -16,8 +16,9 @@ use embank_wire::{
 };
 
 const TABLE: TableId = TableId(1);
-const SGD: Optimizer = Optimizer::Sgd { lr: 1.0 };
-const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0 };
+const SGD: Optimizer = Optimizer::sgd(1.0);
+const ADAGRAD: Optimizer =
+    Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 };
 
 fn config() -> ShardConfig {
     ShardConfig::new(ShardId(0), 1, 0)

@@ -1,7 +1,7 @@
 //! Rounds: one step on the sum, at the right rate; and previews of that step.
 
 use embank_rows::{
-    Format, Init, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer, Precision, RowId, RowUpdate, TableId,
+    Format, Init, MAX_LR, MAX_PUSHED_GRADIENT, Optimizer, Precision, RowId, RowUpdate, TableId, Uses,
 };
 use embank_shard::{LogEntry, Preview, Round, RowBlock, ShardConfig};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
@@ -38,6 +38,21 @@ fn an_exact_round_is_one_optimizer_step_on_the_sum_in_host_order_at_its_own_rate
         assert_eq!(logged.shard.table_stats(TABLE), Some(TableStats { rows: 1, versions: 20, updates: 100 }));
         assert_eq!(writers.map(|writer| logged.applied(writer)), [20; 5]);
     }
+}
+
+#[test]
+fn a_round_decays_a_row_once_for_each_step_in_which_any_host_used_it() {
+    let mut logged = Logged::new(config(), Optimizer::Sgd { lr: 1.0, weight_decay: 0.125 }, EVERY_FOURTH);
+    let writers = [(); 2].map(|()| logged.open());
+    logged.apply(push(TABLE, writers[0], 1, &[(7, -64.0)]));
+    let parts = writers.into_iter().zip([Uses(0b0011), Uses(0b1010)]).map(|(writer, uses)| {
+        let mut rows = PushedRowsBuilder::new(Format::F32, 2, 1.0, 1);
+        let update = RowUpdate { uses, ..RowUpdate::plain(&[0.0; 2], 1.0) };
+        rows.add_update(PushedRow { id: RowId(7), updates: 2, occurrences: 9 }, update, Precision::FINEST, 0);
+        logged.part(writer, Some(1.0), vec![TablePush { table: TABLE, rows: rows.finish() }])
+    });
+    logged.apply(LogEntry::Round(Round::new(Some(Step(3)), 2, parts.collect())));
+    assert_eq!(logged.row(7), (2, 64.0 - 3.0 * 8.0));
 }
 
 #[test]
@@ -138,7 +153,7 @@ fn parts_that_no_round_could_take_are_refused() {
     stranger.tag.as_mut().unwrap().host = 1;
     assert!(why(stranger).contains("no host 1 in a job of 1 hosts"));
     let mut rows = PushedRowsBuilder::new(Format::F32, 2, 1.0, 1);
-    let local_steps = RowUpdate { lr: 1.0, steps: 2, gradient: &[1.0; 2], state: &[1.0] };
+    let local_steps = RowUpdate { steps: 2, state: &[1.0], ..RowUpdate::plain(&[1.0; 2], 1.0) };
     rows.add_update(
         PushedRow { id: RowId(7), updates: 2, occurrences: 2 },
         local_steps,
