@@ -53,6 +53,22 @@ class Adam:
 
 
 @dataclass(frozen=True)
+class Ftrl:
+    """FTRL-Proximal (McMahan and others, 2013), which triples a row's memory. `lr` is the paper's alpha.
+
+    `l1` and `l2` are penalties on the sum of all steps' losses, and `l1` makes values exactly zero. Without
+    them it is `Adagrad`, with `beta` as its `eps`. A row starts from its first values, where the paper's
+    start from zero. A solo client sends every gradient at once, so its cache saves only reads.
+    """
+
+    lr: float
+    l1: float = 0.0
+    l2: float = 0.0
+    beta: float = DEFAULTS["adagrad_eps"]
+    initial_accumulator: float = DEFAULTS["initial_accumulator"]
+
+
+@dataclass(frozen=True)
 class Zeros:
     """Rows start at zero. A model that multiplies one row by another cannot learn from there."""
 
@@ -79,7 +95,7 @@ class Normal:
     seed: int | None = None
 
 
-Optimizer = Sgd | Adagrad | RowwiseAdagrad | Adam
+Optimizer = Sgd | Adagrad | RowwiseAdagrad | Adam | Ftrl
 Init = Zeros | Uniform | Normal
 
 

@@ -15,6 +15,7 @@ OPTIMIZERS = [
     embank.Adagrad(0.1, weight_decay=0.2),
     embank.RowwiseAdagrad(0.1, weight_decay=0.2),
     embank.Adam(0.03, eps=1e-12, weight_decay=0.2),
+    embank.Ftrl(0.5, l1=1.5, l2=2.0, beta=0.5, initial_accumulator=0.1),
 ]
 
 
@@ -31,6 +32,27 @@ class RowwiseAdagrad(torch.optim.Optimizer):
         row -= self.param_groups[0]["lr"] * gradient / self.squares.sqrt()
 
 
+class Ftrl(torch.optim.Optimizer):
+    """Algorithm 1 of McMahan and others (2013), from the `z` that gives the first values without `l1`."""
+
+    def __init__(self, params, settings):
+        super().__init__(params, {})
+        self.it, self.n = settings, torch.full_like(params[0], settings.initial_accumulator)
+        self.z = -params[0].detach() * self.divisor()
+
+    def divisor(self):
+        return (self.it.beta + self.n.sqrt()) / self.it.lr + self.it.l2
+
+    @torch.no_grad()
+    def step(self):
+        (w,) = self.param_groups[0]["params"]
+        sigma = ((self.n + w.grad**2).sqrt() - self.n.sqrt()) / self.it.lr
+        self.z, self.n = self.z + w.grad - sigma * w, self.n + w.grad**2
+        w[:] = torch.where(
+            self.z.abs() <= self.it.l1, 0, (self.z.sign() * self.it.l1 - self.z) / self.divisor()
+        )
+
+
 def plain_optimizer(row, ours):
     match ours:
         case embank.Sgd(lr, decay):
@@ -41,6 +63,8 @@ def plain_optimizer(row, ours):
             return RowwiseAdagrad([row], lr, decay)
         case embank.Adam(lr, betas, eps, decay):
             return torch.optim.Adam([row], lr, betas, eps, decay)
+        case embank.Ftrl():
+            return Ftrl([row], ours)
 
 
 def batch_of(step, trainer):
@@ -57,7 +81,9 @@ def reference(first, optimizer, trainers):
     rows = [torch.nn.Parameter(torch.tensor(row, dtype=torch.float64)) for row in first]
     optimizers, history = [plain_optimizer(row, optimizer) for row in rows], [first]
     for step in range(STEPS):
-        ids, gradients = map(np.concatenate, zip(*(batch_of(step, it) for it in range(trainers)), strict=True))
+        ids, gradients = map(
+            np.concatenate, zip(*(batch_of(step, it) for it in range(trainers)), strict=True)
+        )
         for id in set(ids):
             rows[id].grad = torch.tensor(gradients[ids == id]).double().sum(0)
             optimizers[id].param_groups[0]["lr"] = rate_at(step, optimizer)
@@ -149,3 +175,23 @@ def test_a_table_cannot_be_opened_with_another_decay(new_table):
     new_table(optimizer=embank.Sgd(1.0, weight_decay=0.5))
     with pytest.raises(embank.TableMismatch, match=r"Sgd\(lr=1.0, weight_decay=0.5\)"):
         new_table()
+
+
+@pytest.mark.parametrize("wire", ["f32", "int8", "compact"])
+def test_ftrl_makes_values_exactly_zero_and_a_cached_copy_stays_with_its_row(connect, new_table, wire):
+    table = new_table(connect(wire=wire), dim=DIM, optimizer=embank.Ftrl(0.5, l1=4.0))
+    for step in range(STEPS):
+        ids, gradients = batch_of(step, 0)
+        table.lookup(ids)
+        table.update(ids, gradients)
+    served = table.lookup(ALL)
+    table.flush()
+    rows = table.read(ALL)[0]
+    assert 0.3 < (rows == 0).mean() < 0.7
+    assert np.linalg.norm(served - rows) <= (0 if wire == "f32" else 0.1) * np.linalg.norm(rows)
+
+
+@pytest.mark.parametrize("wrong", [{"l1": -1.0}, {"l2": float("nan")}, {"beta": 0.0}])
+def test_impossible_settings_of_ftrl_are_refused(new_table, wrong):
+    with pytest.raises(ValueError, match=next(iter(wrong))):
+        new_table(optimizer=embank.Ftrl(0.1, **wrong))

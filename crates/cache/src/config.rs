@@ -209,7 +209,7 @@ impl Table {
             } else {
                 staleness.longest_lease(&spec.optimizer)
             },
-            most_held_steps: if cache.flush_interval.is_zero() {
+            most_held_steps: if cache.flush_interval.is_zero() || !spec.optimizer.has_local_steps() {
                 1
             } else {
                 most_held_steps.min(1 << 15) as u16
@@ -218,6 +218,11 @@ impl Table {
             noise: embank_rows::mix(Init::default_seed(&info.name) ^ embank_rows::mix(host)),
             info,
         }
+    }
+
+    /// Whether a solo host can keep its copies where the shard's rows are. If not, it reads a row again after each step.
+    pub fn can_step_copies(&self) -> bool {
+        self.format == Format::F32 || self.spec().optimizer.has_local_steps()
     }
 
     #[inline]

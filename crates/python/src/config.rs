@@ -114,6 +114,9 @@ fn describe<'py>(py: Python<'py>, name: &str, spec: TableSpec, staleness: Stalen
         Optimizer::Adam { lr, beta1, beta2, eps, weight_decay } => {
             class("Adam")?.call1((wide(lr), (wide(beta1), wide(beta2)), wide(eps), wide(weight_decay)))
         }
+        Optimizer::Ftrl { lr, l1, l2, beta, initial_accumulator } => {
+            class("Ftrl")?.call1((wide(lr), wide(l1), wide(l2), wide(beta), wide(initial_accumulator)))
+        }
     }?;
     let init = match spec.init {
         Init::Zeros => class("Zeros")?.call0(),
@@ -139,8 +142,17 @@ pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {
     } else if is(it, "Adam")? {
         let ([beta1, beta2], weight_decay) = (field(it, "betas")?, float("weight_decay")?);
         Ok(Optimizer::Adam { lr: float("lr")?, beta1, beta2, eps: float("eps")?, weight_decay })
+    } else if is(it, "Ftrl")? {
+        let (l1, l2, beta) = (float("l1")?, float("l2")?, float("beta")?);
+        Ok(Optimizer::Ftrl {
+            lr: float("lr")?,
+            l1,
+            l2,
+            beta,
+            initial_accumulator: float("initial_accumulator")?,
+        })
     } else {
-        let kinds = "embank.Sgd(...), Adagrad(...), RowwiseAdagrad(...) or Adam(...)";
+        let kinds = "embank.Sgd(...), Adagrad(...), RowwiseAdagrad(...), Adam(...) or Ftrl(...)";
         Err(PyTypeError::new_err(format!("optimizer must be {kinds}, not {it:?}")))
     }
 }

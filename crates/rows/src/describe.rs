@@ -35,6 +35,12 @@ impl Display for Optimizer {
             Self::Adam { lr, beta1, beta2, eps, .. } => {
                 write!(f, "Adam(lr={lr:?}, betas=({beta1:?}, {beta2:?}), eps={eps:?}")
             }
+            Self::Ftrl { lr, l1, l2, beta, initial_accumulator: first } => {
+                write!(
+                    f,
+                    "Ftrl(lr={lr:?}, l1={l1:?}, l2={l2:?}, beta={beta:?}, initial_accumulator={first:?}"
+                )
+            }
         }?;
         if self.decays() {
             write!(f, ", weight_decay={:?}", self.weight_decay())?;

@@ -9,6 +9,8 @@
 //! | SGD | The sum of the gradients, each weighted by its learning rate | None |
 //! | Both Adagrads | The one gradient that makes the same move | The squares that were added |
 //! | Adam | How far the values moved | The new moments |
+//!
+//! FTRL has no such form, so each of its steps is sent alone.
 
 use crate::decay::Uses;
 use crate::optimizer::{
@@ -110,6 +112,7 @@ impl HeldSteps {
             optimizer.step(row, gradient, lr);
             return self.add_gradient(buffer, gradient, lr);
         }
+        assert!(optimizer.has_local_steps(), "each step of FTRL is pushed before the next");
         let dim = gradient.len();
         let (held, held_state) = buffer.split_at_mut(dim);
         if let Optimizer::Adam { .. } = optimizer {
@@ -174,7 +177,7 @@ impl Optimizer {
     #[inline]
     pub fn apply(&self, row: &mut [f32], update: RowUpdate<'_>) {
         let RowUpdate { lr, gradient, .. } = update;
-        if update.state.is_empty() {
+        if update.state.is_empty() || !self.has_local_steps() {
             return self.step(row, gradient, lr);
         }
         let (values, state) = row.split_at_mut(gradient.len());
@@ -219,6 +222,7 @@ impl Optimizer {
                 return self.adam_move(values, state, lr);
             }
             Self::Adam { .. } => 1.0,
+            Self::Ftrl { .. } => unreachable!("a copy is stepped under FTRL only on an exact wire"),
             Self::Adagrad { .. } | Self::RowwiseAdagrad { .. } => {
                 let share = |g: f32, divisor: f32| lr * (g / divisor).clamp(-MAX_LR, MAX_LR);
                 self.with_divisors(values, gradient, state, |value, g, divisor| value + share(g, divisor));
@@ -268,7 +272,9 @@ impl Optimizer {
                 let divisor = state[0].sqrt() + eps;
                 pairs.for_each(|(x, &g)| *x = new(*x, g, divisor));
             }),
-            Self::Sgd { .. } | Self::Adam { .. } => unreachable!("only the Adagrads have divisors"),
+            Self::Sgd { .. } | Self::Adam { .. } | Self::Ftrl { .. } => {
+                unreachable!("only the Adagrads have divisors")
+            }
         }
     }
 }
@@ -290,7 +296,7 @@ mod tests {
                 1..40,
             ),
         ) {
-            for optimizer in ALL {
+            for optimizer in ALL.into_iter().filter(Optimizer::has_local_steps) {
                 let mut shard = vec![0.0; DIM + optimizer.state_floats(DIM)];
                 let (mut copy, mut plain, mut buffer) = (shard.clone(), shard.clone(), shard.clone());
                 let mut held = HeldSteps::default();
@@ -313,7 +319,7 @@ mod tests {
             gradients in prop::collection::vec(prop::collection::vec(-2.0..2.0f32, DIM), 1..4),
             rounded in prop::collection::vec(-2.0..2.0f32, DIM),
         ) {
-            for optimizer in ALL {
+            for optimizer in ALL.into_iter().filter(Optimizer::has_local_steps) {
                 let mut shard = vec![0.0; DIM + optimizer.state_floats(DIM)];
                 optimizer.step(&mut shard, &[0.5; DIM], 0.1);
                 let (mut copy, mut buffer, mut held) = (shard.clone(), shard.clone(), HeldSteps::default());

@@ -57,6 +57,8 @@ pub enum Optimizer {
         #[serde(default)]
         weight_decay: f32,
     },
+    /// FTRL-Proximal (McMahan and others, 2013): Adagrad with penalties, of which `l1` makes values exactly zero.
+    Ftrl { lr: f32, l1: f32, l2: f32, beta: f32, initial_accumulator: f32 },
 }
 
 /// Refuses gradients that are not finite, or so large that they could overflow a row.
@@ -131,18 +133,21 @@ impl Optimizer {
         let (Self::Sgd { lr, .. }
         | Self::Adagrad { lr, .. }
         | Self::RowwiseAdagrad { lr, .. }
-        | Self::Adam { lr, .. }) = *self;
+        | Self::Adam { lr, .. }
+        | Self::Ftrl { lr, .. }) = *self;
         lr
     }
 
     /// What a row's values are multiplied by and added to its gradient, in each step that uses it.
     #[inline]
     pub fn weight_decay(&self) -> f32 {
-        let (Self::Sgd { weight_decay, .. }
-        | Self::Adagrad { weight_decay, .. }
-        | Self::RowwiseAdagrad { weight_decay, .. }
-        | Self::Adam { weight_decay, .. }) = *self;
-        weight_decay
+        match *self {
+            Self::Sgd { weight_decay, .. }
+            | Self::Adagrad { weight_decay, .. }
+            | Self::RowwiseAdagrad { weight_decay, .. }
+            | Self::Adam { weight_decay, .. } => weight_decay,
+            Self::Ftrl { .. } => 0.0,
+        }
     }
 
     /// Whether it has any weight decay.
@@ -154,6 +159,12 @@ impl Optimizer {
     /// Whether two steps equal one step on the sum of their gradients, with any weight decay counted in those.
     pub fn is_linear(&self) -> bool {
         matches!(self, Self::Sgd { .. })
+    }
+
+    /// Whether a cache can send many steps as one update, and follow the rounding of what it sends. A step of FTRL
+    /// that ends at zero forgets where it began, so it can do neither.
+    pub fn has_local_steps(&self) -> bool {
+        !matches!(self, Self::Ftrl { .. })
     }
 
     /// Whether the state is a sum of squared gradients.
@@ -169,6 +180,8 @@ impl Optimizer {
             Self::RowwiseAdagrad { .. } => 1,
             // One minus each beta to the power of the step count, then both moments.
             Self::Adam { .. } => 2 + 2 * dim,
+            // The sums of squares, then the L1 penalty's subgradients.
+            Self::Ftrl { .. } => 2 * dim,
         }
     }
 
@@ -176,6 +189,10 @@ impl Optimizer {
     #[inline]
     pub fn reset(&self, state: &mut [f32]) {
         state.fill(self.first_squares());
+        if let Self::Ftrl { .. } = self {
+            let sums = state.len() / 2;
+            state[sums..].fill(0.0);
+        }
     }
 
     /// Takes one step on `row`, which holds as many values as `gradient` and then the state.
@@ -203,14 +220,17 @@ impl Optimizer {
                     *value -= scale * (*mean / (squares.sqrt() + eps)).clamp(-MAX_LR, MAX_LR);
                 }
             }),
+            Self::Ftrl { l1, l2, beta, .. } => {
+                vectorised!({ ftrl_step(values, state, gradient, lr, [l1, l2, beta]) })
+            }
         }
     }
 
     fn first_squares(&self) -> f32 {
         match *self {
-            Self::Adagrad { initial_accumulator, .. } | Self::RowwiseAdagrad { initial_accumulator, .. } => {
-                initial_accumulator
-            }
+            Self::Adagrad { initial_accumulator, .. }
+            | Self::RowwiseAdagrad { initial_accumulator, .. }
+            | Self::Ftrl { initial_accumulator, .. } => initial_accumulator,
             Self::Sgd { .. } | Self::Adam { .. } => 0.0,
         }
     }
@@ -241,6 +261,16 @@ impl Optimizer {
                 "betas must be at least 0 and below 1; got ({beta1}, {beta2})"
             );
         }
+        if let Self::Ftrl { l1, l2, beta, .. } = *self {
+            require!(
+                [l1, l2].iter().all(|penalty| (0.0..=MAX_LR).contains(penalty)),
+                "l1 and l2 must be from 0 to {MAX_LR:e}; got {l1} and {l2}"
+            );
+            require!(
+                (MIN_EPS..=MAX_LR).contains(&beta),
+                "beta must be from {MIN_EPS:e} to {MAX_LR:e}; got {beta}"
+            );
+        }
         let first = self.first_squares();
         require!(
             (0.0..=MAX_SQUARE).contains(&first),
@@ -255,6 +285,21 @@ fn adagrad_step(values: &mut [f32], sums: &mut [f32], gradient: &[f32], lr: f32,
     for ((value, sum), &g) in values.iter_mut().zip(sums).zip(gradient) {
         *sum = add_squares(*sum, square(g), *value);
         *value -= lr * (g / (sum.sqrt() + eps));
+    }
+}
+
+/// The paper keeps a sum `z`, of which a value is a function. This keeps the one part of `z` that does not follow from
+/// the value: the L1 penalty's subgradient. So a row can start from any values, and the rate can change or be zero.
+#[inline(always)]
+fn ftrl_step(values: &mut [f32], state: &mut [f32], gradient: &[f32], lr: f32, [l1, l2, beta]: [f32; 3]) {
+    let (sums, subgradients) = state.split_at_mut(gradient.len());
+    for (((value, sum), subgradient), &g) in values.iter_mut().zip(sums).zip(subgradients).zip(gradient) {
+        *sum = add_squares(*sum, square(g), *value);
+        let divisor = sum.sqrt() + beta + lr * l2;
+        let minus_z = *subgradient - g + if *value == 0.0 { 0.0 } else { *value / lr * divisor };
+        let earlier = std::mem::replace(subgradient, minus_z.clamp(-l1, l1));
+        let moved = *value - lr * ((g + (*subgradient - earlier)) / divisor);
+        *value = if minus_z.abs() > l1 { moved } else { 0.0 };
     }
 }
 
@@ -306,16 +351,17 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub(crate) const ALL: [Optimizer; 4] = [
+    pub(crate) const ALL: [Optimizer; 5] = [
         Optimizer::sgd(0.1),
         Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
         Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
         Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS, weight_decay: 0.0 },
+        Optimizer::Ftrl { lr: 0.1, l1: 1.5, l2: 2.0, beta: MIN_EPS, initial_accumulator: 0.0 },
     ];
 
     /// The textbook formulas, in double precision.
     fn reference(optimizer: Optimizer, gradients: &[Vec<f32>], i: usize) -> f64 {
-        let (mut value, mut mean, mut squares) = (0.0, 0.0, 0.0);
+        let (mut value, mut mean, mut squares, mut z) = (0.0, 0.0, 0.0, 0.0);
         for (gradient, step) in gradients.iter().zip(1..) {
             let g = f64::from(gradient[i]);
             let direction = match optimizer {
@@ -332,6 +378,12 @@ pub(crate) mod tests {
                 Optimizer::Adam { .. } => {
                     (mean, squares) = (0.9 * mean + 0.1 * g, 0.999 * squares + 0.001 * g * g);
                     mean / (1.0 - 0.9f64.powi(step)) / (squares / (1.0 - 0.999f64.powi(step))).sqrt()
+                }
+                Optimizer::Ftrl { .. } => {
+                    z += g - (f64::sqrt(squares + g * g) - f64::sqrt(squares)) / 0.1 * value;
+                    squares += g * g;
+                    value = (f64::clamp(z, -1.5, 1.5) - z) / (squares.sqrt() / 0.1 + 2.0);
+                    continue;
                 }
             };
             value -= 0.1 * direction;
@@ -393,6 +445,17 @@ pub(crate) mod tests {
         for salt in (0..10_000).map(|n| n as f32) {
             assert_eq!([0.0, 1.0, 3.0].map(|sum| add_squares(sum, 0.0, salt)), [0.0, 1.0, 3.0]);
             assert_eq!(add_squares(MAX_SUM, MAX_SQUARE, salt), MAX_SUM);
+        }
+    }
+
+    #[test]
+    fn ftrl_keeps_a_rows_first_values_and_stands_still_at_a_rate_of_zero() {
+        for (lr, l1) in [(0.0, 1.0), (0.1, 0.0)] {
+            let optimizer = Optimizer::Ftrl { lr, l1, l2: 1.0, beta: MIN_EPS, initial_accumulator: 0.0 };
+            let mut row = [0.5, 0.0, -1e-44, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0];
+            optimizer.step(&mut row, &[if lr == 0.0 { 9.0 } else { 0.0 }; 3], lr);
+            assert_eq!(row[..3], [0.5, 0.0, -1e-44]);
+            assert!(row.iter().all(|x| x.is_finite()));
         }
     }
 

@@ -148,12 +148,14 @@ impl Plan {
     fn add_local_steps(&mut self, rows: &[Row], state: &mut State) {
         let known = &state.tables[&rows[0].table];
         let (row_floats, may_hold) = (known.table.spec().row_floats(), state.step >= known.shared_until);
+        let can_step = known.table.can_step_copies();
         let Copies { entries, values, held, .. } = &mut state.copies;
         for (i, &row) in rows.iter().enumerate() {
             rows.get(i + AHEAD).inspect(|row| held.prefetch_note(entries[row.slot as usize].held));
             let entry = &mut entries[row.slot as usize];
             let (is_hot, stays) = (entry.pins > 1, entry.is_kept() && may_hold);
-            let is_current = entry.expires == u64::MAX
+            let is_current = can_step
+                && entry.expires == u64::MAX
                 && !entry.is(Flags::ASKED)
                 && values.width(entry.copy) == row_floats;
             if entry.held.exists() || (is_current && (is_hot || stays)) {
