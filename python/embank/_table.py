@@ -1,5 +1,6 @@
 """One worker's view of one table."""
 
+import math
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any, Literal, overload
 
@@ -155,6 +156,27 @@ class Table:
         worker still buffers are not included: `flush` first, or in a job `Job.drain`.
         """
         return self._client.read_many([(self, ids)])[0]
+
+    def overwrite(self, ids: Ids, values: ArrayLike) -> None:
+        """Replace the values of some rows, after this worker's earlier updates, and wait until that is saved.
+
+        Each row counts as updated once, so its version rises. Its optimizer's state stays as it is. This
+        worker's copies of the table are dropped, and any other's are checked within `max_read_delay`.
+
+        In a job, every trainer drains, waits for the others, calls this, and waits for the others again. If
+        not, the gradients that other hosts hold land on the new values. All but one trainer may give no ids.
+
+        Args:
+            ids: Distinct rows.
+            values: Finite floats of shape `shape + (dim,)`.
+
+        Raises:
+            Unavailable: A shard did not answer within the timeout. Its rows may yet be replaced.
+        """
+        batch = as_batch(ids)
+        if not isinstance(ids, Batch) and len(batch) < math.prod(batch.shape):
+            raise ValueError("the ids to overwrite must be distinct")
+        self._open().overwrite(batch._native, as_gradients(values, (*_shape(ids, batch), self.dim)))
 
     def stats(self) -> Stats:
         """Return the counts of this client's caches for the table, since it was opened."""

@@ -25,6 +25,9 @@ pub enum Call {
     /// Hands over the trainer's gradients for its current step, if it has any: [`Outcome::Accepted`]. The host takes
     /// the step once all of its trainers have.
     Step(Vec<Gradients>),
+    /// Sends what is held of a table, gives these rows the "gradients" as their values, and waits until that is
+    /// acknowledged. Each row counts as an update. Once begun, it goes on even if it is cancelled.
+    Overwrite(Gradients),
     /// Sends all that is held of these tables, or else of all, and waits until it is acknowledged.
     Flush(Option<Vec<Handle>>),
     /// Drops the copies of these tables, which another cache is about to train.

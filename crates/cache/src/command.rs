@@ -44,6 +44,8 @@ pub(crate) enum Order {
     Step(Arc<JointStep>),
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
+    /// Pushes what is held of a table and then new values for a batch's rows, and reports when that is acknowledged.
+    Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Vec<f32> },
     /// Pushes what is held of these tables, which are in order, and drops their copies.
     Evict(Vec<Handle>),
     /// Reports when all pushes so far are acknowledged.

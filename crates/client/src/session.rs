@@ -31,6 +31,7 @@ pub enum Operation {
     Lookup,
     Read,
     Step,
+    Overwrite,
     Flush(Option<Vec<Handle>>),
     Evict(Vec<Handle>),
     Settle,

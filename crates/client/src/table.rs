@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use embank_cache::{Handle, Stats};
-use embank_rows::{Batch, Version};
+use embank_rows::{Batch, MAX_GRADIENT, Version, largest_magnitude, require};
 use embank_wire::TableInfo;
 
 use crate::caches::{Caches, Route, TableKey};
@@ -52,6 +52,20 @@ impl Table {
     /// Returns once every update accepted so far is acknowledged.
     pub fn flush(&self) -> Result<()> {
         flush_many(&[self])
+    }
+
+    /// Replaces the values of these rows, after every update that this cache has accepted, and returns once that is
+    /// acknowledged. It also drops the cache's copies of the table, even if the batch is empty.
+    ///
+    /// Each row counts as updated once, so its version rises. Its optimizer's state stays. After an error, some or all
+    /// of the rows may yet be replaced.
+    pub fn overwrite(&self, batch: &Arc<Batch>, values: &[f32]) -> Result<()> {
+        check_values(values)?;
+        let (((session, table), _), timeout) = (self.route()?, self.caches.timeout());
+        let rows = Operand { table, batch: batch.clone(), floats: Floats::Gradients { values, lr: 0.0 } };
+        session.call(&Operation::Overwrite, &mut [rows], timeout)?;
+        // Only now, so that the jump of the table's clock is not taken for somebody else's writes.
+        session.call(&Operation::Evict(vec![table]), &mut [], timeout).map(drop)
     }
 
     /// Writes the rows exactly as their shards have them, and leaves the cache alone.
@@ -144,6 +158,12 @@ pub fn update_many(updates: &[Update<'_>]) -> Result<()> {
     session
         .call(&Operation::Step, &mut operands.collect::<Result<Vec<_>>>()?, first.caches.timeout())
         .map(drop)
+}
+
+fn check_values(values: &[f32]) -> Result<(), embank_rows::Invalid> {
+    let largest = largest_magnitude(values);
+    require!(largest <= MAX_GRADIENT, "values must be finite and at most {MAX_GRADIENT:e}; got {largest:e}");
+    Ok(())
 }
 
 fn fetch(operation: &Operation, lookups: &mut [Lookup<'_>]) -> Result<()> {

@@ -34,6 +34,11 @@ impl Table {
         config::info(py, self.0.get()?.description())
     }
 
+    fn overwrite(&self, py: Python<'_>, batch: &Batch, values: PyReadonlyArray1<'_, f32>) -> PyResult<()> {
+        let (table, values) = (self.0.get()?, values.as_slice()?);
+        detached(py, || table.overwrite(&batch.0, values))
+    }
+
     /// The cache's counts, the client's traffic and the agent's, as JSON.
     fn stats(&self, py: Python<'_>) -> PyResult<String> {
         let table = self.0.get()?;

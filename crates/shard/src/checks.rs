@@ -57,7 +57,7 @@ impl Shard {
                 tag.host, tag.hosts
             )));
         }
-        if push.tables.iter().any(|it| it.rows.has_local_steps()) {
+        if push.tables.iter().any(|it| it.rows.has_local_steps() || it.rows.is_overwrite()) {
             return Err(invalid("a round takes only plain gradients"));
         }
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)

@@ -103,6 +103,10 @@ impl ShardTable {
                     continue;
                 }
                 let row = self.change(at, (&probe, i, pushed.id), update_at.steps(), &mut before_change);
+                if block.is_overwrite() {
+                    block.decode_gradient(update_at, &mut row.floats[..spec.dim]);
+                    continue;
+                }
                 let update = block.decode(update_at, spec.dim, &mut scratch);
                 planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
                 let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut decayed);
@@ -110,6 +114,10 @@ impl ShardTable {
                 row.header.usage = RowUsage::of(row.header).after_plain_push(pushed.occurrences).into();
             }
             self.push_stats.clock += u64::from(most_steps);
+            if block.is_overwrite() {
+                // So every copy of the table's rows is checked before its next use.
+                self.push_stats.clock += u64::from(self.staleness.read_bound);
+            }
         }
     }
 

@@ -73,6 +73,8 @@ pub struct PushedRows {
     states: Bytes,
     /// Stands for `ids` on a connection, and is empty everywhere else.
     pub(crate) short_ids: Bytes,
+    /// The "gradients" are the rows' new values.
+    is_overwrite: bool,
 }
 
 impl PushedRows {
@@ -136,6 +138,17 @@ impl PushedRows {
     /// Whether any row carries a cache's local steps, which cannot be added to other gradients.
     pub fn has_local_steps(&self) -> bool {
         !self.states.is_empty()
+    }
+
+    /// Makes the gradients stand for new values. They replace the rows' own, and leave the optimizer's state alone.
+    #[must_use]
+    pub fn into_overwrite(self) -> Self {
+        Self { is_overwrite: true, ..self }
+    }
+
+    /// See [`Self::into_overwrite`].
+    pub fn is_overwrite(&self) -> bool {
+        self.is_overwrite
     }
 
     /// Decodes a row's gradient alone.
@@ -299,6 +312,7 @@ impl PushedRowsBuilder {
             gradients: gradients.finish().into(),
             states: states.into(),
             short_ids: Bytes::new(),
+            is_overwrite: false,
         }
     }
 }

@@ -249,7 +249,8 @@ pub enum TableRows {
     /// Its rows.
     Found {
         /// The table's clock on this shard. It rises at least as fast as any row's version: by 1 in each round that
-        /// has rows of the table, and by [`PushedRows::most_steps`] for each [`TablePush`] of a plain push.
+        /// has rows of the table, and by [`PushedRows::most_steps`] for each [`TablePush`] of a plain push. An
+        /// overwrite adds the read bound to that.
         clock: u64,
         /// In the order asked for.
         rows: FoundRows,

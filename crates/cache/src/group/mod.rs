@@ -213,6 +213,7 @@ impl Group {
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
                 self.tables.take_lost(rank, &tables).map_or(Ok(()), Err)?;
             }
+            Call::Overwrite(rows) => ready!(self.overwrite(rank, rows, progress))?,
             Call::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
@@ -356,6 +357,22 @@ impl Group {
         self.steps.hand_over(rank, parts);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
+    }
+
+    fn overwrite(&mut self, rank: Rank, rows: &mut Gradients, progress: &mut Progress) -> Poll<Result<()>> {
+        let mut batch = None;
+        if matches!(progress, Progress::NotBegun) && !self.steps.is_waiting(rank) {
+            let table = &self.tables.all_for_writing(std::slice::from_ref(rows))?[0];
+            self.tables.count_accepted(rows.table, rows.batch.distinct().len());
+            batch = Some(self.batches.split(table, &rows.batch));
+        }
+        ready!(self.await_shards(rank, progress, |ticket| Order::Overwrite {
+            ticket,
+            batch: batch.expect("it is split just before the order is given"),
+            values: std::mem::take(&mut rows.values),
+        }));
+        self.tables.for_writing(rows.table)?;
+        Poll::Ready(self.tables.take_lost(rank, &[rows.table]).map_or(Ok(()), |lost| Err(lost.into())))
     }
 
     /// Takes the step if every trainer has handed it over, and ends the job if one never will.

@@ -261,6 +261,10 @@ impl ShardCache {
             }
             Order::Step(step) => self.reader.release(&step.finished, state),
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
+            Order::Overwrite { ticket, batch, values } => {
+                writing::overwrite(batch, values, state);
+                self.flushes.push((*ticket, Some(state.stream.pushes.count())));
+            }
             Order::Evict(tables) => {
                 writing::drop_copies(tables, state);
                 for table in tables {

@@ -1,15 +1,19 @@
 //! Pushes: sending a plan's rows or whatever else is held, and taking in what became of them.
 
-use embank_wire::{Lost, MAX_ROUND_BYTES, MAX_ROWS_BYTES, Part, RoundTag, Step};
+use embank_rows::Format;
+use embank_wire::{
+    Lost, MAX_ROUND_BYTES, MAX_ROWS_BYTES, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush,
+};
 
 use super::copies::AHEAD;
 use super::execute::encode;
 use super::index::Slot;
 use super::plan::{Plan, Row};
 use super::state::State;
+use crate::batch::SplitBatch;
 use crate::command::Report;
 use crate::config::{Handle, Mode};
-use crate::stream::{Block, Fate};
+use crate::stream::{Block, Fate, Outgoing};
 
 /// A host takes no further step while its unacknowledged pushes hold on to more than this, for all shards together.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 64 << 20;
@@ -59,6 +63,25 @@ pub(super) fn drop_copies(tables: &[Handle], state: &mut State) {
             it.void_reads = state.stream.reads.last_number();
         }
         state.reports.add(Report::Outdated(table));
+    }
+}
+
+/// Sends what a table holds, and then the new `values` of a batch's rows, exactly whatever the table's wire is.
+pub(super) fn overwrite(batch: &SplitBatch, values: &[f32], state: &mut State) {
+    let handle = batch.table;
+    let Some(known) = state.tables.get(&handle) else { return };
+    let (table, spec) = (known.table.info.id, *known.table.spec());
+    (known.dirty_rows > 0).then(|| state.count_unrepeatable(handle));
+    drop_copies(&[handle], state);
+    for positions in batch.positions(state.shard).chunks(PushedRowsBuilder::max_rows(Format::F32, &spec)) {
+        let mut rows = PushedRowsBuilder::new(Format::F32, spec.dim, 0.0, positions.len());
+        for position in positions.iter().map(|&it| it as usize) {
+            let row = PushedRow { id: batch.batch.distinct()[position], updates: 1, occurrences: 0 };
+            rows.add(row, &values[position * spec.dim..][..spec.dim], 0);
+        }
+        let (bytes, push) = (rows.bytes(), TablePush { table, rows: rows.finish().into_overwrite() });
+        let blocks = vec![Block { handle, push, updates: positions.len() as u64, entries: Vec::new() }];
+        state.stream.pushes.add(state.now, Outgoing { tag: None, blocks, last_step: u64::MAX, bytes });
     }
 }
 

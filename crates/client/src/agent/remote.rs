@@ -105,7 +105,9 @@ impl AgentSession {
         deadline: Deadline,
     ) -> Result<Answer> {
         let updates = match operation {
-            Operation::Step => operands.iter().map(|it| it.batch.distinct().len() as u64).sum(),
+            Operation::Step | Operation::Overwrite => {
+                operands.iter().map(|it| it.batch.distinct().len() as u64).sum()
+            }
             _ => 0,
         };
         let answer = match self.send(operation, operands, deadline) {

@@ -84,6 +84,10 @@ impl Session for Trainer {
             Operation::Lookup => Call::Lookup(batches()),
             Operation::Read => Call::Read(batches()),
             Operation::Step => Call::Step(operands.iter().map(copy_gradients).collect::<Result<_>>()?),
+            Operation::Overwrite => match &*operands {
+                [rows] => Call::Overwrite(copy_gradients(rows)?),
+                _ => return Err(Error::Invalid("one call overwrites rows of one table".into())),
+            },
             Operation::Flush(tables) => Call::Flush(tables),
             Operation::Evict(tables) => Call::Evict(tables),
             Operation::Settle => Call::Settle,

@@ -4,8 +4,8 @@ use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId,
 use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
-    Catalog, History, JobId, LogIndex, Part, Push, PushedRow, PushedRowsBuilder, RoundTag, Sequence,
-    Staleness, Step, TableInfo, TablePush, WriterId,
+    Catalog, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder, RoundTag,
+    Sequence, Staleness, Step, TableInfo, TablePush, WriterId,
 };
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
@@ -21,6 +21,7 @@ fn entries() -> Vec<LogEntry> {
     let update = RowUpdate { lr: 0.25, steps: 11, gradient: &[1.0], state: &[2.0], uses: Uses(38) };
     rows.add_update(PushedRow { id: RowId(12), updates: 13, occurrences: 14 }, update, Precision::FINEST, 0);
     let tables = vec![TablePush { table: TableId(15), rows: rows.finish() }];
+    let overwrite = vec![TablePush { table: TableId(39), rows: PushedRows::default().into_overwrite() }];
     let push = Push { writer: WriterId(16), sequence: Sequence(17), tag: None, tables };
     let rates = vec![(TableId(18), 2.0)];
     let tag = RoundTag {
@@ -48,6 +49,7 @@ fn entries() -> Vec<LogEntry> {
         LogEntry::Epoch,
         LogEntry::Catalog(catalog),
         LogEntry::Open,
+        LogEntry::Push(Push { tables: overwrite, ..push.clone() }),
         LogEntry::Push(push),
         // No log holds a tag, but a server must read those of an older host.
         LogEntry::Push(Push { tables: Vec::new(), ..part.clone() }),

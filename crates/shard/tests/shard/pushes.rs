@@ -149,3 +149,23 @@ fn entries_that_would_harm_the_shard_are_refused_before_the_log() {
     logged.change_catalog(|catalog| catalog.tables.clear());
     assert_eq!(check(&logged, TABLE, ours, 1.0), Err(Refusal::Dropped(TABLE)));
 }
+
+#[test]
+fn an_overwrite_sets_values_once_and_keeps_the_state_and_outdates_every_copy() {
+    let staleness = Staleness::default();
+    let mut logged = Logged::new(config(), embank_rows::Optimizer::adagrad(1.0), staleness);
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &[(7, 3.0)]));
+    let mut rows = crate::block(TABLE, 0, &[(7, 10.0), (8, 20.0)]);
+    rows.rows = rows.rows.into_overwrite();
+    let part = logged.part(writer, None, vec![rows]);
+    assert!(logged.shard.check_push(&part).is_err(), "it cannot be added to a round's gradients");
+
+    let overwrite = LogEntry::Push(embank_wire::Push { tag: None, ..part });
+    logged.apply(overwrite.clone());
+    assert_eq!([logged.row(7), logged.row(8)], [(2, 10.0), (1, 20.0)]);
+    assert!(logged.clock() > 1 + u64::from(staleness.read_bound));
+    logged.apply(push(TABLE, writer, 3, &[(7, 4.0)]));
+    logged.apply(overwrite);
+    assert_eq!(logged.row(7), (3, 10.0 - 4.0 / 5.0));
+}
