@@ -39,6 +39,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
+- [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, and how far public trainers end from their originals.
+- [best-model](best-model.md): a small table's rows in the state dict, and a push that overwrites them.
 - [declared-jobs](declared-jobs.md): counting steps in place of guessing them, why the tests missed four silent errors, and the same bits after a resume.
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.

@@ -95,6 +95,15 @@ def test_a_workers_token_is_good_only_for_training(secured: Secured, tmp_path: P
         assert OPERATOR not in Path(f"/proc/{node.pid}/cmdline").read_text()
 
 
+def test_a_workers_token_is_enough_to_overwrite_rows(secured: Secured) -> None:
+    with embank.connect(
+        secured.cluster.address, token=WORKER, tls_ca=secured.as_worker()["EMBANK_TLS_CA"]
+    ) as client:
+        table = client.table("overwritten", 1)
+        table.overwrite([7], [[3.0]])
+        assert table.read([7])[0] == 3.0
+
+
 def test_random_bytes(secured: Secured) -> None:
     dice = random.Random(0)
     # The second looks like the header of a huge frame, and the third like the start of TLS.

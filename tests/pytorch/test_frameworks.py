@@ -95,10 +95,14 @@ def test_lightning_trains_and_resumes_as_with_the_original(client, tmp_path):
     assert_same_weights(resumed, plain)
 
 
-def train_with_distributed_checkpoint(folder, is_first_run, table, rank):
+def train_with_distributed_checkpoint(folder, small_table_bytes, is_first_run, table, rank):
     ranks = dist.get_world_size()
     model = embank.torch.convert(
-        Towers(0 if is_first_run else 1), table.client, optimizer=SGD, if_exists="keep"
+        Towers(0 if is_first_run else 1),
+        table.client,
+        optimizer=SGD,
+        if_exists="keep",
+        small_table_bytes=small_table_bytes,
     )
     fully_shard(model, mesh=init_device_mesh("cpu", (ranks,)))
     dense, sparse = torch.optim.Adam(model.parameters(), 0.01), embank.torch.Optimizer(model)
@@ -122,10 +126,11 @@ def train_with_distributed_checkpoint(folder, is_first_run, table, rank):
         load = partial(
             set_state_dict, model, dense, model_state_dict=saved["model"], optim_state_dict=saved["dense"]
         )
-        with pytest.raises(embank.torch.RowsMismatch):
-            load()
-        dist.barrier()
-        embank.torch.restore_tables(model, saved["tables"])
+        if not small_table_bytes:  # The rows of small tables are in the model's state.
+            with pytest.raises(embank.torch.RowsMismatch):
+                load()
+            dist.barrier()
+            embank.torch.restore_tables(model, saved["tables"])
         load()
     ids, targets = (it.view(10, ranks, -1, *it.shape[1:])[:, rank] for it in data(120))
     for step in range(0 if is_first_run else 5, 10):
@@ -139,8 +144,12 @@ def train_with_distributed_checkpoint(folder, is_first_run, table, rank):
         return model(data(120)[0])
 
 
-def test_a_distributed_checkpoint_of_a_sharded_model_resumes_on_more_ranks(client, tmp_path):
-    run, table = partial(train_with_distributed_checkpoint, tmp_path / "run"), client.table("unused", 1)
+@pytest.mark.parametrize("small_table_bytes", [0, 1 << 20])
+def test_a_distributed_checkpoint_of_a_sharded_model_resumes_on_more_ranks(
+    client, tmp_path, small_table_bytes
+):
+    run = partial(train_with_distributed_checkpoint, tmp_path / "run", small_table_bytes)
+    table = client.table("unused", 1)
     [expected, _] = on_ranks(2, partial(run, True), table, tmp_path)
     for outputs in on_ranks(3, partial(run, False), table, tmp_path):
         assert_close(outputs, expected)

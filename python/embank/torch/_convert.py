@@ -74,6 +74,7 @@ def convert(
             rows, as a job that restarts should; ``"replace"`` them; or keep them and ``"warn"``. In each case
             a model that was converted to that table earlier, on this client, raises from then on.
         small_table_bytes: The ``weight`` of a table up to this size can be read, as for evaluation.
+            ``state_dict()`` holds its rows, and ``load_state_dict()`` puts them back.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:

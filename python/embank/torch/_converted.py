@@ -6,6 +6,7 @@ up the live rows, and code that finds embeddings by ``isinstance`` does not pass
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
@@ -13,9 +14,10 @@ import torch
 from torch import Tensor, nn
 
 from embank import Table
-from embank.torch import _anchor
+from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
+from embank.torch._loading import load_rows
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._table_module import MODULES, TableModule, table_modules
 from embank.torch._weight import Weight, cannot_write
@@ -34,6 +36,7 @@ class Converted(TableModule):
     _plain_attributes: set[str]
     _is_superseded = False
     """Whether a later ``convert`` has given this module's table to another model."""
+    _has_warned_of_size = False
 
     @property
     def weight(self) -> Weight:
@@ -50,6 +53,41 @@ class Converted(TableModule):
 
     def __getstate__(self) -> dict[str, Any]:
         return super().__getstate__() | {"_weight": self._weight.recipe}
+
+    def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, keep_vars: bool) -> None:
+        """A small table has the plain module's one key. Tracers ask to ``keep_vars``, and want parameters."""
+        wants_rows = not keep_vars and not _fingerprint.are_rows_saved_apart()
+        if wants_rows and self.weight.is_small:
+            destination[f"{prefix}weight"] = self.weight.read()
+            return
+        if wants_rows and _fingerprint.current_check() and not self._has_warned_of_size:
+            self._has_warned_of_size = True
+            warnings.warn(
+                f"the table {self.tables[0].name!r} is too large for state_dict() to hold its rows, so "
+                "loading this state will raise once they have been trained on. Keep the best model with "
+                "embank.torch.save, or raise convert's `small_table_bytes`.",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+        super()._save_to_state_dict(destination, prefix, keep_vars)
+
+    def _load_from_state_dict(self, state_dict: dict[str, Any], prefix: str, *args: Any) -> None:
+        if not self.weight.is_small or {prefix + _anchor.NAME, f"{prefix}_extra_state"} & state_dict.keys():
+            return super()._load_from_state_dict(state_dict, prefix, *args)
+        metadata, strict, missing, unexpected, errors = args
+        key, others = f"{prefix}weight", list[str]()
+        # This runs the hooks, and finds no key of its own.
+        nn.Module._load_from_state_dict(self, state_dict, prefix, metadata, strict, [], others, errors)
+        unexpected.extend(it for it in others if it != key)
+        if (rows := state_dict.get(key)) is None:
+            missing.append(key)
+        elif not isinstance(rows, Tensor) or rows.shape != self.weight.shape:
+            found = getattr(rows, "shape", type(rows).__name__)
+            errors.append(
+                f"size mismatch for {key}: the state dict has {found}, and the model {self.weight.shape}."
+            )
+        elif _fingerprint.current_check():
+            load_rows(self, rows.detach())
 
     def _register(self) -> None:
         super()._register()

@@ -1,9 +1,9 @@
 """What ``state_dict()`` says about a table, so that loading it can tell whether the rows are the same.
 
-A state dict cannot hold the rows, and must not start a checkpoint, because loaders call ``state_dict()``
-too. It holds a fingerprint instead: which table of which cluster it was, how many rows and updates it
-had, and a hash of some rows that were in use. The last two recognise the rows on another cluster, after
-a restore.
+A state dict holds the rows only of a small converted table. It must not start a checkpoint, because loaders
+call ``state_dict()`` too. So of any other table it holds a fingerprint: which table of which cluster it was,
+how many rows and updates it had, and a hash of some rows that were in use. The last two recognise the rows on
+another cluster, after a restore.
 """
 
 from __future__ import annotations
@@ -117,7 +117,7 @@ def take_afresh(table: Table, saved: Fingerprint) -> Fingerprint:
 Check = Callable[[Table, Fingerprint], None]
 
 _CHECK: ContextVar[Check | None] = ContextVar("check", default=require_same)
-_SKIPPING = ContextVar("skipping", default=False)
+_SKIPPING: ContextVar[bool | None] = ContextVar("skipping", default=None)
 
 
 @contextmanager
@@ -146,12 +146,16 @@ def checking_with(check: Check | None) -> Iterator[None]:
 
 @contextmanager
 def skipping_fingerprints(skip: bool = True) -> Iterator[None]:
-    """Spares the servers a state dict that will not be kept."""
+    """For a save that has the rows in a checkpoint. ``skip`` spares the servers a state that is not kept."""
     token = _SKIPPING.set(skip)
     try:
         yield
     finally:
         _SKIPPING.reset(token)
+
+
+def are_rows_saved_apart() -> bool:
+    return _SKIPPING.get() is not None
 
 
 def current_check() -> Check | None:

@@ -118,7 +118,7 @@ class Weight(nn.Parameter):
         if not self.is_small:
             raise WeightError(
                 f"the table {self.table.name!r} is too large for its weight to be used as one tensor. Call "
-                "the module with the ids that you need, and make any penalty the rows' weight_decay. To read all "
+                "the module with the ids that you need, and give the rows a weight_decay. To read all "
                 "rows for evaluation, raise convert's `small_table_bytes`. To train or change the weight, "
                 f"{_LEAVE_DENSE}."
             )
@@ -193,8 +193,9 @@ def _call_on_copies(function: Any, name: str, args: Any, kwargs: dict[str, Any])
 def cannot_write(table: str) -> WeightError:
     return WeightError(
         f"the rows of the table {table!r} are on the cluster, and cannot be set through its weight. Set them "
-        'before convert. To start again, convert a new model with if_exists="replace", or go back to a plain '
-        f"model with embank.torch.revert. If training writes to the weight, {_LEAVE_DENSE}."
+        "before convert, or with load_state_dict. To start again, convert a new model with "
+        'if_exists="replace", or go back to a plain model with embank.torch.revert. If training writes to '
+        f"the weight, {_LEAVE_DENSE}."
     )
 
 

@@ -1,0 +1,171 @@
+"""A small converted table's rows are in its model's state dict, and loading that puts them back."""
+
+import copy
+import io
+
+import pytest
+import torch
+from ranks import on_ranks
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+import embank
+import embank.torch
+from embank.torch import Optimizer, convert
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+ROWS, ADAGRAD = 30, embank.Adagrad(0.1, eps=1e-3)
+IDS = torch.arange(ROWS)
+
+
+class Model(nn.Module):
+    def __init__(self, seed=0):
+        super().__init__()
+        torch.manual_seed(seed)
+        self.users, self.items = nn.Embedding(ROWS, 4, padding_idx=0), nn.EmbeddingBag(ROWS, 4)
+        self.history, self.top = nn.Embedding(ROWS, 4), nn.Linear(4, 1)
+        self.history.weight = self.items.weight
+
+    def forward(self, ids):
+        return self.top(self.users(ids[:, 0]) * self.items(ids[:, 1:]) + self.history(ids[:, 1]))
+
+
+def batch(step):
+    return torch.randint(ROWS, (24, 3), generator=torch.Generator().manual_seed(step))
+
+
+def optimizer_of(model, is_converted=True):
+    dense = torch.optim.Adagrad(model.parameters(), ADAGRAD.lr, eps=ADAGRAD.eps)
+    return Optimizer(model, dense=dense) if is_converted else dense
+
+
+def train(model, optimizer, steps, rank=0, ranks=1):
+    for step in steps:
+        optimizer.zero_grad()
+        (model(batch(step)[rank::ranks]) - 1).square().mean().backward()
+        optimizer.step()
+
+
+def go_back_to_the_best(model, optimizer, rank=0, ranks=1):
+    """Returns the best state, the state after going back to it, and that after training on."""
+    train(model, optimizer, range(6), rank, ranks)
+    best = copy.deepcopy(model.state_dict())
+    train(model, optimizer, range(6, 12), rank, ranks)
+    model.load_state_dict(best)
+    loaded = copy.deepcopy(model.state_dict())
+    train(model, optimizer, range(12, 18), rank, ranks)
+    return best, loaded, model.state_dict()
+
+
+def plain_states():
+    plain = Model()
+    return go_back_to_the_best(plain, optimizer_of(plain, is_converted=False))
+
+
+@pytest.fixture
+def model(client):
+    with embank.connect(client.address) as cached:
+        yield convert(Model(), cached, optimizer=ADAGRAD)
+
+
+def test_a_model_goes_back_to_its_best_state_and_trains_on_as_the_original_does(model):
+    found = go_back_to_the_best(model, optimizer_of(model))
+    assert list(found[0]) == list(Model().state_dict())
+    torch.testing.assert_close(found, plain_states())
+
+
+def test_the_saved_state_loads_into_the_unconverted_model_and_the_other_way_round(model):
+    train(model, optimizer_of(model), range(5))
+    torch.save(model.state_dict(), file := io.BytesIO())
+    plain = Model(seed=1)
+    plain.load_state_dict(torch.load(io.BytesIO(file.getvalue()), weights_only=True))
+    torch.testing.assert_close(model(batch(9)), plain(batch(9)))
+
+    plain = Model(seed=2)
+    nn.init.ones_(plain.users.weight[0].detach())  # The padding's row, which was zero.
+    model.load_state_dict(plain.state_dict())
+    ids = torch.stack([IDS] * 3, dim=1)
+    torch.testing.assert_close(model(ids), plain(ids))
+
+
+def test_versions_rise_for_the_rows_that_change_and_for_no_others(model):
+    state, [table] = model.state_dict(), model.users.tables
+    before = table.read(IDS)[1]
+    state["users.weight"][7] += 1
+    model.load_state_dict(state)
+    assert (table.read(IDS)[1] - before).tolist() == (IDS == 7).tolist()
+
+
+def test_loading_its_own_state_does_not_round_the_rows_of_a_model_in_half_precision(model):
+    before = model.users.tables[0].read(IDS)[0]
+    model.bfloat16().load_state_dict(model.state_dict())
+    assert (model.users.tables[0].read(IDS)[0] == before).all()
+
+
+def test_a_state_that_does_not_fit_is_reported_as_by_pytorch_and_leaves_the_rows(model):
+    before, other = model.state_dict()["users.weight"], Model(seed=1).state_dict()
+    with pytest.raises(RuntimeError, match=r"size mismatch for users\.weight"):
+        model.load_state_dict(other | {"users.weight": torch.ones(ROWS + 1, 4)})
+    other["users.rows"] = other.pop("users.weight")
+    assert tuple(model.load_state_dict(other, strict=False)) == (["users.weight"], ["users.rows"])
+    with embank.torch.accept_current_rows():
+        model.load_state_dict(Model(seed=1).state_dict())
+    assert torch.equal(model.state_dict()["users.weight"], before)
+
+
+def test_a_deep_copy_cannot_overwrite_the_rows_that_it_shares(model):
+    with embank.torch.accept_current_rows():
+        twin = copy.deepcopy(model)
+    twin.load_state_dict(model.state_dict())
+    with pytest.raises(embank.torch.RowsMismatch, match="would change the original"):
+        twin.load_state_dict(Model(seed=1).state_dict())
+
+
+def test_a_larger_table_warns_at_its_first_state_dict_but_not_in_a_save(client, tmp_path):
+    model = convert(nn.Sequential(nn.Embedding(ROWS, 4)), client, optimizer=ADAGRAD, small_table_bytes=ROWS)
+    embank.torch.save(tmp_path, {"model": model})
+    with pytest.warns(RuntimeWarning, match=r"too large.*embank\.torch\.save"):
+        state = model.state_dict()
+    assert "0.weight" not in model.state_dict()
+    model(IDS).sum().backward()
+    Optimizer(model).step()
+    with pytest.raises(embank.torch.RowsMismatch):
+        model.load_state_dict(state)
+
+
+def test_a_save_does_not_hold_the_rows_twice(model, tmp_path):
+    embank.torch.save(tmp_path, {"model": model})
+    assert "users.weight" not in torch.load(tmp_path / "dense.pt")["stateful"]["model"]
+
+
+def exactly(table, rank):
+    model = convert(Model(), table.client, optimizer=ADAGRAD, staleness=embank.Staleness(slack=0))
+    optimizer, wrapped = optimizer_of(model), DistributedDataParallel(model)
+    states = go_back_to_the_best(wrapped, optimizer, rank, 2)
+    return [{key.removeprefix("module."): it for key, it in state.items()} for state in states]
+
+
+def under_leases(table, rank):
+    model = convert(Model(), table.client, optimizer=ADAGRAD, staleness=embank.Staleness(adaptive=False))
+    optimizer, wrapped = optimizer_of(model), DistributedDataParallel(model)
+    train(wrapped, optimizer, range(6), rank, 2)
+    model.load_state_dict(Model(seed=1 + rank).state_dict())
+    served = model.users(IDS).detach()
+    optimizer.drain()
+    stats = model.users.tables[0].stats()
+    return served, model.state_dict()["users.weight"], stats.foreign_writes + stats.unrepeatable_events
+
+
+@pytest.mark.parametrize("shared", [False, "best-model"])
+def test_ranks_go_back_together_as_one_process_does(client, tmp_path, shared):
+    with embank.connect(client.address, cache=embank.CacheConfig(shared=shared)) as own:
+        for found in on_ranks(2, exactly, own.table("unused", 1), tmp_path):
+            torch.testing.assert_close(found, plain_states())
+
+
+def test_no_held_gradient_or_copy_outlives_a_load_and_the_first_ranks_rows_count(client, tmp_path):
+    with embank.connect(client.address, cache=embank.CacheConfig(shared=False, wire="f32")) as own:
+        for served, rows, events in on_ranks(2, under_leases, own.table("unused", 1), tmp_path):
+            expected = Model(seed=1).users.weight
+            assert (torch.equal(served, expected), torch.equal(rows, expected), events) == (True, True, 0)
