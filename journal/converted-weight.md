@@ -77,3 +77,6 @@ so take that as rough. No pass over the rows was added. On a GPU the anchors are
 
 torch-rechub's own trainer on DeepFM, under Adagrad with a penalty on the dense weights, had a mean loss of 0.1346886 over 30 steps both before and after converting. With its penalty on
 embeddings it raises in the first step. A small BERT from `transformers`, under SGD with PyTorch's own clipping, had a loss of 0.6869556 at its 20th step both times.
+
+Converting 400 tables took 21 s here, and 15 s from the `meta` device. Each table was an import of its own, with two changes of a catalog that every shard logs whole, and listed all
+tables twice. They now share one import and two lists: 1.5 s and 0.8 s, in single runs on an overloaded machine.

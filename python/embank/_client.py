@@ -134,7 +134,19 @@ class Client:
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
-        info, lr = self._existing(name), None
+        return self._open_table(self._existing(name), name, dim, optimizer, init, staleness)
+
+    def _open_table(
+        self,
+        info: TableInfo | None,
+        name: str,
+        dim: int | None,
+        optimizer: Optimizer | None = None,
+        init: Init | None = None,
+        staleness: Staleness | None = None,
+    ) -> Table:
+        """`table`, for a caller who has listed the tables already, and found this `info` or none."""
+        lr = None
         if (
             info
             and isinstance(optimizer, type(info.optimizer))

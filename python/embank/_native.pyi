@@ -5,7 +5,7 @@ from typing import Any, final
 import numpy as np
 from numpy.typing import NDArray
 
-from embank._config import CacheConfig, Init, Optimizer, TableInfo
+from embank._config import CacheConfig, Init, Optimizer, Staleness, TableInfo
 
 __version__: str
 
@@ -67,6 +67,9 @@ class Transfers:
     def import_rows(
         self, name: str, ids: NDArray[np.uint64] | None, weights: NDArray[np.float32], options: _Import
     ) -> int: ...
+    def import_matrices(
+        self, given: Sequence[tuple[str, NDArray[np.float32], _Import]], staleness: Staleness
+    ) -> None: ...
 
 def default_table(name: str, dim: int) -> TableInfo: ...
 def defaults() -> dict[str, Any]: ...

@@ -83,6 +83,21 @@ def test_a_converted_model_ends_with_the_weights_of_the_original(client, device,
     assert_close(model.eval()(batches[0]), plain(batches[0]))
 
 
+@pytest.mark.parametrize("staleness", [None, embank.Staleness(slack=0)])
+def test_many_tables_take_no_more_changes_of_the_catalog_than_one(client, staleness):
+    def changes_for(prefix, *devices):
+        model = nn.ModuleList(nn.Embedding(5 + i, 1 + i, device=it) for i, it in enumerate(devices))
+        weights = {it: it.weight.detach().clone() for it in model if not it.weight.is_meta}
+        before = max((it["revision"] for it in client.status()["tables"]), default=0)
+        convert(model, client, prefix=prefix, staleness=staleness)
+        assert all(torch.equal(it.weight, weight) for it, weight in weights.items())
+        assert {it.staleness for it in client.tables()} == {staleness or embank.Staleness()}
+        return max(it["revision"] for it in client.status()["tables"]) - before
+
+    changes_for("first", "cpu")
+    assert changes_for("many", *["cpu", "meta"] * 10) == changes_for("one", "cpu")
+
+
 def test_a_filter_leaves_small_tables_dense(client):
     model = nn.ModuleDict({"small": nn.Embedding(3, 4), "large": nn.Embedding(300, 4).to(torch.bfloat16)})
     convert(model, client, include=lambda _, module: module.num_embeddings > 10, prefix="job.")

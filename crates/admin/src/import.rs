@@ -36,6 +36,18 @@ pub struct ImportOptions {
     pub overwrite: bool,
 }
 
+/// Weights in memory, and the table that they are to become.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "all but the last are the arguments of `Transfers::import_rows`")]
+pub struct Matrix<'a> {
+    pub name: &'a str,
+    pub ids: Option<&'a [RowId]>,
+    pub weights: &'a [f32],
+    pub dim: usize,
+    pub options: ImportOptions,
+    pub staleness: Staleness,
+}
+
 /// What an import made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct ImportSummary {
@@ -64,7 +76,7 @@ impl Transfers {
             .flat_map(|(number, file)| chunks(file.rows(), dim).map(move |rows| (number, rows)))
             .collect();
         let read = |chunk: usize| files[chunks[chunk].0].read(&location, chunks[chunk].1.clone());
-        self.import_chunks(table, options, chunks.len(), read, |checksums| {
+        let check = |checksums: &[u64]| {
             for (number, part) in exported.iter().flat_map(|exported| &exported.parts).enumerate() {
                 let ours = chunks.iter().zip(checksums).filter(|((file, _), _)| *file == number);
                 if ours.fold(0, |sum, (_, &checksum)| checksum.wrapping_add(sum)) != part.checksum {
@@ -75,7 +87,8 @@ impl Transfers {
                 }
             }
             Ok(())
-        })
+        };
+        Ok(self.import_chunks(&[table], options.overwrite, &vec![0; chunks.len()], read, check)?[0])
     }
 
     /// Makes the table `name` from rows of `dim` weights, for `ids` or else for rows 0, 1, 2 and so on.
@@ -87,54 +100,59 @@ impl Transfers {
         dim: usize,
         options: &ImportOptions,
     ) -> Result<ImportSummary> {
-        let table = new_table(name, dim, options, None)?;
-        let rows = ids.map_or(weights.len() / dim, <[_]>::len);
-        if rows * dim != weights.len() {
-            return Err(Error::Invalid(format!(
-                "there are {rows} ids for {} rows of weights",
-                weights.len() / dim
-            )));
-        }
-        let chunks: Vec<_> = chunks(rows as u64, dim).collect();
-        let read = |chunk: usize| {
-            let rows = chunks[chunk].start as usize..chunks[chunk].end as usize;
-            let ids = ids
-                .map_or_else(|| chunks[chunk].clone().map(RowId).collect(), |ids| ids[rows.clone()].to_vec());
-            Ok((ids, weights[rows.start * dim..rows.end * dim].to_vec()))
-        };
-        self.import_chunks(table, options, chunks.len(), read, |_| Ok(()))
+        let matrix =
+            Matrix { name, ids, weights, dim, options: options.clone(), staleness: Staleness::default() };
+        Ok(self.import_matrices(&[matrix])?[0])
     }
 
-    /// Loads what `read` gives for each chunk, and lets `check` see their checksums before the table appears.
+    /// Makes a table from each matrix: all of them or none. It takes two changes of the catalog however many they are.
+    pub fn import_matrices(&self, matrices: &[Matrix<'_>]) -> Result<Vec<ImportSummary>> {
+        let tables = matrices.iter().map(Matrix::new_table).collect::<Result<Vec<_>>>()?;
+        let chunks: Vec<_> = (matrices.iter().enumerate())
+            .flat_map(|(table, it)| chunks(it.rows() as u64, it.dim).map(move |rows| (table, rows)))
+            .collect();
+        let read = |chunk: usize| Ok(matrices[chunks[chunk].0].read(chunks[chunk].1.clone()));
+        let overwrite = matrices.iter().all(|it| it.options.overwrite);
+        self.import_chunks(
+            &tables,
+            overwrite,
+            &Vec::from_iter(chunks.iter().map(|it| it.0)),
+            read,
+            |_| Ok(()),
+        )
+    }
+
+    /// Loads what `read` gives for each chunk into the table that `owners` names for it, and lets `check` see the
+    /// chunks' checksums before the tables appear.
     fn import_chunks(
         &self,
-        table: NewTable<'_>,
-        options: &ImportOptions,
-        chunks: usize,
+        tables: &[NewTable<'_>],
+        overwrite: bool,
+        owners: &[usize],
         read: impl Fn(usize) -> Result<(Vec<RowId>, Vec<f32>)> + Sync,
         check: impl FnOnce(&[u64]) -> Result<()>,
-    ) -> Result<ImportSummary> {
-        let spec = table.spec;
-        self.load_tables(
-            std::slice::from_ref(&table),
-            SwapOptions { overwrite: options.overwrite, begins_history: false },
-            |staged| {
-                let loaded = self.pool.run("import", chunks, MAX_RELAYED_SHARDS, |chunk, on_progress| {
-                    let (ids, weights) = read(chunk)?;
-                    let checksum = self.send_to_shards(staged[0], &table, &ids, &weights)?;
+    ) -> Result<Vec<ImportSummary>> {
+        self.load_tables(tables, SwapOptions { overwrite, begins_history: false }, |staged| {
+            let loaded =
+                self.pool.run("import", owners.len(), MAX_RELAYED_SHARDS, |chunk, on_progress| {
+                    let ((ids, weights), owner) = (read(chunk)?, owners[chunk]);
+                    let checksum = self.send_to_shards(staged[owner], &tables[owner], &ids, &weights)?;
                     on_progress(Progress { share: 1.0, bytes: weights.as_bytes().len() as u64 })?;
                     Ok((ids.len() as u64, checksum))
                 })?;
-                let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
-                check(&checksums)?;
-                match (counts.iter().sum(), self.table_stats(staged)?[0].rows) {
-                    (rows, distinct) if rows == distinct => Ok(ImportSummary { rows, dim: spec.dim }),
-                    (rows, distinct) => Err(Error::Invalid(format!(
-                        "ids must be distinct, but {rows} name only {distinct} rows"
-                    ))),
+            let (counts, checksums): (Vec<u64>, Vec<u64>) = loaded.into_iter().unzip();
+            check(&checksums)?;
+            let mut summaries =
+                Vec::from_iter(tables.iter().map(|it| ImportSummary { rows: 0, dim: it.spec.dim }));
+            owners.iter().zip(counts).for_each(|(&owner, rows)| summaries[owner].rows += rows);
+            for (ImportSummary { rows, .. }, stored) in summaries.iter().zip(self.table_stats(staged)?) {
+                if *rows != stored.rows {
+                    let why = format!("ids must be distinct, but {rows} name only {} rows", stored.rows);
+                    return Err(Error::Invalid(why));
                 }
-            },
-        )
+            }
+            Ok(summaries)
+        })
     }
 
     /// Sends each row to its shard, and returns the rows' checksum.
@@ -167,6 +185,28 @@ impl Transfers {
             self.load(shard, table, block.finish())?;
         }
         Ok(checksum)
+    }
+}
+
+impl Matrix<'_> {
+    fn new_table(&self) -> Result<NewTable<'_>> {
+        let table = new_table(self.name, self.dim, &self.options, None)?;
+        self.staleness.check()?;
+        if self.rows() * self.dim != self.weights.len() {
+            let (ids, rows) = (self.rows(), self.weights.len() / self.dim);
+            return Err(Error::Invalid(format!("there are {ids} ids for {rows} rows of weights")));
+        }
+        Ok(NewTable { staleness: self.staleness, ..table })
+    }
+
+    fn rows(&self) -> usize {
+        self.ids.map_or(self.weights.len() / self.dim, <[_]>::len)
+    }
+
+    fn read(&self, rows: Range<u64>) -> (Vec<RowId>, Vec<f32>) {
+        let (start, end) = (rows.start as usize, rows.end as usize);
+        let ids = self.ids.map_or_else(|| rows.map(RowId).collect(), |ids| ids[start..end].to_vec());
+        (ids, self.weights[start * self.dim..end * self.dim].to_vec())
     }
 }
 

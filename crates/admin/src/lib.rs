@@ -19,7 +19,7 @@ mod transfers;
 
 pub use embank_checkpoint::{Checkpoint, Location};
 pub use embank_client::{Error, Options, Result};
-pub use import::{ImportOptions, ImportSummary};
+pub use import::{ImportOptions, ImportSummary, Matrix};
 pub use maintenance::{PruneSummary, list, prune, verify};
 pub use operator::Operator;
 pub use restore::RestoreOptions;

@@ -76,6 +76,28 @@ impl Transfers {
         let (dim, weights) = (weights.shape()[1], weights.as_slice()?);
         detached(py, || Ok(transfers.import_rows(name, ids, weights, dim, &options)?.rows))
     }
+
+    fn import_matrices(
+        &self,
+        py: Python<'_>,
+        given: Vec<(String, PyReadonlyArray2<'_, f32>, ImportArguments<'_>)>,
+        staleness: &Any<'_>,
+    ) -> PyResult<()> {
+        let (transfers, staleness) = (self.0.get()?, config::staleness(staleness)?);
+        let matrices = given.iter().map(|(name, weights, options)| {
+            let (dim, options) = (weights.shape()[1], import_options(name, options.clone())?);
+            Ok(embank_admin::Matrix {
+                name,
+                ids: None,
+                weights: weights.as_slice()?,
+                dim,
+                options,
+                staleness,
+            })
+        });
+        let matrices = matrices.collect::<PyResult<Vec<_>>>()?;
+        detached(py, || transfers.import_matrices(&matrices).map(drop))
+    }
 }
 
 /// The optimizer, the initialiser, the tensor's name, and whether to overwrite.

@@ -52,7 +52,7 @@ pub(crate) fn table(info: &Any<'_>) -> PyResult<(String, TableSpec, Staleness)> 
     Ok((name, spec, staleness(&info.getattr("staleness")?)?))
 }
 
-fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
+pub(crate) fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
     require_class(it, "staleness", "Staleness")?;
     // A bound beyond the largest is kept by keeping the largest.
     let bound = |name| field::<u64>(it, name).map(|bound| bound.try_into().unwrap_or(u32::MAX));

@@ -4,23 +4,21 @@ from __future__ import annotations
 
 import gc
 import re
-import time
 import warnings
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
-import numpy as np
 import torch
 import torch.distributed as dist
 from torch import nn
 
 import embank
-from embank import Client, Staleness, Table, _native
+from embank import Client, Staleness
 from embank._config import Init, Optimizer
 from embank.torch._converted import Converted, Plain, convert_in_place
+from embank.torch._creating import NewTable, create_tables
 from embank.torch._fingerprint import current_check
 from embank.torch._guess import FetchTogether
 from embank.torch._modules import check_options
@@ -28,9 +26,6 @@ from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, identity, live_modules
 
 M = TypeVar("M", bound=nn.Module)
-
-_ROWS_COMPARED = 256
-_FIRST_WAIT_S = 30.0
 
 
 def convert(
@@ -90,7 +85,7 @@ def convert(
     """
     if if_exists not in ("warn", "keep", "replace"):
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
-    ranks, weights = Ranks(group), list[_Weight]()
+    ranks, weights = Ranks(group), list[NewTable]()
     ranks.on_all(lambda: weights.extend(_find_weights(model, include, prefix)))
     ours = _names_to_create(ranks, weights)
     if isinstance(optimizer, embank.Adam):
@@ -99,15 +94,12 @@ def convert(
     if if_exists == "replace":
         ranks.on_all(lambda: _flush_existing(client, weights))
 
-    def create() -> None:
-        for weight in weights:
-            if weight.name in ours:
-                _create(client, weight, optimizer, init or weight.init, if_exists)
-
-    ranks.on_all(create)
+    settings = optimizer, init, staleness, if_exists
+    ranks.on_all(lambda: create_tables(client, [it for it in weights if it.name in ours], *settings))
     device = next((it.device for it in model.parameters() if not it.is_meta), torch.device("cpu"))
+    listed = {it.name: it for it in client.tables()}
     tables = [
-        client.table(it.name, it.parameter.shape[1], optimizer=optimizer, staleness=staleness)
+        client._open_table(listed.get(it.name), it.name, it.parameter.shape[1], optimizer, None, staleness)
         for it in weights
     ]
     for module in earlier:
@@ -122,18 +114,10 @@ def convert(
     return model
 
 
-@dataclass
-class _Weight:
-    """One table to be: a parameter, and the modules that share it."""
-
-    name: str
-    parameter: torch.Tensor
-    init: Init | None
-    modules: list[Plain] = field(default_factory=list)
-
-
-def _find_weights(model: nn.Module, include: Callable[[str, Any], bool] | None, prefix: str) -> list[_Weight]:
-    weights: dict[int, _Weight] = {}
+def _find_weights(
+    model: nn.Module, include: Callable[[str, Any], bool] | None, prefix: str
+) -> list[NewTable]:
+    weights: dict[int, NewTable] = {}
     inits, users = _torchrec_inits(model), defaultdict(list)
     for name, module in model.named_modules():
         for tensor in *module.parameters(recurse=False), *module.buffers(recurse=False):
@@ -142,7 +126,7 @@ def _find_weights(model: nn.Module, include: Callable[[str, Any], bool] | None, 
         if is_plain and (include is None or include(name, module)):
             _check_movable(name, module)
             table_name = prefix + (re.sub(r"[^\w.-]", "_", name) or "embedding")
-            weight = _Weight(table_name, module.weight, inits.get(module))
+            weight = NewTable(table_name, module.weight, inits.get(module))
             weights.setdefault(id(module.weight), weight).modules.append(module)
     if not weights:
         raise ValueError(f"{type(model).__name__} has no nn.Embedding or nn.EmbeddingBag to convert")
@@ -207,7 +191,7 @@ def _torchrec_inits(model: nn.Module) -> dict[nn.Module, Init]:
     return inits
 
 
-def _names_to_create(ranks: Ranks, weights: list[_Weight]) -> set[str]:
+def _names_to_create(ranks: Ranks, weights: list[NewTable]) -> set[str]:
     """The tables that no lower rank has."""
     first: dict[str, tuple[int, tuple[int, ...]]] = {}
     for rank, shapes in enumerate(ranks.gather({it.name: tuple(it.parameter.shape) for it in weights})):
@@ -220,7 +204,7 @@ def _names_to_create(ranks: Ranks, weights: list[_Weight]) -> set[str]:
     return {name for name, (rank, _) in first.items() if rank == ranks.rank}
 
 
-def _warn_of_lazy_adam(weights: list[_Weight]) -> None:
+def _warn_of_lazy_adam(weights: list[NewTable]) -> None:
     """A module without ``sparse=True`` cannot have been trained by ``SparseAdam``."""
     dense = [it.name for it in weights if it.parameter.requires_grad and not it.modules[0].sparse]
     if dense:
@@ -234,7 +218,7 @@ def _warn_of_lazy_adam(weights: list[_Weight]) -> None:
         )
 
 
-def _earlier_users(client: Client, weights: list[_Weight], if_exists: str) -> list[Converted]:
+def _earlier_users(client: Client, weights: list[NewTable], if_exists: str) -> list[Converted]:
     """The modules that were converted to these tables before. Two models must not train one by accident."""
     wanted = {(client, it.name) for it in weights}
 
@@ -254,60 +238,8 @@ def _earlier_users(client: Client, weights: list[_Weight], if_exists: str) -> li
     return find()
 
 
-def _flush_existing(client: Client, weights: list[_Weight]) -> None:
+def _flush_existing(client: Client, weights: list[NewTable]) -> None:
     """Updates that are still buffered when their table is replaced would later be reported as lost."""
     names = {it.name for it in weights} & {it.name for it in client.tables()}
     with suppress(embank.TableDropped):  # Another worker is replacing it too.
         client.flush([client.table(name) for name in names])
-
-
-def _create(
-    client: Client, weight: _Weight, optimizer: Optimizer | None, init: Init | None, if_exists: str
-) -> None:
-    name, dim = weight.name, weight.parameter.shape[1]
-    exists = client._existing(name) is not None
-    if weight.parameter.is_meta:
-        if exists and if_exists == "replace":
-            client.drop_table(name)
-        client.table(name, dim, optimizer=optimizer, init=init)
-    elif if_exists == "replace" or not exists:
-        optimizer = optimizer or _native.default_table(name, dim).optimizer
-        options: dict[str, Any] = {"optimizer": optimizer, "init": init, "overwrite": if_exists == "replace"}
-        _import(client, weight, options)
-    if exists and if_exists == "warn" and not _is_untouched(client.table(name, dim), weight.parameter):
-        warnings.warn(
-            f"the table {name!r} exists, so the model gets its rows and not the module's weights. Pass "
-            'if_exists="keep" if the job is carrying on, "replace" to start afresh, or another prefix.',
-            RuntimeWarning,
-            stacklevel=5,
-        )
-
-
-def _import(client: Client, weight: _Weight, options: dict[str, Any]) -> None:
-    """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
-    wait_s = _FIRST_WAIT_S
-    while True:
-        with suppress(embank.Conflict, embank.TableDropped):
-            with suppress(embank.TableExists):
-                client.import_table(weight.name, weight.parameter, progress=False, **options)
-            return
-        deadline = time.monotonic() + wait_s
-        while time.monotonic() < deadline:
-            if client._existing(weight.name):
-                return
-            time.sleep(0.05)
-        wait_s *= 2  # The other worker has died, or its import takes longer than that.
-
-
-def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
-    """Whether the table is as converting ``weight`` would make it."""
-    table.flush()
-    with suppress(embank.Denied):
-        rows = 0 if weight.is_meta else len(weight)
-        if table.client.table_stats(table.name) != (rows, 0):
-            return False
-        if weight.is_meta:
-            return True
-        ids = np.linspace(0, rows - 1, _ROWS_COMPARED).astype(np.int64)
-        return np.array_equal(table.read(ids)[0], weight.detach()[ids].float().cpu().numpy())
-    return False

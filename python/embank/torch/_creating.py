@@ -1,0 +1,127 @@
+"""Makes the tables of a model that is being converted, and fills them with its weights."""
+
+from __future__ import annotations
+
+import time
+import warnings
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import torch
+
+import embank
+from embank import Client, Staleness, Table, _native
+from embank._batch import as_weights
+from embank._config import Init, Optimizer
+from embank.torch._converted import Plain
+
+_ROWS_COMPARED = 256
+_FIRST_WAIT_S = 30.0
+# Weights on a GPU or of another dtype are copied for an import, so one takes only about this many values.
+_VALUES_AN_IMPORT = 64 << 20
+
+
+@dataclass
+class NewTable:
+    """One table to be: a parameter, and the modules that share it."""
+
+    name: str
+    parameter: torch.Tensor
+    init: Init | None
+    modules: list[Plain] = field(default_factory=list)
+
+
+def create_tables(
+    client: Client,
+    weights: list[NewTable],
+    optimizer: Optimizer | None,
+    init: Init | None,
+    staleness: Staleness | None,
+    if_exists: str,
+) -> None:
+    """Imports many tables at once, since each import takes two changes of the cluster's catalog."""
+    listed, overwrite = {it.name: it for it in client.tables()}, if_exists == "replace"
+
+    def options_of(it: NewTable) -> tuple[Optimizer, Init | None, None, bool]:
+        rule = optimizer or _native.default_table(it.name, it.parameter.shape[1]).optimizer
+        return rule, init or it.init, None, overwrite
+
+    for group in _groups([it for it in weights if overwrite or it.name not in listed]):
+        try:
+            matrices = [(it.name, _rows_of(it.parameter), options_of(it)) for it in group]
+            client._transfers(progress=False).import_matrices(matrices, staleness or Staleness())
+        except (embank.Conflict, embank.TableDropped, embank.TableExists, embank.Denied):
+            # Another worker is making them too, or our token is a worker's and can make only empty tables.
+            for it in group:
+                _create_alone(client, it, *options_of(it)[:2], overwrite)
+    for it in [] if overwrite else [it for it in weights if it.name in listed]:
+        # Like any other call that opens a table, this refuses another `init` than it has.
+        wanted = (init or it.init) if it.parameter.is_meta else None
+        table = client._open_table(listed[it.name], it.name, it.parameter.shape[1], init=wanted)
+        if if_exists == "warn" and not _is_untouched(table, it.parameter):
+            warnings.warn(
+                f"the table {it.name!r} exists, so the model gets its rows and not the module's weights. "
+                'Pass if_exists="keep" if the job is carrying on, "replace" to start afresh, or another '
+                "prefix.",
+                RuntimeWarning,
+                stacklevel=5,
+            )
+
+
+def _groups(weights: list[NewTable]) -> Iterator[list[NewTable]]:
+    group, values = list[NewTable](), 0
+    for it in weights:
+        group.append(it)
+        values += 0 if it.parameter.is_meta else it.parameter.numel()
+        if values >= _VALUES_AN_IMPORT or it is weights[-1]:
+            yield group
+            group, values = [], 0
+
+
+def _rows_of(weight: torch.Tensor) -> Any:
+    return np.empty((0, weight.shape[1]), np.float32) if weight.is_meta else as_weights(weight)
+
+
+def _create_alone(
+    client: Client, weight: NewTable, optimizer: Optimizer, init: Init | None, overwrite: bool
+) -> None:
+    exists = client._existing(weight.name) is not None
+    if weight.parameter.is_meta:
+        if exists and overwrite:
+            client.drop_table(weight.name)
+        client.table(weight.name, weight.parameter.shape[1], optimizer=optimizer, init=init)
+    elif overwrite or not exists:
+        _import(client, weight, {"optimizer": optimizer, "init": init, "overwrite": overwrite})
+
+
+def _import(client: Client, weight: NewTable, options: dict[str, Any]) -> None:
+    """Workers without a process group all try. An import ends any earlier one, whose worker then waits."""
+    wait_s = _FIRST_WAIT_S
+    while True:
+        with suppress(embank.Conflict, embank.TableDropped):
+            with suppress(embank.TableExists):
+                client.import_table(weight.name, weight.parameter, progress=False, **options)
+            return
+        deadline = time.monotonic() + wait_s
+        while time.monotonic() < deadline:
+            if client._existing(weight.name):
+                return
+            time.sleep(0.05)
+        wait_s *= 2  # The other worker has died, or its import takes longer than that.
+
+
+def _is_untouched(table: Table, weight: torch.Tensor) -> bool:
+    """Whether the table is as converting ``weight`` would make it."""
+    table.flush()
+    with suppress(embank.Denied):
+        rows = 0 if weight.is_meta else len(weight)
+        if table.client.table_stats(table.name) != (rows, 0):
+            return False
+        if weight.is_meta:
+            return True
+        ids = np.linspace(0, rows - 1, _ROWS_COMPARED).astype(np.int64)
+        return np.array_equal(table.read(ids)[0], weight.detach()[ids].float().cpu().numpy())
+    return False
