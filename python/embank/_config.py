@@ -11,9 +11,15 @@ DEFAULTS = _native.defaults()
 
 @dataclass(frozen=True)
 class Sgd:
-    """`w -= lr * g`, as `torch.optim.SGD` without momentum."""
+    """`w -= lr * g`, as `torch.optim.SGD` without momentum.
+
+    `weight_decay`, here and in the other optimizers, adds `weight_decay * w` to a row's gradient, as PyTorch
+    does. But PyTorch decays every row in every step, and embank decays a row only in the steps in which it
+    has a gradient, once in each.
+    """
 
     lr: float
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -23,6 +29,7 @@ class Adagrad:
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -32,6 +39,7 @@ class RowwiseAdagrad:
     lr: float
     eps: float = DEFAULTS["adagrad_eps"]
     initial_accumulator: float = DEFAULTS["initial_accumulator"]
+    weight_decay: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -41,6 +49,23 @@ class Adam:
     lr: float = 1e-3
     betas: tuple[float, float] = DEFAULTS["adam_betas"]
     eps: float = DEFAULTS["adam_eps"]
+    weight_decay: float = 0.0
+
+
+@dataclass(frozen=True)
+class Ftrl:
+    """FTRL-Proximal (McMahan and others, 2013), which triples a row's memory. `lr` is the paper's alpha.
+
+    `l1` and `l2` are penalties on the sum of all steps' losses, and `l1` makes values exactly zero. Without
+    them it is `Adagrad`, with `beta` as its `eps`. A row starts from its first values, where the paper's
+    start from zero. A solo client sends every gradient at once, so its cache saves only reads.
+    """
+
+    lr: float
+    l1: float = 0.0
+    l2: float = 0.0
+    beta: float = DEFAULTS["adagrad_eps"]
+    initial_accumulator: float = DEFAULTS["initial_accumulator"]
 
 
 @dataclass(frozen=True)
@@ -70,7 +95,7 @@ class Normal:
     seed: int | None = None
 
 
-Optimizer = Sgd | Adagrad | RowwiseAdagrad | Adam
+Optimizer = Sgd | Adagrad | RowwiseAdagrad | Adam | Ftrl
 Init = Zeros | Uniform | Normal
 
 

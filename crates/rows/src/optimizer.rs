@@ -21,18 +21,44 @@ pub const MAX_SQUARE: f32 = 1e30;
 const MAX_SUM: f32 = 1e37;
 const MIN_EPS: f32 = 1e-20;
 
-/// How a gradient changes a row. `lr` is the default rate; each push names its own.
+/// How a gradient changes a row. `lr` is the default rate; each push names its own. [`Self::decayed`] applies
+/// `weight_decay`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are named as in PyTorch")]
 pub enum Optimizer {
     /// As `torch.optim.SGD` without momentum.
-    Sgd { lr: f32 },
+    Sgd {
+        lr: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
     /// As `torch.optim.Adagrad`: one sum of squares for each value.
-    Adagrad { lr: f32, eps: f32, initial_accumulator: f32 },
+    Adagrad {
+        lr: f32,
+        eps: f32,
+        initial_accumulator: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
     /// Adagrad with one sum for the row, of the gradient's mean square.
-    RowwiseAdagrad { lr: f32, eps: f32, initial_accumulator: f32 },
+    RowwiseAdagrad {
+        lr: f32,
+        eps: f32,
+        initial_accumulator: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
     /// As `torch.optim.SparseAdam`, except that each row corrects its bias by its own count of steps.
-    Adam { lr: f32, beta1: f32, beta2: f32, eps: f32 },
+    Adam {
+        lr: f32,
+        beta1: f32,
+        beta2: f32,
+        eps: f32,
+        #[serde(default)]
+        weight_decay: f32,
+    },
+    /// FTRL-Proximal (McMahan and others, 2013): Adagrad with penalties, of which `l1` makes values exactly zero.
+    Ftrl { lr: f32, l1: f32, l2: f32, beta: f32, initial_accumulator: f32 },
 }
 
 /// Refuses gradients that are not finite, or so large that they could overflow a row.
@@ -62,20 +88,35 @@ impl Optimizer {
     /// Adam's default `eps`.
     pub const ADAM_EPS: f32 = 1e-8;
 
+    /// SGD without weight decay.
+    pub const fn sgd(lr: f32) -> Self {
+        Self::Sgd { lr, weight_decay: 0.0 }
+    }
+
     /// Adagrad with the default settings.
     pub fn adagrad(lr: f32) -> Self {
-        Self::Adagrad { lr, eps: Self::ADAGRAD_EPS, initial_accumulator: Self::INITIAL_ACCUMULATOR }
+        Self::Adagrad {
+            lr,
+            eps: Self::ADAGRAD_EPS,
+            initial_accumulator: Self::INITIAL_ACCUMULATOR,
+            weight_decay: 0.0,
+        }
     }
 
     /// Row-wise Adagrad with the default settings.
     pub fn rowwise_adagrad(lr: f32) -> Self {
-        Self::RowwiseAdagrad { lr, eps: Self::ADAGRAD_EPS, initial_accumulator: Self::INITIAL_ACCUMULATOR }
+        Self::RowwiseAdagrad {
+            lr,
+            eps: Self::ADAGRAD_EPS,
+            initial_accumulator: Self::INITIAL_ACCUMULATOR,
+            weight_decay: 0.0,
+        }
     }
 
     /// Adam with the default settings.
     pub fn adam(lr: f32) -> Self {
         let [beta1, beta2] = Self::ADAM_BETAS;
-        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS }
+        Self::Adam { lr, beta1, beta2, eps: Self::ADAM_EPS, weight_decay: 0.0 }
     }
 
     /// The optimizer of a table with rows of `dim`, unless the user says otherwise.
@@ -89,16 +130,41 @@ impl Optimizer {
 
     /// The table's default learning rate.
     pub fn lr(&self) -> f32 {
-        let (Self::Sgd { lr }
+        let (Self::Sgd { lr, .. }
         | Self::Adagrad { lr, .. }
         | Self::RowwiseAdagrad { lr, .. }
-        | Self::Adam { lr, .. }) = *self;
+        | Self::Adam { lr, .. }
+        | Self::Ftrl { lr, .. }) = *self;
         lr
     }
 
-    /// Whether two steps equal one step on their sum.
+    /// What a row's values are multiplied by and added to its gradient, in each step that uses it.
+    #[inline]
+    pub fn weight_decay(&self) -> f32 {
+        match *self {
+            Self::Sgd { weight_decay, .. }
+            | Self::Adagrad { weight_decay, .. }
+            | Self::RowwiseAdagrad { weight_decay, .. }
+            | Self::Adam { weight_decay, .. } => weight_decay,
+            Self::Ftrl { .. } => 0.0,
+        }
+    }
+
+    /// Whether it has any weight decay.
+    #[inline]
+    pub fn decays(&self) -> bool {
+        self.weight_decay() > 0.0
+    }
+
+    /// Whether two steps equal one step on the sum of their gradients, with any weight decay counted in those.
     pub fn is_linear(&self) -> bool {
         matches!(self, Self::Sgd { .. })
+    }
+
+    /// Whether a cache can send many steps as one update, and follow the rounding of what it sends. A step of FTRL
+    /// that ends at zero forgets where it began, so it can do neither.
+    pub fn has_local_steps(&self) -> bool {
+        !matches!(self, Self::Ftrl { .. })
     }
 
     /// Whether the state is a sum of squared gradients.
@@ -114,6 +180,8 @@ impl Optimizer {
             Self::RowwiseAdagrad { .. } => 1,
             // One minus each beta to the power of the step count, then both moments.
             Self::Adam { .. } => 2 + 2 * dim,
+            // The sums of squares, then the L1 penalty's subgradients.
+            Self::Ftrl { .. } => 2 * dim,
         }
     }
 
@@ -121,6 +189,10 @@ impl Optimizer {
     #[inline]
     pub fn reset(&self, state: &mut [f32]) {
         state.fill(self.first_squares());
+        if let Self::Ftrl { .. } = self {
+            let sums = state.len() / 2;
+            state[sums..].fill(0.0);
+        }
     }
 
     /// Takes one step on `row`, which holds as many values as `gradient` and then the state.
@@ -148,38 +220,17 @@ impl Optimizer {
                     *value -= scale * (*mean / (squares.sqrt() + eps)).clamp(-MAX_LR, MAX_LR);
                 }
             }),
-        }
-    }
-
-    /// The mean square that the optimizer divides by, in a row with this `state`.
-    #[inline]
-    pub fn squares(&self, state: &[f32]) -> f32 {
-        let mean = |squares| vectorised!({ mean_of(squares, |x| x.min(MAX_SQUARE)) });
-        match self {
-            Self::Sgd { .. } => 0.0,
-            Self::Adagrad { .. } => mean(state),
-            Self::RowwiseAdagrad { .. } => state[0],
-            Self::Adam { .. } => mean(&state[1 + state.len() / 2..]) / state[1].max(f32::EPSILON),
-        }
-    }
-
-    /// Writes a state that gives steps of about the right length, from its mean [`Self::squares`] alone.
-    #[inline]
-    pub fn estimate_state(&self, squares: f32, state: &mut [f32]) {
-        state.fill(squares);
-        if let Self::Adam { .. } = self {
-            let (corrections, moments) = state.split_at_mut(2);
-            corrections.fill(1.0);
-            let means = moments.len() / 2;
-            moments[..means].fill(0.0);
+            Self::Ftrl { l1, l2, beta, .. } => {
+                vectorised!({ ftrl_step(values, state, gradient, lr, [l1, l2, beta]) })
+            }
         }
     }
 
     fn first_squares(&self) -> f32 {
         match *self {
-            Self::Adagrad { initial_accumulator, .. } | Self::RowwiseAdagrad { initial_accumulator, .. } => {
-                initial_accumulator
-            }
+            Self::Adagrad { initial_accumulator, .. }
+            | Self::RowwiseAdagrad { initial_accumulator, .. }
+            | Self::Ftrl { initial_accumulator, .. } => initial_accumulator,
             Self::Sgd { .. } | Self::Adam { .. } => 0.0,
         }
     }
@@ -199,6 +250,8 @@ impl Optimizer {
 
     pub(crate) fn check(&self) -> Result<(), Invalid> {
         check_lr(self.lr())?;
+        let decay = self.weight_decay();
+        require!((0.0..=MAX_LR).contains(&decay), "weight_decay must be from 0 to {MAX_LR:e}; got {decay}");
         if let Self::Adagrad { eps, .. } | Self::RowwiseAdagrad { eps, .. } | Self::Adam { eps, .. } = *self {
             require!((MIN_EPS..=1.0).contains(&eps), "eps must be from {MIN_EPS:e} to 1; got {eps}");
         }
@@ -206,6 +259,16 @@ impl Optimizer {
             require!(
                 [beta1, beta2].iter().all(|beta| (0.0..1.0).contains(beta)),
                 "betas must be at least 0 and below 1; got ({beta1}, {beta2})"
+            );
+        }
+        if let Self::Ftrl { l1, l2, beta, .. } = *self {
+            require!(
+                [l1, l2].iter().all(|penalty| (0.0..=MAX_LR).contains(penalty)),
+                "l1 and l2 must be from 0 to {MAX_LR:e}; got {l1} and {l2}"
+            );
+            require!(
+                (MIN_EPS..=MAX_LR).contains(&beta),
+                "beta must be from {MIN_EPS:e} to {MAX_LR:e}; got {beta}"
             );
         }
         let first = self.first_squares();
@@ -222,6 +285,21 @@ fn adagrad_step(values: &mut [f32], sums: &mut [f32], gradient: &[f32], lr: f32,
     for ((value, sum), &g) in values.iter_mut().zip(sums).zip(gradient) {
         *sum = add_squares(*sum, square(g), *value);
         *value -= lr * (g / (sum.sqrt() + eps));
+    }
+}
+
+/// The paper keeps a sum `z`, of which a value is a function. This keeps the one part of `z` that does not follow from
+/// the value: the L1 penalty's subgradient. So a row can start from any values, and the rate can change or be zero.
+#[inline(always)]
+fn ftrl_step(values: &mut [f32], state: &mut [f32], gradient: &[f32], lr: f32, [l1, l2, beta]: [f32; 3]) {
+    let (sums, subgradients) = state.split_at_mut(gradient.len());
+    for (((value, sum), subgradient), &g) in values.iter_mut().zip(sums).zip(subgradients).zip(gradient) {
+        *sum = add_squares(*sum, square(g), *value);
+        let divisor = sum.sqrt() + beta + lr * l2;
+        let minus_z = *subgradient - g + if *value == 0.0 { 0.0 } else { *value / lr * divisor };
+        let earlier = std::mem::replace(subgradient, minus_z.clamp(-l1, l1));
+        let moved = *value - lr * ((g + (*subgradient - earlier)) / divisor);
+        *value = if minus_z.abs() > l1 { moved } else { 0.0 };
     }
 }
 
@@ -273,16 +351,17 @@ pub(crate) mod tests {
 
     use super::*;
 
-    pub(crate) const ALL: [Optimizer; 4] = [
-        Optimizer::Sgd { lr: 0.1 },
-        Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
-        Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0 },
-        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS },
+    pub(crate) const ALL: [Optimizer; 5] = [
+        Optimizer::sgd(0.1),
+        Optimizer::Adagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
+        Optimizer::RowwiseAdagrad { lr: 0.1, eps: MIN_EPS, initial_accumulator: 0.0, weight_decay: 0.0 },
+        Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.999, eps: MIN_EPS, weight_decay: 0.0 },
+        Optimizer::Ftrl { lr: 0.1, l1: 1.5, l2: 2.0, beta: MIN_EPS, initial_accumulator: 0.0 },
     ];
 
     /// The textbook formulas, in double precision.
     fn reference(optimizer: Optimizer, gradients: &[Vec<f32>], i: usize) -> f64 {
-        let (mut value, mut mean, mut squares) = (0.0, 0.0, 0.0);
+        let (mut value, mut mean, mut squares, mut z) = (0.0, 0.0, 0.0, 0.0);
         for (gradient, step) in gradients.iter().zip(1..) {
             let g = f64::from(gradient[i]);
             let direction = match optimizer {
@@ -299,6 +378,12 @@ pub(crate) mod tests {
                 Optimizer::Adam { .. } => {
                     (mean, squares) = (0.9 * mean + 0.1 * g, 0.999 * squares + 0.001 * g * g);
                     mean / (1.0 - 0.9f64.powi(step)) / (squares / (1.0 - 0.999f64.powi(step))).sqrt()
+                }
+                Optimizer::Ftrl { .. } => {
+                    z += g - (f64::sqrt(squares + g * g) - f64::sqrt(squares)) / 0.1 * value;
+                    squares += g * g;
+                    value = (f64::clamp(z, -1.5, 1.5) - z) / (squares.sqrt() / 0.1 + 2.0);
+                    continue;
                 }
             };
             value -= 0.1 * direction;
@@ -364,8 +449,19 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn ftrl_keeps_a_rows_first_values_and_stands_still_at_a_rate_of_zero() {
+        for (lr, l1) in [(0.0, 1.0), (0.1, 0.0)] {
+            let optimizer = Optimizer::Ftrl { lr, l1, l2: 1.0, beta: MIN_EPS, initial_accumulator: 0.0 };
+            let mut row = [0.5, 0.0, -1e-44, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0];
+            optimizer.step(&mut row, &[if lr == 0.0 { 9.0 } else { 0.0 }; 3], lr);
+            assert_eq!(row[..3], [0.5, 0.0, -1e-44]);
+            assert!(row.iter().all(|x| x.is_finite()));
+        }
+    }
+
+    #[test]
     fn adams_bias_corrections_reach_one() {
-        let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.9999, eps: 1e-8 };
+        let optimizer = Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.9999, eps: 1e-8, weight_decay: 0.0 };
         let mut row = [0.0; 5];
         (0..300_000).for_each(|_| optimizer.step(&mut row, &[1.0], 0.1));
         assert_eq!(row[1..3], [1.0, 1.0]);
