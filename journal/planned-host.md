@@ -32,8 +32,23 @@ The prototype let ranks map the agent's slab and gather from it. I kept the old 
 copies gradients out before it checks them, and copies rows in. A trainer that scribbles can then harm nobody, and a rank that is slow to gather
 cannot hold a slot that the agent wants to reuse.
 
-This is the main reason why the wait is far above the prototype's. A float is copied five times between two steps: twice as a gradient and three times as a row.
-In profiles the partitions are bound by memory, not by decisions. Gathering in the ranks is the change that I would try next.
+I guessed that this would cost a fifth more. It is in fact the main reason why the wait is far above the prototype's. Timestamps in one
+typical step of `standin`, with four trainers of 8,300 distinct rows each, show five copies of 2 MB for each trainer in a row:
+
+| Stage | ms |
+|---|--:|
+| The trainer copies its gradients to shared memory | 0.4 |
+| The agent copies them out, and checks them | 0.7 |
+| The partitions plan the step, step the hot rows, and gather all rows of the next batches | 1.7 |
+| The agent scatters those into shared memory | 0.6 |
+| The trainer copies them out | 0.35 |
+| Four wake-ups | 0.45 |
+
+Only an eighth of those rows are hot, so most of this could happen while the model computes. But a lookup fills a buffer that its caller brings, and so the last
+copy cannot be made early. The next design should let the trainer gather cold rows for itself before its step, and hand over only the hot rows' gradients at first.
+
+Tuning does little against copies. Asking memory for a row 20 rows ahead in place of 8 shortened the wait by 3% to 9%, in four pairs of runs on a busy machine, and was kept.
+Asking for it in the second-level cache, as the servers do, made the wait 7% to 10% longer than at first.
 
 ## Every row has an entry
 

@@ -18,7 +18,7 @@ use super::reports::Reports;
 use crate::config::{Handle, Table};
 
 /// How many rows ahead a loop asks for what it will need.
-pub(super) const AHEAD: usize = 8;
+pub(super) const AHEAD: usize = 20;
 const MAX_USES: u8 = 4;
 /// A solo cache keeps rows at first sight while they take under one part in so many of it, as all of a small table do.
 const TRIAL_SHARE: u64 = 16;

@@ -84,9 +84,7 @@ fn a_period_at_most_doubles_and_a_burst_ends_it_at_once() {
 fn no_lease_is_longer_than_the_bounds_allow_even_one_earned_under_wider_ones() {
     let (mut logged, ..) = mature(SLACK, 1);
     for (read_bound, write_bound, expected) in [(5, 64, 5), (128, 12, 10), (128, 3, 1), (1000, 1000, 64)] {
-        logged.change_catalog(|it| {
-            it.tables[0].staleness = Staleness { read_bound, write_bound, ..SLACK }
-        });
+        logged.change_catalog(|it| it.tables[0].staleness = Staleness { read_bound, write_bound, ..SLACK });
         assert_eq!(period(&logged, 7), expected);
     }
 }
