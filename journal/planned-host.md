@@ -32,7 +32,7 @@ The prototype let ranks map the agent's slab and gather from it. I kept the old 
 copies gradients out before it checks them, and copies rows in. A trainer that scribbles can then harm nobody, and a rank that is slow to gather
 cannot hold a slot that the agent wants to reuse.
 
-I guessed that this would cost a fifth more. It is in fact the main reason why the wait is far above the prototype's. Timestamps in one
+I took that for a small cost. It is in fact the main reason why the wait is far above the prototype's. Timestamps in one
 typical step of `standin`, with four trainers of 8,300 distinct rows each, show five copies of 2 MB for each trainer in a row:
 
 | Stage | ms |

@@ -10,7 +10,6 @@ from urllib.parse import urlencode, urlparse
 import pytest
 import yaml
 
-import embank
 from harness import Cluster, Load, embank_command, free_port, wait_until
 from harness.cluster import http_get
 
