@@ -69,6 +69,8 @@ pub struct Plan {
     pub varies_lr: bool,
     /// The format in which half of the solo caches of those tables send their rows.
     pub lossy_wire: Format,
+    /// Whether each host's first trainer has a second thread, which looks rows up whatever the first is doing.
+    pub has_readers: bool,
     /// The most ids in a batch.
     pub most_ids: usize,
     /// After this a trainer gives up on a call.
@@ -113,12 +115,18 @@ impl Plan {
             script: None,
             first_step: 0,
             varies_lr: false,
+            has_readers: false,
             most_ids: 5,
             call_timeout: Duration::from_secs(60),
             thread_delay: Duration::from_micros(100),
             weights: vec![TableSpec {
                 dim: 3,
-                optimizer: Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0 },
+                optimizer: Optimizer::Adagrad {
+                    lr: 0.1,
+                    eps: 1e-10,
+                    initial_accumulator: 0.0,
+                    weight_decay: 0.0,
+                },
                 init: Init::Uniform { low: -1.0, high: 1.0, seed },
             }],
             lossy_wire: Format::Int8,
@@ -225,6 +233,7 @@ impl Plan {
                 adaptive: rng.random_bool(0.6),
             };
         }
+        plan.has_readers = rng.random_bool(0.3);
         plan
     }
 
@@ -234,7 +243,7 @@ impl Plan {
         let step_time = plan.think * 3 / 2 + (plan.latency + plan.disk_latency + plan.thread_delay) * 4;
         plan.script = Some((Duration::from_secs(12).div_duration_f64(step_time) as u64).clamp(40, 150));
         // A writer that is forgotten leaves its updates in doubt, which no promise rules out.
-        plan.tombstones = 1024;
+        (plan.tombstones, plan.has_readers) = (1024, false);
         plan.workers = if plan.has_rounds() { plan.workers } else { 1 };
         plan
     }
@@ -279,8 +288,7 @@ impl Plan {
 
     /// The counting table, and then the others.
     pub(crate) fn tables(&self) -> impl Iterator<Item = (String, TableSpec)> {
-        let counts =
-            TableSpec { dim: self.workers, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros };
+        let counts = TableSpec { dim: self.workers, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
         let names = ["counts", "weights", "more weights"].map(String::from);
         names.into_iter().zip([counts].into_iter().chain(self.weights.iter().copied()))
     }
@@ -314,8 +322,8 @@ impl Plan {
 
 fn draw_table(usual: TableSpec, rng: &mut SmallRng) -> TableSpec {
     let (lr, eps) = (0.1, 1e-10);
-    let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0 };
-    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps };
+    let row_wise = Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator: 1.0, weight_decay: 0.0 };
+    let adam = Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps, weight_decay: 0.0 };
     let optimizer = pick(rng, &[usual.optimizer, row_wise, adam]);
     TableSpec { optimizer, dim: pick(rng, &[1, 8, 11, 16]), ..usual }
 }

@@ -5,6 +5,7 @@
 
 mod batches;
 mod fetches;
+mod planted_bugs;
 mod steps;
 mod tables;
 
@@ -132,7 +133,9 @@ impl Group {
             Report::Outdated(table) => self.discard_early_rows(table),
             Report::Counted(table, counts) => self.tables.count(table, shard, &counts),
             Report::Lost(table, lost) => {
-                let is_dropped = matches!(*lost.reason, Error::Refused(Cause::TableDropped { .. }));
+                // A partition that has forgotten the table no longer knows why.
+                let reason = self.tables.for_writing(table).err().unwrap_or(*lost.reason.clone());
+                let is_dropped = matches!(reason, Error::Refused(Cause::TableDropped { .. }));
                 if self.config.mode() != Mode::Solo && !is_dropped {
                     self.end_job(now, lost.reason.to_string());
                 }
@@ -213,6 +216,7 @@ impl Group {
                 named.iter().flatten().try_for_each(|&table| self.tables.for_writing(table).map(drop))?;
                 self.tables.take_lost(rank, &tables).map_or(Ok(()), Err)?;
             }
+            Call::Overwrite(rows) => ready!(self.overwrite(rank, rows, progress))?,
             Call::Evict(tables) => {
                 tables.sort();
                 tables.iter().try_for_each(|&table| self.tables.get(table).map(drop))?;
@@ -356,6 +360,22 @@ impl Group {
         self.steps.hand_over(rank, parts);
         self.take_step_if_due(now);
         Poll::Ready(Ok(Outcome::Accepted { pending: self.tables.pending() }))
+    }
+
+    fn overwrite(&mut self, rank: Rank, rows: &mut Gradients, progress: &mut Progress) -> Poll<Result<()>> {
+        let mut batch = None;
+        if matches!(progress, Progress::NotBegun) && !self.steps.is_waiting(rank) {
+            let table = &self.tables.all_for_writing(std::slice::from_ref(rows))?[0];
+            self.tables.count_accepted(rows.table, rows.batch.distinct().len());
+            batch = Some(self.batches.split(table, &rows.batch));
+        }
+        ready!(self.await_shards(rank, progress, |ticket| Order::Overwrite {
+            ticket,
+            batch: batch.expect("it is split just before the order is given"),
+            values: std::mem::take(&mut rows.values),
+        }));
+        self.tables.for_writing(rows.table)?;
+        Poll::Ready(self.tables.take_lost(rank, &[rows.table]).map_or(Ok(()), |lost| Err(lost.into())))
     }
 
     /// Takes the step if every trainer has handed it over, and ends the job if one never will.

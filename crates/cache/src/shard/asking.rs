@@ -172,7 +172,7 @@ fn describe(table: &Table, slots: &[Slot], format: Format, state: &State) -> Wan
     // One float of state lets a solo host step any copy, and tells the compact format how a row's gradients usually are.
     let is_state_cheap = table.spec().state_floats() == 1 && (is_solo || table.format == Format::Compact);
     for entry in slots.iter().map(|&slot| &state.copies[slot]) {
-        // A solo host's expired copy may lack an update of its own that its version counts.
+        // A solo host's expired copy is known to be out of date.
         let is_reusable = if is_solo { entry.expires == u64::MAX } else { entry.copy.exists() };
         let (held, is_kept) = (is_reusable.then_some(entry.version), entry.is_kept());
         rows.add(WantedRow { id: entry.id, held, with_state: is_state_cheap || is_kept, is_kept });
@@ -251,9 +251,13 @@ impl Arrived {
             Answer::Row(version, lease, buffer)
         };
         let mut rows = Vec::with_capacity(slots.len());
-        rows.extend(
-            wanted.iter().zip(found.into_iter().flat_map(|(_, rows)| rows.iter(format, spec))).map(decode),
-        );
+        let state_bytes = format.state_bytes(spec.state_floats());
+        let is_as_asked = |(row, found): &(WantedRow, Found<'_>)| match found {
+            Found::Row { state, .. } => state.len() == if row.with_state { state_bytes } else { 0 },
+            _ => true,
+        };
+        let answers = wanted.iter().zip(found.into_iter().flat_map(|(_, rows)| rows.iter(format, spec)));
+        rows.extend(answers.take_while(is_as_asked).map(decode));
         let clock = found.map_or(0, |(clock, _)| clock);
         Self {
             table,
@@ -321,7 +325,12 @@ impl Arrived {
 }
 
 /// Decodes the answer to an exact read. A solo host's copies that it shows to be older are not served again.
-pub(super) fn decode_exact(section: &Section, offset: usize, found: &FoundRows, state: &mut State) -> Piece {
+pub(super) fn decode_exact(
+    section: &Section,
+    offset: usize,
+    found: &FoundRows,
+    state: &mut State,
+) -> Option<Piece> {
     let (spec, table) = (section.table.spec(), section.table.handle);
     let (mut values, mut versions) = (vec![0.0; section.rows.ids().len() * spec.dim], Vec::new());
     for ((id, found), row) in
@@ -342,11 +351,15 @@ pub(super) fn decode_exact(section: &Section, offset: usize, found: &FoundRows, 
             expire_if_older(table, id, version, state);
         }
     }
-    assert_eq!(versions.len() * spec.dim, values.len(), "a shard answers for every row");
     if state.mode == Mode::Solo {
         state.reports.add(Report::Outdated(table));
     }
-    Piece { shard: state.shard, offset, values, versions }
+    (versions.len() * spec.dim == values.len()).then_some(Piece {
+        shard: state.shard,
+        offset,
+        values,
+        versions,
+    })
 }
 
 fn expire_if_older(table: Handle, id: RowId, version: Version, state: &mut State) {

@@ -144,6 +144,7 @@ impl ShardCache {
         let stream =
             Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
         self.wakes_at = stream.into_iter().chain(self.flush_deadline()).chain(self.leaves_at).min();
+        planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
     /// Does the second half of a step, unless there is none or its peek is unanswered. Returns whether it did.
@@ -263,6 +264,10 @@ impl ShardCache {
             }
             Order::Step(step) => self.reader.release(&step.finished, state),
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
+            Order::Overwrite { ticket, batch, values } => {
+                writing::overwrite(batch, values, state);
+                self.flushes.push((*ticket, Some(state.stream.pushes.count())));
+            }
             Order::Evict(tables) => {
                 writing::drop_copies(tables, state);
                 for table in tables {
