@@ -4,7 +4,7 @@
 
 [The scoreboard's job](scoreboard.md#version-02-on-a-quiet-machine) lost 0.66% and 0.88% of log loss through 8 shared caches, with no warning,
 while every job of the quality gate that used a factorisation machine passed. This entry tells why, and what else we found by looking at
-jobs that the gate lacked. [docs/tuning.md](../docs/tuning.md#the-evidence) has the final table, measured at `ed346a0`.
+jobs that the gate lacked. `docs/tuning.md` at `9f143e4` has the final table, measured at `ed346a0`.
 
 A *cost* is the rise in held-out log loss over synchronous training from the same seed, and ± is its standard error over 3 to 5 seeds
 unless said. Runs used real servers on 8-core virtual machines whose speeds differed up to twofold. Figures marked *simulated* come from

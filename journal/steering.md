@@ -4,7 +4,7 @@
 
 [Local steps](local-steps.md) made one cache exact, and brought a meter of what staleness costs. This entry is about
 several caches: what they cost once we measured them on real data, and how the defaults were chosen.
-[docs/tuning.md](../docs/tuning.md#the-evidence) has the final table, and `make quality` repeats it. The rules are those of `a2b6cbe`.
+`docs/tuning.md` at `9f143e4` has the final table, and `make quality` repeats it. The rules are those of `a2b6cbe`.
 The variants that lost were changes of a line or two, which are described here and were not committed.
 
 A *cost* is the rise in held-out log loss over synchronous training from the same seed, and ± is its standard error. A

@@ -1,6 +1,7 @@
 //! How large an error the compact wire gives a row: its part in the trade between model quality and traffic.
 //!
-//! `journal/predicted-rows.md` and `journal/leases.md` have the runs behind the constants. Errors are root mean squares.
+//! `journal/predicted-rows.md` and `journal/leases.md` have the runs behind the constants.
+//! Errors are root mean squares.
 
 use crate::compact::{Basis, Precision};
 use crate::ids::Version;
