@@ -102,11 +102,11 @@ Once-seen rows are a small part of what is peeked. Unwritten ones are a large pa
 
 | DeepFM | `compact` | `int8` |
 |---|--:|--:|
-| Adam | +0.087% ± 0.022 (15 pairs) | +0.035% ± 0.022 (14 pairs) |
-| Row-wise Adagrad | +0.073% ± 0.039 (16 pairs) | -0.009% ± 0.021 (14 pairs) |
+| Adam | +0.087% ± 0.022 (15 pairs) | +0.032% ± 0.021 (15 pairs) |
+| Row-wise Adagrad | +0.073% ± 0.039 (16 pairs) | -0.009% ± 0.019 (15 pairs) |
 
 Two runs of DeepFM that differ only in rounding end 0.07% apart, so these lines need 48 pairs, and we had time for a third of that. Adam has no leases, and row-wise Adagrad saves nothing at this slack, so
-what is real in these rises is not due to accumulation. Its rates are those of earlier work, and were not sought again.
+what is real in these rises is not due to accumulation. Both are lower under `int8`, by about two standard errors each, which points to the wire again. Its rates are those of earlier work, and were not sought again.
 
 ## Not run
 

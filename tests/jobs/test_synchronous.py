@@ -22,6 +22,8 @@ OPTIMIZERS = [
     embank.Adam(0.01, eps=1e-3),
 ]
 optimizers = pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=lambda it: type(it).__name__)
+# Enough slack for rows to earn leases within these short runs.
+LEASED = embank.Staleness(slack=0.05)
 
 
 class Team:
@@ -144,9 +146,9 @@ def test_a_run_with_faults_and_other_timing_gives_the_bits_of_a_calm_one(tmp_pat
     quick, uneven = (f"model.train(table, 100, {steps_ahead}, {pause_s})" for pause_s in (0, 0.01))
     with Cluster(tmp_path, servers=3, shards=4) as cluster:
         job = [2, 1, 3], cluster.address, "t", {"wire": wire}
-        with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03)) as team:
+        with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
             calm = finish(team, [team.run(quick) for _ in range(4)])
-        with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03)) as team:
+        with team_of(*job, optimizer=embank.RowwiseAdagrad(0.03), staleness=LEASED) as team:
             served, victim = [team.run(uneven)], cluster.holders()[0]
             served.append(team.run_with_a_fault(uneven, victim.kill))
             victim.start()
@@ -163,7 +165,7 @@ def test_a_run_with_faults_and_other_timing_gives_the_bits_of_a_calm_one(tmp_pat
 def test_one_trainer_may_evaluate_alone_without_changing_a_bit(cluster, name):
     results = []
     for evaluates in False, True:
-        with team_of([2, 1], cluster.address, name, optimizer=embank.Adagrad(0.03)) as team:
+        with team_of([2, 1], cluster.address, name, optimizer=embank.Adagrad(0.03), staleness=LEASED) as team:
             served = []
             for _ in range(4):
                 served.append(team.run("model.train(table, 100, 2)"))
