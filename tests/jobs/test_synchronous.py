@@ -176,7 +176,7 @@ def test_one_trainer_may_evaluate_alone_without_changing_a_bit(cluster, name):
 
 
 def test_a_job_that_resumes_after_a_drain_equals_one_that_went_on(cluster, name):
-    results, job = [], {"optimizer": embank.RowwiseAdagrad(0.03)}
+    results, job = [], {"optimizer": embank.RowwiseAdagrad(0.03), "staleness": LEASED}
     for resumes in False, True:
         with ExitStack() as stack:
             team = stack.enter_context(team_of([2, 1], cluster.address, name, **job))
