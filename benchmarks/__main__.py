@@ -16,6 +16,7 @@ CASES = {
     },
     "speed": {
         "native": "64 native workers on capped links, against PyTorch RPC and with each part turned off",
+        "host": "The wait between two steps, and the CPU of a host, a lone worker and the servers",
         "uncapped": "The data path alone, where the network is no limit",
         "wire": "What `compact` saves and costs against `int8`",
         "tls": "What TLS costs",

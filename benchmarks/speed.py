@@ -43,6 +43,27 @@ def native():
     compare(native, jobs, arms, seeds=1)
 
 
+def host():
+    """What a step costs a host of four workers, a lone worker and the servers, with no cap on the network.
+
+    A sleep stands for a model on a GPU. Rows are `compact`, and the logs are in the temporary folder.
+    """
+    common = "--wire compact --threads 2 --shards 8 --warmup 50%"
+    one_host = f"{common} --hosts 1 --workers 4 --barrier --heldout 20k"
+    pushes = f"{common} --workload standin --rows 3M --barrier --step-ms 60 --steps 110 --no-labels"
+    jobs = {
+        "standin-512": f"{one_host} --workload standin --step-ms 15 --steps 400",
+        "clicks-512": f"{one_host} --workload clicks --step-ms 15 --steps 400",
+        "standin-2048": f"{one_host} --workload standin --batch 2048 --step-ms 30 --steps 120",
+        "clicks-2048": f"{one_host} --workload clicks --batch 2048 --step-ms 30 --steps 160",
+        "longtail-512": f"{one_host} --workload longtail --step-ms 60 --steps 50",
+        "lone": f"{common} --workers 1 --workload clicks --batch 128 --steps 3000 --heldout 20k",
+        "small-pushes": f"{pushes} --cache-bytes 32MiB --workers 64 --batch 32",
+        "large-pushes": f"{pushes} --cache-bytes 32MiB --workers 4",
+    }
+    compare(host, jobs, {"embank": ""}, seeds=1, cores=defaultdict(lambda: 12, lone=2))
+
+
 def uncapped():
     """The data path alone, with no model and so no loss, on 10 cores and with no cap on the network."""
     job = "--workload standin --no-labels --servers 2 --workers 4 --warmup 50% --steps 2000"
@@ -58,7 +79,7 @@ def uncapped():
         # About as long as an uncached fetch. The waits show how much of that prefetching hides.
         "int8-10ms-model": f"{IN_MEMORY} --wire int8 --step-ms 10",
     }
-    compare(uncapped, {"standin": job}, arms, seeds=3, cores=10)
+    compare(uncapped, {"standin": job}, arms, seeds=3, cores={"standin": 10})
 
 
 def wire():
@@ -139,7 +160,8 @@ def compare(case, jobs, arms, seeds, cores=None):
         for job in options.names:
             # The arms take turns at going first, since a later one finds its memory warm.
             for arm in chosen[:: -1 if turn % 2 else 1]:
-                run = figures(bench(f"{jobs[job]} {arms[arm]} --seed {seed} {options.flags}", cores=cores))
+                flags = f"{jobs[job]} {arms[arm]} --seed {seed} {options.flags}"
+                run = figures(bench(flags, cores=None if cores is None else cores[job]))
                 if "torch-rpc" in arms[arm]:
                     run["log_loss"] = None
                 save("speed", {"case": case.__name__, "job": job, "arm": arm, "seed": seed, **run})
@@ -151,6 +173,7 @@ def compare(case, jobs, arms, seeds, cores=None):
 def figures(report):
     """Bytes and CPU are for each sample, and rows moved for each id looked up."""
     samples, loss = report["samples"], report.get("heldout_log_loss")
+    moved = report["rows_pulled"] + report["rows_pushed"]
     return {
         "k_samples_per_s": report["samples_per_s"] / 1e3,
         # JSON has no number for the loss of a run that diverged.
@@ -167,6 +190,12 @@ def figures(report):
         "wait_mean_ms": report["wait_ms"]["mean"],
         "wait_p99_ms": report["wait_ms"]["p99"],
         "handover_p50_ms": report.get("handover_ms", {}).get("p50"),
+        "handover_p99_ms": report.get("handover_ms", {}).get("p99"),
+        "peeked": report["rows_peeked"] / report["host_rows"]
+        if report.get("host_rows") and "rows_peeked" in report
+        else None,
+        "host_ns_per_id": (report["worker_cpu_s"] - report["model_cpu_s"]) / report["lookups"] * 1e9,
+        "server_ns_per_row": report["server_cpu_s"] and moved and report["server_cpu_s"] / moved * 1e9,
     }
 
 
@@ -196,4 +225,7 @@ def describe(job, arm, first, runs):
         "Workers": median(values("worker_us")),
         "p99 wait, ms": median(values("wait_p99_ms"), "{:.1f}"),
         "Median handover, ms": median(values("handover_p50_ms"), "{:.1f}"),
+        "Peeked": median(values("peeked"), "{:.1%}"),
+        "Host's ns an id": median(values("host_ns_per_id"), "{:.0f}"),
+        "Servers' ns a row": median(values("server_ns_per_row"), "{:.0f}"),
     }
