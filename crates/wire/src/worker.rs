@@ -98,6 +98,8 @@ pub struct RoundTag {
     /// do not count in a round, since a host also pushes rows that fall due in a step in which it had none.
     #[serde(deserialize_with = "columns::short_list")]
     pub rates: Vec<(TableId, f32)>,
+    /// Whether the host holds no gradient back whatever the leases are, as with a `max_read_delay` of 0.
+    pub is_exact: bool,
 }
 
 /// A host's part in a round.
@@ -166,7 +168,7 @@ pub enum ReadKind {
     /// host's first part, with the values that those parts give the rows.
     Peek { step: Step },
     /// For a free-running host, so many `steps_ahead` of its next one. The rows have in them what the open round
-    /// holds so far, which is enough for `after`.
+    /// holds so far, which is enough for `after`. For a later step, an urgent row that is due before it is deferred.
     Free { steps_ahead: u32 },
 }
 

@@ -189,7 +189,9 @@ impl Group {
             Call::Open { table, history } => {
                 self.handle_history(*history);
                 let (handle, opened) = self.tables.open(table, *history, &self.config)?;
-                opened.into_iter().for_each(|table| self.out.send(Order::Open(table)));
+                if let Some(table) = opened {
+                    self.out.send(Order::Open(table));
+                }
                 self.discard_early_rows(handle);
                 return Poll::Ready(Ok(Outcome::Opened(handle)));
             }
@@ -342,7 +344,7 @@ impl Group {
         }
         let Progress::Split(batches) = progress else { unreachable!("a step only splits") };
         let is_ready = self.steps.unready_shards(batches).next().is_none();
-        planted!(Bug::JointStepIgnoresBound if !is_ready, self.steps.handle_ready(ShardId(0)));
+        planted!(Bug::JointStepIgnoresBound, let is_ready = is_ready || self.config.job.is_some());
         if self.steps.is_waiting(rank) || !is_ready {
             return Poll::Pending;
         }
@@ -475,7 +477,8 @@ impl Group {
 
     /// The oldest news on which a lookup that began at this time may be served.
     fn horizon(&self, began: Time) -> Time {
-        let delay = self.config.cache.max_read_delay.as_nanos().try_into().unwrap_or(u64::MAX);
+        // The host's clock may run slow, by as much as the primaries' leases allow for.
+        let delay = u64::try_from(self.config.cache.max_read_delay.as_nanos()).unwrap_or(u64::MAX) / 16 * 15;
         planted!(Bug::StaleAfterReadDelay, let delay = u64::MAX);
         Time(began.0.saturating_sub(delay))
     }

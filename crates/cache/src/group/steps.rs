@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{Error, Result};
 
@@ -89,7 +90,9 @@ impl Steps {
     }
 
     pub fn handle_waiting(&mut self, shard: ShardId, hosts: Vec<u32>) {
-        self.unready.entry(shard).and_modify(|awaited| *awaited = hosts);
+        if let Some(awaited) = self.unready.get_mut(&shard) {
+            *awaited = hosts;
+        }
     }
 
     /// A row takes one optimizer step on the sum of all trainers' gradients, so they must agree on its rate.
@@ -123,6 +126,10 @@ impl Steps {
             let new = || TableGradients { table, lr, parts: Vec::new(), typical: OnceLock::new() };
             tables.entry(batch.table).or_insert_with(new).parts.push((batch, values));
         }
+        planted!(
+            Bug::StepInArrivalOrder,
+            tables.values_mut().for_each(|it| it.parts.sort_by_key(|it| it.0.id))
+        );
         let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
@@ -172,7 +179,7 @@ fn name(kind: &str, numbers: BTreeSet<u32>) -> Option<String> {
     match numbers.len() {
         0 => None,
         1 => Some(format!("{kind} {named}")),
-        ..=MAX_NAMED => Some(format!("{kind}s {named}")),
+        2..=MAX_NAMED => Some(format!("{kind}s {named}")),
         all => Some(format!("{kind}s {named} and {} more", all - MAX_NAMED)),
     }
 }
