@@ -11,7 +11,7 @@ from testing.audit.record import OPEN, Call, is_part_of
 from testing.audit.verdict import Verdict
 
 _ROUNDING = 2e-5
-"""Ten times what f32 differs from the reference by, and a tenth of a typical step of the oldest row."""
+"""What f32 may differ from the reference by. A row's 10,000th step is still about 25 times as large."""
 
 
 def check(history: History, verdict: Verdict) -> None:
@@ -26,7 +26,7 @@ def check(history: History, verdict: Verdict) -> None:
     served = [call for call in served if (call.who, call.data.get("batch")) not in refused]
     if attempt.kind.oracle == "reference":
         steps = [call for call in calls if call.kind == "update" and call.error in (None, OPEN)]
-        _against_the_reference(verdict, steps, served, is_solo=len(attempt.kind.layout) == 1)
+        _against_the_reference(verdict, steps, served, attempt.kind.is_solo)
     if attempt.kind.is_repeated:
         _against_the_calm_run(history, verdict, [c for c in served if is_part_of(c.who, attempt.name)])
     for call in history.of("finish"):

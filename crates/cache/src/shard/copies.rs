@@ -9,7 +9,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use embank_rows::{HeldSteps, RowId, Version, mix, prefetch};
+use embank_rows::{HeldSteps, RowId, Uses, Version, mix, prefetch};
 
 use super::buffers::{Buffer, Buffers};
 use super::index::{self, Slot, Tag};
@@ -18,7 +18,7 @@ use super::reports::Reports;
 use crate::config::{Handle, Table};
 
 /// How many rows ahead a loop asks for what it will need.
-pub(super) const AHEAD: usize = 8;
+pub(super) const AHEAD: usize = 20;
 const MAX_USES: u8 = 4;
 /// A solo cache keeps rows at first sight while they take under one part in so many of it, as all of a small table do.
 const TRIAL_SHARE: u64 = 16;
@@ -76,6 +76,8 @@ pub(super) struct Held {
     pub occurrences: u32,
     /// The step in which a job of several hosts pushes them.
     pub due: u64,
+    /// The steps that they came from, as seen from step 0. A solo host notes none, since it decays the row itself.
+    pub uses: Uses,
 }
 
 impl Entry {
