@@ -94,7 +94,7 @@ the trainers in step, they pause at random, and most have a timeout of 1.5 s, so
 |---|---|---|---|
 | E | 0 | A free-running trainer's own update was missing from its lookups for up to 26 steps, with S = 16. No fault was needed | Fixed: a copy now ends when the gradients that it lacks are pushed |
 | F | 100, 102 | The same in a synchronous job. A row was read anew while the host held a gradient for it, and the new copy got a whole new lease | Gone after the same fix |
-| G | 101 | With a timeout of 1.5 s, one error blamed all eight shards and did not name the paused host | FINDING_G |
+| G | 101 | With a timeout of 1.5 s, one error blamed all eight shards and did not name the paused host | Open. It was seen once, and no change has been made for it |
 
 Five of the new rules were wrong in their first runs, and asked for more than is promised:
 
@@ -104,6 +104,6 @@ Five of the new rules were wrong in their first runs, and asked for more than is
 - A solo writer's copy was expected to match the shard's row of the same version. Its version includes its own steps, and only `read` is promised to match.
 - A `slack=0` lookup was expected to include a round that a full disk had refused. The next `step` raises, so that lookup trains nothing. A lookup whose gradients are accepted is still judged.
 
-Three planted bugs were missed at first, because no scenario reached them: `no-dedup` in a synchronous job needs a host that leaves amid a failover,
-and `serves-early-rows` and `peek-sees-last-parts` need longer runs. Two were never seen. With `joint-step-ignores-bound`, trainers that were cut off still stopped at exactly
+Three planted bugs were missed at first, because no scenario reached them: `serves-early-rows` and `peek-sees-last-parts` need longer runs, and `no-dedup`
+in a synchronous job needs more lost replies. Even then it mostly ends the job without cause, and only sometimes doubles an update, so it counts there under promise 6. Two were never seen. With `joint-step-ignores-bound`, trainers that were cut off still stopped at exactly
 S updates. With `plain-push-leaves-twin`, a leaving host's parts were gone before the paused host woke.

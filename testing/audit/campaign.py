@@ -34,7 +34,9 @@ PLANTED = {
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
 
 PLANTED_IN_JOBS = {
-    "no-dedup:leased": ("2", ["lose_acknowledgements", "kill_amid_failover:leased"] * 2),
+    "no-dedup:free": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    # Here a part that is taken twice nearly always ends the job before it can be applied.
+    "no-dedup:leased": ("6", ["lose_acknowledgements", "kill_amid_failover:leased"] * 2),
     "acknowledged-but-dropped:free": ("1", ["pause_host:free"]),
     "half-applied-push:exact": ("3", []),
     "joint-step-drops-gradient:solo": ("10", []),
