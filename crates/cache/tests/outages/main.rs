@@ -1,0 +1,202 @@
+//! What becomes of updates and copies while shards are silent, busy or full, and when writers expire.
+
+mod rig;
+
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, Call};
+use embank_rows::{Optimizer, RowId, ShardId, Version};
+use embank_wire::{Error, Full, Lost, Refusal, ServerId, Staleness};
+
+use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of};
+
+fn uncached() -> CacheConfig {
+    CacheConfig { bytes: 0, ..CacheConfig::default() }
+}
+
+fn applied(rig: &Rig, ids: std::ops::Range<u64>) -> u64 {
+    ids.map(|id| rig.truth(RowId(id)).1.0).sum()
+}
+
+#[test]
+fn the_write_bound_counts_updates_in_flight_cached_or_not() {
+    for config in [CacheConfig::default(), uncached()] {
+        let mut rig = Rig::new(SGD, fixed(1000, 5), &[config]);
+        rig.holds_pushes = true;
+        (0..5).for_each(|_| rig.update(0, &batch([1])));
+        assert_eq!(rig.try_update(0, &batch([2, 1])), None);
+        rig.update(0, &batch([3]));
+        rig.holds_pushes = false;
+        rig.flush(0);
+        assert_eq!([1, 2, 3].map(|id| rig.truth(RowId(id)).1), [5, 0, 1].map(Version));
+    }
+}
+
+#[test]
+fn a_gradient_is_sent_within_flush_interval_though_its_row_is_never_touched_again() {
+    let config = CacheConfig::default();
+    for head_start_ms in [0, 1, 9_000, 26_249, 26_251] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[config]);
+        rig.wait(Duration::from_millis(head_start_ms));
+        rig.step(0, &batch(0..5000));
+        assert_eq!(applied(&rig, 0..5000), 0);
+        rig.wait(config.flush_interval.mul_f32(0.95));
+        assert_eq!(applied(&rig, 0..5000), 5000);
+        assert_eq!(rig.workers[0].next_timer(), None);
+    }
+}
+
+#[test]
+fn a_writer_that_expired_while_its_worker_was_paused_loses_nothing() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+    rig.update(0, &batch(0..50));
+    rig.holds_pushes = true;
+    rig.update(0, &batch(0..50));
+    (0..SHARDS).for_each(|shard| rig.expire_writers(ShardId(shard)));
+    rig.holds_pushes = false;
+    rig.flush(0);
+    assert_eq!(applied(&rig, 0..50), 100);
+}
+
+#[test]
+fn pushes_of_a_forgotten_writer_are_reported_as_unknown_and_never_sent_again() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached(); 3]);
+    let row = batch([1]);
+    (0..3).for_each(|worker| rig.update(worker, &row));
+    rig.holds_pushes = true;
+    rig.update(0, &row);
+    rig.expire_writers(shard_of(RowId(1)));
+    rig.holds_pushes = false;
+    assert!(matches!(rig.try_flush(0), Some(Err(Error::UpdatesLost(Lost { refused: 0, unknown: 1, .. })))));
+    rig.update(0, &row);
+    rig.flush(0);
+    assert_eq!(rig.truth(RowId(1)).0[0], 2.0);
+}
+
+#[test]
+fn a_full_server_has_its_refusals_reported_once_and_taken_out_of_the_copies() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let rows = batch(0..50);
+    rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
+    rig.step(0, &rows);
+    assert_eq!(rig.try_flush(0), None);
+    rig.wait(Duration::from_secs(2));
+    let Some(Err(Error::UpdatesLost(lost))) = rig.try_update(0, &rows) else {
+        panic!("the loss went unreported")
+    };
+    assert_eq!((lost.refused, lost.unknown), (50, 0));
+    assert_eq!(*lost.reason, Error::Refused(Full::Disk(ServerId(3)).into()));
+    assert_eq!(rig.lookup(0, &rows).values, [0.0; 50 * DIM]);
+
+    rig.refusal = None;
+    rig.update(0, &rows);
+    rig.flush(0);
+    assert_eq!(applied(&rig, 0..50), 50);
+}
+
+#[test]
+fn a_busy_shard_is_sent_one_push_at_a_time() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+    rig.holds_pushes = true;
+    (0..20).for_each(|_| rig.update(0, &batch([1])));
+    (rig.holds_pushes, rig.refusal) = (false, Some(Refusal::Busy));
+    rig.wait(Duration::from_secs(1));
+    assert!(rig.workers[0].retries < 25);
+    rig.refusal = None;
+    rig.wait(Duration::from_secs(1));
+    assert_eq!(applied(&rig, 1..2), 20);
+}
+
+#[test]
+fn large_requests_on_a_slow_link_are_not_sent_again_while_small_ones_that_were_lost_soon_are() {
+    for (rows, is_repeated) in [(20, true), (40_000, false)] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+        rig.update(0, &batch(0..20));
+        rig.stalled.extend((0..SHARDS).map(ShardId));
+        rig.update(0, &batch(0..rows));
+        rig.call(0, Call::Prefetch { batches: vec![(TABLE, batch(rows..2 * rows))], steps_ahead: 1 })
+            .unwrap()
+            .unwrap();
+        rig.wait(Duration::from_secs(10));
+        assert_eq!(rig.workers[0].retries > 0, is_repeated);
+    }
+}
+
+#[test]
+fn giving_up_tells_what_was_never_sent_from_what_may_have_arrived() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+    let row = batch([1]);
+    rig.update(0, &row);
+    rig.holds_pushes = true;
+    (0..2).for_each(|_| rig.update(0, &row));
+    rig.workers[0].partition.handle_link(shard_of(RowId(1)), false);
+    (0..3).for_each(|_| rig.update(0, &row));
+    assert_eq!(rig.stop(0), (3, 2));
+}
+
+#[test]
+fn updates_with_no_lookup_between_them_are_steps_of_their_own_however_late_they_are_acknowledged() {
+    let adagrad = Optimizer::Adagrad { lr: 0.5, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
+    let [prompt, late] = [false, true].map(|holds_pushes| {
+        let mut rig = Rig::new(adagrad, fixed(1000, 64), &[uncached()]);
+        rig.holds_pushes = holds_pushes;
+        rig.lookup(0, &batch([1]));
+        (0..4).for_each(|_| rig.update(0, &batch([1])));
+        rig.holds_pushes = false;
+        rig.flush(0);
+        rig.truth(RowId(1))
+    });
+    assert_eq!(prompt, late);
+}
+
+#[test]
+fn a_lone_cache_is_not_taken_for_two_when_the_close_of_its_idle_writer_is_lost() {
+    let mut rig = Rig::new(SGD, Staleness::default(), &[CacheConfig { bytes: 0, ..CacheConfig::default() }]);
+    let (row, shard) = (batch([1]), shard_of(RowId(1)));
+    rig.step(0, &row);
+    rig.wait(Duration::from_secs(25));
+    rig.update_unheard(0, &row);
+    rig.workers[0].partition.handle_link(shard, false);
+    rig.workers[0].partition.handle_link(shard, true);
+    rig.flush(0);
+    assert_eq!(rig.shards[shard.0 as usize].writers().count(), 1);
+}
+
+#[test]
+fn a_new_connection_throws_no_copy_away() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let rows = batch(0..100);
+    rig.lookup(0, &rows);
+    for shard in (0..SHARDS).map(ShardId) {
+        rig.workers[0].partition.handle_link(shard, false);
+        rig.commit(shard, embank_shard::LogEntry::Epoch).unwrap();
+        rig.workers[0].partition.handle_link(shard, true);
+    }
+    rig.wait(Duration::from_secs(5));
+    rig.lookup(0, &rows);
+    assert_eq!(rig.workers[0].stats().rows_requested, 100);
+}
+
+#[test]
+fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let on = |shard| batch((0..100).filter(|&id| shard_of(RowId(id)) == ShardId(shard)));
+    rig.lookup(0, &batch(0..100));
+    rig.stalled.insert(ShardId(0));
+    assert!(rig.try_lookup(0, &on(0)).is_some());
+    rig.wait(Duration::from_secs(1));
+    assert!(rig.try_lookup(0, &on(0)).is_none());
+    rig.step(0, &on(1));
+}
+
+#[test]
+fn a_stalled_shard_takes_only_so_many_updates() {
+    const BATCH: u64 = 200;
+    let config = CacheConfig { bytes: 1 << 20, ..CacheConfig::default() };
+    let mut rig = Rig::new(SGD, fixed(1_000_000, 64), &[config]);
+    rig.holds_pushes = true;
+    let mut batches = (0..1000).map(|step| batch(step * BATCH..(step + 1) * BATCH));
+    assert!(batches.any(|batch| rig.try_update(0, &batch).is_none()));
+    rig.holds_pushes = false;
+    rig.flush(0);
+}

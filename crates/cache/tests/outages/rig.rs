@@ -1,0 +1,342 @@
+//! Caches of undeclared clients, shards and the messages between them.
+//!
+//! The table is a tally: SGD at rate 1 from zeroes, and each worker adds one to its own column.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use embank_cache::{
+    CacheConfig, Call, Gradients, Group, Handle, HostConfig, Outcome, Partition, PendingCall, Rank, Stats,
+};
+use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
+use embank_shard::{LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
+use embank_wire::{
+    Catalog, Error, Found, History, Read, ReadKind, Refusal, Reply, ReplyBody, RequestBody, RequestId,
+    Sequence, Staleness, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder,
+};
+
+pub const SHARDS: u32 = 2;
+pub const DIM: usize = 4;
+pub const SGD: Optimizer = Optimizer::sgd(1.0);
+pub const TABLE: Handle = Handle(0);
+const TABLE_NAME: &str = "tally";
+
+pub struct Rig {
+    pub now: Time,
+    pub table: TableInfo,
+    pub shards: Vec<Shard>,
+    pub workers: Vec<Worker>,
+    pub network: VecDeque<Packet>,
+    /// Messages to and from these shards stay in the network.
+    pub stalled: BTreeSet<ShardId>,
+    /// Whether pushes stay in the network while everything else is delivered.
+    pub holds_pushes: bool,
+    /// What every shard says to pushes instead of applying them.
+    pub refusal: Option<Refusal>,
+}
+
+pub struct Packet {
+    pub worker: usize,
+    pub shard: ShardId,
+    pub message: Message,
+}
+
+pub enum Message {
+    Request(RequestBody),
+    Reply(ReplyBody),
+}
+
+/// What a lookup or a read returned.
+#[derive(Debug, PartialEq)]
+pub struct Served {
+    pub values: Vec<f32>,
+    pub versions: Vec<Version>,
+}
+
+pub struct Worker {
+    pub group: Group,
+    pub partition: Partition,
+    pub retries: u64,
+}
+
+impl Worker {
+    fn new(cache: CacheConfig, seed: u64) -> Self {
+        let timeout = Duration::from_secs(1);
+        let config = HostConfig {
+            cache,
+            job: None,
+            shards: SHARDS,
+            leave_timeout: timeout,
+            full_timeout: timeout,
+            seed,
+        };
+        let mut partition = Partition::new(&config, (0..SHARDS).map(ShardId));
+        (0..SHARDS).for_each(|shard| partition.handle_link(ShardId(shard), true));
+        Self { group: Group::new(config), partition, retries: 0 }
+    }
+
+    pub fn stats(&self) -> &Stats {
+        self.group.all_stats().next().unwrap()
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.partition.next_timer()
+    }
+}
+
+pub fn shard_of(id: RowId) -> ShardId {
+    id.shard(embank_rows::ShardSalt::of_table(TABLE_NAME), SHARDS)
+}
+
+pub fn batch(ids: impl IntoIterator<Item = u64>) -> Arc<Batch> {
+    Arc::new(Batch::new(&ids.into_iter().map(RowId).collect::<Vec<_>>()))
+}
+
+/// Bounds that every row has from the start.
+pub fn fixed(read_bound: u32, write_bound: u32) -> Staleness {
+    Staleness { read_bound, write_bound, adaptive: false, ..Staleness::default() }
+}
+
+/// Gradients that add one to the worker's column.
+pub fn tally(worker: usize, batch: &Batch) -> Vec<f32> {
+    (0..batch.distinct().len() * DIM).map(|i| if i % DIM == worker { -1.0 } else { 0.0 }).collect()
+}
+
+impl Rig {
+    pub fn new(optimizer: Optimizer, staleness: Staleness, workers: &[CacheConfig]) -> Self {
+        let spec = TableSpec { dim: DIM, optimizer, init: Init::Zeros };
+        let table = TableInfo {
+            id: TableId(1),
+            name: TABLE_NAME.into(),
+            spec,
+            staleness,
+            revision: 1,
+            loading: false,
+        };
+        let catalog =
+            Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };
+        // So few tombstones that writers are forgotten.
+        let shard =
+            |id| Shard::new(ShardConfig { tombstones: 2, ..ShardConfig::new(ShardId(id), SHARDS, 0) });
+        let mut rig = Self {
+            now: Time(0) + Duration::from_secs(100),
+            shards: (0..SHARDS).map(shard).collect(),
+            workers: (0..).zip(workers).map(|(seed, &config)| Worker::new(config, seed)).collect(),
+            table,
+            network: VecDeque::new(),
+            stalled: BTreeSet::new(),
+            holds_pushes: false,
+            refusal: None,
+        };
+        (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone()))));
+        for worker in 0..workers.len() {
+            rig.call(worker, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();
+        }
+        rig
+    }
+
+    /// Makes a call, delivering messages meanwhile. Returns `None` if it needs those that are held back.
+    pub fn call(&mut self, worker: usize, call: Call) -> Option<Result<Outcome, Error>> {
+        let mut pending = PendingCall::new(self.now, Rank(0), call);
+        loop {
+            let polled = self.workers[worker].group.poll(self.now, &mut pending);
+            let has_moved = self.settle() | self.workers[worker].group.take_news();
+            match polled {
+                Poll::Ready(result) => return Some(result),
+                Poll::Pending if has_moved => {}
+                Poll::Pending => break,
+            }
+        }
+        self.workers[worker].group.cancel(pending);
+        None
+    }
+
+    pub fn try_lookup(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Result<Served, Error>> {
+        let rows = batch.distinct().len();
+        let mut served = Served { values: vec![f32::NAN; rows * DIM], versions: vec![Version(0); rows] };
+        Some(self.call(worker, Call::Lookup(vec![(TABLE, batch.clone())]))?.map(|outcome| {
+            let Outcome::Rows(fetched) = outcome else { panic!("{outcome:?}") };
+            fetched[0].copy_to(&mut served.values, Some(&mut served.versions));
+            served
+        }))
+    }
+
+    pub fn try_update(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Result<(), Error>> {
+        Some(self.call(worker, self.tally_step(worker, batch))?.map(drop))
+    }
+
+    /// An update whose requests are lost.
+    pub fn update_unheard(&mut self, worker: usize, batch: &Arc<Batch>) {
+        let mut pending = PendingCall::new(self.now, Rank(0), self.tally_step(worker, batch));
+        assert!(self.workers[worker].group.poll(self.now, &mut pending).is_ready());
+        self.collect();
+        self.network.clear();
+    }
+
+    fn tally_step(&self, worker: usize, batch: &Arc<Batch>) -> Call {
+        let lr = self.table.spec.optimizer.lr();
+        Call::Step(vec![Gradients::new(TABLE, batch.clone(), tally(worker, batch), lr).unwrap()])
+    }
+
+    pub fn try_flush(&mut self, worker: usize) -> Option<Result<(), Error>> {
+        Some(self.call(worker, Call::Flush(None))?.map(drop))
+    }
+
+    /// Has a worker give up on all that is unacknowledged. Returns how many of its updates are refused and unknown.
+    pub fn stop(&mut self, worker: usize) -> (u64, u64) {
+        self.call(worker, Call::Stop(Error::Closed));
+        let stats = self.workers[worker].stats();
+        (stats.updates_refused, stats.updates_unknown)
+    }
+
+    /// Moves the workers' requests into the network.
+    pub fn collect(&mut self) {
+        for (worker, Worker { group, partition, retries }) in self.workers.iter_mut().enumerate() {
+            let mut has_worked = true;
+            while has_worked {
+                partition.handle_commands(self.now, &group.take_commands());
+                has_worked = partition.advance(self.now) | partition.finish_a_step(self.now);
+                partition.check_invariants();
+                partition.take_requests(|shard, _, request, is_retry| {
+                    *retries += u64::from(is_retry);
+                    self.network.push_back(Packet { worker, shard, message: Message::Request(request) });
+                });
+                partition.take_events().into_iter().for_each(|event| group.handle_event(self.now, event));
+            }
+        }
+    }
+
+    /// A row as its shard has it.
+    pub fn truth(&self, id: RowId) -> ([f32; DIM], Version) {
+        let mut rows = WantedRowsBuilder::new(1);
+        rows.add_id(id);
+        let (table, revision) = (self.table.id, self.table.revision);
+        let tables = vec![TableRead { table, revision, rows: rows.finish(Format::F32) }];
+        let read = Read {
+            id: RequestId(0),
+            writer: None,
+            after: Sequence(0),
+            confirm: false,
+            kind: ReadKind::Plain,
+            tables,
+        };
+        let answer = self.shards[shard_of(id).0 as usize].read(&read, None).unwrap();
+        let TableRows::Found { rows, .. } = &answer.tables[0] else { panic!("{answer:?}") };
+        let mut values = [0.0; DIM];
+        let Some(Found::Row { version, values: encoded, .. }) =
+            rows.iter(Format::F32, &self.table.spec).next()
+        else {
+            return (values, Version(0));
+        };
+        encoded.decode(&self.table.spec.init, id, &mut values);
+        (values, version)
+    }
+
+    pub fn lookup(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
+        self.try_lookup(worker, batch).expect("the lookup blocked").unwrap()
+    }
+
+    pub fn update(&mut self, worker: usize, batch: &Arc<Batch>) {
+        self.try_update(worker, batch).expect("the update blocked").unwrap();
+    }
+
+    /// A lookup and an update.
+    pub fn step(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
+        let served = self.lookup(worker, batch);
+        self.update(worker, batch);
+        served
+    }
+
+    pub fn flush(&mut self, worker: usize) {
+        self.try_flush(worker).expect("the flush blocked").unwrap();
+    }
+
+    /// Lets time pass, waking workers only when they have asked for it.
+    pub fn wait(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.settle();
+        while let Some(timer) =
+            self.workers.iter().filter_map(Worker::next_timer).min().filter(|&at| at <= end)
+        {
+            self.now = self.now.max(timer);
+            self.settle();
+        }
+        self.now = end;
+    }
+
+    /// Delivers in order all that is not held back, and says whether there was anything.
+    pub fn settle(&mut self) -> bool {
+        let mut has_moved = false;
+        loop {
+            self.collect();
+            let Some(i) = self.network.iter().position(|packet| self.can_deliver(packet)) else {
+                return has_moved;
+            };
+            let packet = self.network.remove(i).unwrap();
+            self.deliver(packet);
+            has_moved = true;
+        }
+    }
+
+    pub fn can_deliver(&self, packet: &Packet) -> bool {
+        let is_held = match &packet.message {
+            Message::Request(RequestBody::Push(_)) => self.holds_pushes,
+            Message::Request(RequestBody::Read(Read { writer: Some(writer), after, .. })) => {
+                let writer = self.shards[packet.shard.0 as usize].writer(*writer);
+                matches!(writer, WriterState::Open { applied } if applied < *after)
+            }
+            _ => false,
+        };
+        !is_held && !self.stalled.contains(&packet.shard)
+    }
+
+    pub fn deliver(&mut self, Packet { worker, shard, message }: Packet) {
+        match message {
+            Message::Reply(body) => {
+                self.workers[worker].partition.handle_reply(self.now, Reply { shard, body })
+            }
+            Message::Request(request) => {
+                let subject = request.subject();
+                let answer = self
+                    .answer(shard, request)
+                    .unwrap_or_else(|refusal| ReplyBody::Refused { subject, refusal });
+                self.network.push_back(Packet { worker, shard, message: Message::Reply(answer) });
+            }
+        }
+    }
+
+    /// Closes every writer of a shard, as its primary does with those that stay silent.
+    pub fn expire_writers(&mut self, shard: ShardId) {
+        let writers: Vec<_> = self.shards[shard.0 as usize].writers().collect();
+        writers.into_iter().for_each(|writer| drop(self.commit(shard, LogEntry::Close { writer })));
+    }
+
+    pub fn commit(&mut self, shard: ShardId, entry: LogEntry) -> Result<(), Refusal> {
+        let shard = &mut self.shards[shard.0 as usize];
+        shard.check(&entry)?;
+        shard.apply(shard.applied().next(), &entry);
+        Ok(())
+    }
+
+    /// Answers as a primary would whose entries commit at once.
+    fn answer(&mut self, id: ShardId, request: RequestBody) -> Result<ReplyBody, Refusal> {
+        let (subject, shard) = (request.subject(), &self.shards[id.0 as usize]);
+        let entry = match request {
+            RequestBody::Read(read) => return shard.read(&read, None).map(ReplyBody::Rows),
+            RequestBody::Push(_) if self.refusal.is_some() => return Err(self.refusal.clone().unwrap()),
+            RequestBody::Push(push) => match shard.writer(push.writer) {
+                WriterState::Open { applied } if !is_repeated_push(push.sequence, applied)? => {
+                    Some(LogEntry::Push(push))
+                }
+                _ => None,
+            },
+            RequestBody::Close(writer) => Some(LogEntry::Close { writer }),
+            RequestBody::Open(_) => Some(LogEntry::Open),
+        };
+        entry.map_or(Ok(()), |entry| self.commit(id, entry))?;
+        let shard = &self.shards[id.0 as usize];
+        shard.reply(shard.catalog().history, subject, shard.applied())
+    }
+}
