@@ -31,8 +31,10 @@ pub enum Mode {
     FreeRunning,
     /// Any kind of job, while its tables are dropped, restored or given other bounds.
     TableChanges,
-    /// Any kind of job, while rows are removed and come back.
+    /// Undeclared clients, while rows of another table are removed and come back.
     Removals,
+    /// Any kind of job, while rows of its last table are removed too. Of that table only the count of updates is checked.
+    RemovalsInUse,
     /// Each run ends with a power cut, after which the map's store is empty or holds an old map.
     OldMap,
     /// The servers have too little memory for most copies.
@@ -58,14 +60,14 @@ impl Mode {
         use Training::{FreeRunning, OneHostJobs, Synchronous, Undeclared};
         let one_of = |kinds: &[Training]| kinds[mix(seed) as usize % kinds.len()];
         match self {
-            Self::Undeclared | Self::OldMap | Self::LittleMemory => Plan::draw(seed),
+            Self::Undeclared | Self::Removals | Self::OldMap | Self::LittleMemory => Plan::draw(seed),
             Self::OneHostJobs => Plan { training: OneHostJobs, ..Plan::draw(seed) },
             Self::Compact => Plan::draw_compact(seed),
             Self::Exact => Plan::draw_scripted(seed, one_of(&[Undeclared, OneHostJobs])),
             Self::Repeatable => Plan::draw_scripted(seed, Synchronous),
             Self::Restarts => Plan::draw_job(seed, Synchronous),
             Self::FreeRunning => Plan::draw_job(seed, FreeRunning),
-            Self::TableChanges | Self::Removals => {
+            Self::TableChanges | Self::RemovalsInUse => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
         }
@@ -76,7 +78,8 @@ impl Mode {
         let tables = world.map().catalog.tables.clone();
         match self {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
-            Self::Removals => nemesis::attack_with_removals(&mut world),
+            Self::Removals => nemesis::attack_with_removals(&mut world, false),
+            Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
             Self::OldMap => old_map::attack(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             _ => nemesis::attack(&mut world),

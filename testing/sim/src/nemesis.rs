@@ -94,12 +94,12 @@ pub(crate) fn attack_with_little_memory(world: &mut World) {
     attack(world);
 }
 
-/// Attacks while rows are removed and written again.
-pub(crate) fn attack_with_removals(world: &mut World) {
+/// Attacks while rows are removed and written again, and also some that are `in_use` by the workers.
+pub(crate) fn attack_with_removals(world: &mut World, in_use: bool) {
     let tables = world.map.catalog.tables.len();
     open_table(world, removals::TABLE, &world.map.catalog.tables[tables - 1].clone());
-    let last = world.map.catalog.tables[tables - 1].clone();
-    world.env.oracle.table_with_removals = Some(last.id);
+    let last = in_use.then(|| world.map.catalog.tables[tables - 1].clone());
+    world.env.oracle.table_with_removals = last.as_ref().map(|table| table.id);
     let (shards, until) = (world.env.plan.settings.shards, world.now() + ATTACK_DURATION);
     world.env.removals = Some(Removals::new(world.env.cluster(), shards, last, until));
     attack(world);

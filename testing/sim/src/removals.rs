@@ -1,7 +1,7 @@
 //! Rows that come, go and come back while the cluster is attacked, and the check that none returns from the dead.
 //!
 //! These rows have a table of their own, and are written and removed by a caller that sits beside whichever replica
-//! serves. It also removes rows of the workers' last table, of which only the count of updates is checked.
+//! serves. It may also remove rows of the workers' last table, of which only the count of updates is checked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +28,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Removals {
     cluster: ClusterId,
     shards: u32,
-    workers_table: TableInfo,
+    workers_table: Option<TableInfo>,
     /// It acts until then, so that the cluster can come to rest.
     until: Time,
     next_turn: BTreeMap<ShardId, Time>,
@@ -38,7 +38,7 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
-    pub fn new(cluster: ClusterId, shards: u32, workers_table: TableInfo, until: Time) -> Self {
+    pub fn new(cluster: ClusterId, shards: u32, workers_table: Option<TableInfo>, until: Time) -> Self {
         let (next_turn, writers, seen) = Default::default();
         Self { cluster, shards, workers_table, until, next_turn, writers, seen }
     }
@@ -56,8 +56,10 @@ impl Removals {
         let ids = self.ids(shard, table).filter(|id| mix(id.0 ^ time.0).is_multiple_of(8));
         if mix(time.0).is_multiple_of(3) {
             replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: ids.collect() });
-            let (id, table) = (row(mix(!time.0) % WORKERS_ROWS_REMOVED), &self.workers_table);
-            if id.shard(table.shard_salt(), self.shards) == shard {
+            let id = row(mix(!time.0) % WORKERS_ROWS_REMOVED);
+            if let Some(table) = &self.workers_table
+                && id.shard(table.shard_salt(), self.shards) == shard
+            {
                 replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: vec![id] });
             }
             return true;

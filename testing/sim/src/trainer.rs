@@ -80,6 +80,10 @@ impl Trainer {
         }
     }
 
+    fn is_closer(&self) -> bool {
+        matches!(self.actions.back(), Some(Action::Stop))
+    }
+
     pub fn is_done(&self) -> bool {
         self.is_leaving && self.actions.is_empty()
     }
@@ -266,6 +270,11 @@ impl Trainer {
                     attempt.lost(),
                     "silent: a flush succeeds after unreported losses"
                 );
+            }
+            // What is still pending afterwards would be reported as lost, and so excused.
+            (Action::Leave, _) if self.is_closer() => {
+                let caller = Caller { step: u64::MAX, ..caller };
+                attempt.promises.all().for_each(|promises| promises.check_flush(caller));
             }
             (Action::Flush(Some(tables)), _) => {
                 for table in tables.iter().flat_map(|&i| &attempt.tables[i].1) {

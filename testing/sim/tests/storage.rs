@@ -116,9 +116,18 @@ fn a_holder_that_returns_with_its_disk_never_delays_the_second_copy() {
 
 #[test]
 fn removed_rows_stay_removed_through_restarts_and_rebuilds() {
+    run_removals(Mode::Removals);
+}
+
+#[test]
+fn every_update_counts_once_though_its_row_is_removed_while_in_use() {
+    run_removals(Mode::RemovalsInUse);
+}
+
+fn run_removals(mode: Mode) {
     let mut removals = 0;
     for seed in 0..100 {
-        let counters = Mode::Removals.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        let counters = mode.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         removals += counters.get("removals asked for").unwrap_or(&0);
     }
     assert!(removals > 3000);
