@@ -30,7 +30,9 @@ IDS = np.random.default_rng(0).integers(2**64, size=64, dtype=np.uint64)
 # The table's bounds, and the workers' `max_read_delay`.
 TIGHT = embank.Staleness(read_bound=0, write_bound=1), 0.0
 WATCHED = embank.Staleness(read_bound=24, write_bound=4, adaptive=False), 0.02
-LOOSE = embank.Staleness(read_bound=500, write_bound=64), 0.5
+LOOSE = embank.Staleness(read_bound=500, write_bound=64, adaptive=False), 0.5
+# Under these the workers stop holding gradients back whenever they notice each other.
+ADAPTIVE = embank.Staleness(read_bound=500, write_bound=64), 0.5
 PLANTED = Path(__file__).parents[2] / "target" / "planted"
 
 # These workers share their table without a job on purpose: the bounds hold all the same.
@@ -123,7 +125,9 @@ class Job:
         assert ((everyone - values[:, worker] <= versions) & (versions <= everyone)).all(), "a wrong row"
 
 
-@pytest.mark.parametrize("settings", [TIGHT, WATCHED, LOOSE], ids=["tight", "watched", "loose"])
+@pytest.mark.parametrize(
+    "settings", [TIGHT, WATCHED, LOOSE, ADAPTIVE], ids=["tight", "watched", "loose", "adaptive"]
+)
 def test_every_call_keeps_the_bounds_across_failovers(tmp_path: Path, settings: Any) -> None:
     with Cluster(tmp_path, servers=3) as cluster, (job := Job(cluster.address, *settings)).running():
         job.advance()

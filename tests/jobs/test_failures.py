@@ -169,8 +169,7 @@ def test_when_the_agent_dies_each_trainer_is_told_how_many_of_its_updates_are_in
         step(busy)
         step(closing, ids=ids)
         flushed.job.step()
-    last_told = busy.stats()
-    os.kill(last_told.agent.pid, signal.SIGKILL)
+    os.kill(agent_of(busy), signal.SIGKILL)
 
     for call, in_doubt in (busy.flush, 3 * len(IDS)), (flushed.flush, 0), (closing.client.close, 7):
         with pytest.raises(embank.UpdatesLost, match=r"shared cache.* has died") as raised:
@@ -179,7 +178,7 @@ def test_when_the_agent_dies_each_trainer_is_told_how_many_of_its_updates_are_in
         assert isinstance(raised.value.reason, embank.AgentLost)
     with pytest.raises(embank.AgentLost):
         busy.lookup(IDS)
-    assert (busy.stats().updates_unknown, busy.stats().updates_pending) == (last_told.updates_pending, 0)
+    assert (busy.stats().updates_unknown, busy.stats().updates_pending) == (3 * len(IDS) + 7, 0)
     busy.job.close()
     assert (busy.read(IDS)[0] >= 21).all()
 
