@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
-use embank_wire::{Error, Full, Lost, Refusal, ServerId, Staleness};
+use embank_wire::{Error, Full, History, Lost, Refusal, ServerId, Staleness};
 
 use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of};
 
@@ -44,6 +44,21 @@ fn a_gradient_is_sent_within_flush_interval_though_its_row_is_never_touched_agai
         assert_eq!(applied(&rig, 0..5000), 5000);
         assert_eq!(rig.workers[0].next_timer(), None);
     }
+}
+
+#[test]
+fn gradients_that_were_buffered_together_do_not_all_age_out_together() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    rig.step(0, &batch(0..5000));
+    let mut most_in_a_second = 0;
+    for _ in 0..30 {
+        let before = rig.workers[0].stats().rows_pushed;
+        rig.now = rig.now + Duration::from_secs(1);
+        rig.update(0, &batch([]));
+        most_in_a_second = most_in_a_second.max(rig.workers[0].stats().rows_pushed - before);
+    }
+    assert_eq!(applied(&rig, 0..5000), 5000);
+    assert!(most_in_a_second < 5000 / 26 * 5 / 4, "{most_in_a_second} rows in one second");
 }
 
 #[test]
@@ -123,6 +138,17 @@ fn large_requests_on_a_slow_link_are_not_sent_again_while_small_ones_that_were_l
 }
 
 #[test]
+fn closing_sends_everything_and_frees_the_writers() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    (0..50).for_each(|step| drop(rig.step(0, &batch(step * 1000..(step + 1) * 1000))));
+    rig.call(0, Call::Leave).unwrap().unwrap();
+    assert_eq!(rig.stop(0), (0, 0));
+    assert_eq!(applied(&rig, 0..50_000), 50_000);
+    assert!(rig.shards.iter().all(|shard| shard.writers().next().is_none()));
+    assert_eq!(rig.try_update(0, &batch([1])), Some(Err(Error::Closed)));
+}
+
+#[test]
 fn giving_up_tells_what_was_never_sent_from_what_may_have_arrived() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
     let row = batch([1]);
@@ -147,6 +173,21 @@ fn updates_with_no_lookup_between_them_are_steps_of_their_own_however_late_they_
         rig.truth(RowId(1))
     });
     assert_eq!(prompt, late);
+}
+
+#[test]
+fn a_push_that_an_expired_writer_never_made_does_not_hide_another_caches_update() {
+    let config = CacheConfig { max_read_delay: Duration::ZERO, ..CacheConfig::default() };
+    let mut rig = Rig::new(SGD, Staleness { read_bound: 0, ..Staleness::default() }, &[config; 2]);
+    let row = batch([1]);
+    (0..6).for_each(|step| drop(rig.step(step % 2, &row)));
+    rig.lookup(0, &row);
+    rig.update_unheard(0, &row);
+    rig.expire_writers(shard_of(RowId(1)));
+    rig.step(1, &row);
+
+    let served = rig.lookup(0, &row);
+    assert_eq!((&served.values[..2], served.versions[0].0), (&[4.0, 4.0][..], 7));
 }
 
 #[test]
@@ -187,6 +228,20 @@ fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others
     rig.wait(Duration::from_secs(1));
     assert!(rig.try_lookup(0, &on(0)).is_none());
     rig.step(0, &on(1));
+}
+
+#[test]
+fn a_new_history_fails_every_call_and_reports_what_was_held() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let rows = batch(0..20);
+    rig.step(0, &rows);
+    rig.workers[0].group.handle_history(History(1));
+    rig.sent.clear();
+    let error = Error::HistoryChanged;
+    assert_eq!(rig.try_lookup(0, &rows), Some(Err(error.clone())));
+    assert_eq!([rig.try_update(0, &rows), rig.try_flush(0)], [(); 2].map(|()| Some(Err(error.clone()))));
+    assert_eq!(rig.stop(0), (20, 0));
+    assert_eq!(rig.sent, []);
 }
 
 #[test]

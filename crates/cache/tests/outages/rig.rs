@@ -35,6 +35,8 @@ pub struct Rig {
     pub holds_pushes: bool,
     /// What every shard says to pushes instead of applying them.
     pub refusal: Option<Refusal>,
+    /// Every request that a worker has sent.
+    pub sent: Vec<RequestBody>,
 }
 
 pub struct Packet {
@@ -129,6 +131,7 @@ impl Rig {
             stalled: BTreeSet::new(),
             holds_pushes: false,
             refusal: None,
+            sent: Vec::new(),
         };
         (0..SHARDS).for_each(|shard| drop(rig.commit(ShardId(shard), LogEntry::Catalog(catalog.clone()))));
         for worker in 0..workers.len() {
@@ -201,6 +204,7 @@ impl Rig {
                 partition.check_invariants();
                 partition.take_requests(|shard, _, request, is_retry| {
                     *retries += u64::from(is_retry);
+                    self.sent.push(request.clone());
                     self.network.push_back(Packet { worker, shard, message: Message::Request(request) });
                 });
                 partition.take_events().into_iter().for_each(|event| group.handle_event(self.now, event));
