@@ -1,4 +1,4 @@
-"""A job of several hosts with default settings gives the same bits, whatever else its ranks do."""
+"""A job of several hosts, with leases and the default wire, gives the same bits, whatever else its ranks do."""
 
 import random
 import time
@@ -18,6 +18,8 @@ ROWS, STEPS, SAVED_AT = 500, 150, 100
 HOST_OF_RANK = "a", "a", "b"
 # The first gives its rows leases. By default the second gets none, but its wire is lossy all the same.
 RULES = {"users": embank.RowwiseAdagrad(0.05), "items": embank.Sgd(0.5)}
+# Enough slack for rows to earn leases within this short run.
+STALENESS = {"users": embank.Staleness(slack=0.05), "items": embank.Staleness()}
 
 
 class Towers(nn.Module):
@@ -42,7 +44,9 @@ def train(address, rank, folder, *, saves=False, resumes=False, meddles=False, d
         model = Towers()
         for name, rule in RULES.items():
             only = partial(lambda wanted, name, _module: name == wanted, name)
-            embank.torch.convert(model, client, optimizer=rule, include=only, if_exists="replace")
+            embank.torch.convert(
+                model, client, optimizer=rule, staleness=STALENESS[name], include=only, if_exists="replace"
+            )
         optimizer = embank.torch.Optimizer(model, dense=torch.optim.Adam(model.parameters()))
         parallel, state = nn.parallel.DistributedDataParallel(model), {"model": model, "optimizer": optimizer}
         first = embank.torch.resume(folder, state, tables="roll back")["step"] if resumes else 0

@@ -240,6 +240,7 @@ impl Group {
             }
             Call::Stop(reason) => {
                 self.end_job(now, reason.to_string());
+                self.steps.end(Error::Closed);
                 ready!(
                     self.await_shards(rank, progress, |ticket| Order::Stop {
                         ticket,

@@ -18,7 +18,7 @@ pub(crate) struct FlushTimer {
 impl FlushTimer {
     const TICKS_A_TURN: u64 = 2048;
     /// Updates move the sweep. A timer does so only when there has been none for this many ticks.
-    const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 16;
+    const TICKS_IDLE: u64 = Self::TICKS_A_TURN / 32;
 
     pub fn new(flush_interval: Duration) -> Self {
         // The rest of `flush_interval` is for the idle ticks, a late timer and the way to the socket.
@@ -41,7 +41,9 @@ impl FlushTimer {
         planted!(Bug::FlushesInLockstep, let end = (end - 1) / Self::TICKS_A_TURN * Self::TICKS_A_TURN + 1);
         let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
         (start..end).flat_map(move |tick| {
-            ((tick % Self::TICKS_A_TURN) as u32..slots).step_by(Self::TICKS_A_TURN as usize)
+            // In this order a shard with fewer slots than a turn has ticks still spreads them over all of it.
+            let first = (tick as u32).reverse_bits() >> (u32::BITS - Self::TICKS_A_TURN.ilog2());
+            (first..slots).step_by(Self::TICKS_A_TURN as usize)
         })
     }
 }

@@ -178,7 +178,9 @@ fn updates_with_no_lookup_between_them_are_steps_of_their_own_however_late_they_
 #[test]
 fn a_push_that_an_expired_writer_never_made_does_not_hide_another_caches_update() {
     let config = CacheConfig { max_read_delay: Duration::ZERO, ..CacheConfig::default() };
-    let mut rig = Rig::new(SGD, Staleness { read_bound: 0, ..Staleness::default() }, &[config; 2]);
+    // A client without a job holds gradients back whatever its read bound, unless the write bound forbids that.
+    let exact = Staleness { read_bound: 0, write_bound: 1, ..Staleness::default() };
+    let mut rig = Rig::new(SGD, exact, &[config; 2]);
     let row = batch([1]);
     (0..6).for_each(|step| drop(rig.step(step % 2, &row)));
     rig.lookup(0, &row);
@@ -186,8 +188,12 @@ fn a_push_that_an_expired_writer_never_made_does_not_hide_another_caches_update(
     rig.expire_writers(shard_of(RowId(1)));
     rig.step(1, &row);
 
-    let served = rig.lookup(0, &row);
-    assert_eq!((&served.values[..2], served.versions[0].0), (&[4.0, 4.0][..], 7));
+    // A read now follows the row's pushes, so the lookup may wait until the lost one is sent again.
+    let served = rig.try_lookup(0, &row).map(Result::unwrap).unwrap_or_else(|| {
+        rig.wait(Duration::from_secs(3));
+        rig.lookup(0, &row)
+    });
+    assert_eq!((&served.values[..2], served.versions[0].0), (&[4.0, 4.0][..], 8));
 }
 
 #[test]
@@ -239,7 +245,8 @@ fn a_new_history_fails_every_call_and_reports_what_was_held() {
     rig.sent.clear();
     let error = Error::HistoryChanged;
     assert_eq!(rig.try_lookup(0, &rows), Some(Err(error.clone())));
-    assert_eq!([rig.try_update(0, &rows), rig.try_flush(0)], [(); 2].map(|()| Some(Err(error.clone()))));
+    assert_eq!(rig.try_update(0, &rows), Some(Err(error.clone())));
+    assert_eq!(rig.try_flush(0), Some(Err(Lost { refused: 20, unknown: 0, reason: error.into() }.into())));
     assert_eq!(rig.stop(0), (20, 0));
     assert_eq!(rig.sent, []);
 }
