@@ -182,13 +182,19 @@ fn a_push_that_an_expired_writer_never_made_does_not_hide_another_caches_update(
     let exact = Staleness { read_bound: 0, write_bound: 1, ..Staleness::default() };
     let mut rig = Rig::new(SGD, exact, &[config; 2]);
     let row = batch([1]);
-    (0..6).for_each(|step| drop(rig.step(step % 2, &row)));
+    // News is judged by its time, so the clock has to move between calls as a real one does.
+    let tick = |rig: &mut Rig| rig.now = rig.now + Duration::from_nanos(1);
+    for step in 0..6 {
+        rig.step(step % 2, &row);
+        tick(&mut rig);
+    }
     rig.lookup(0, &row);
     rig.update_unheard(0, &row);
     rig.expire_writers(shard_of(RowId(1)));
     rig.step(1, &row);
+    tick(&mut rig);
 
-    // A read now follows the row's pushes, so the lookup may wait until the lost one is sent again.
+    // A read follows the row's pushes, so the lookup may wait until the lost one is sent again.
     let served = rig.try_lookup(0, &row).map(Result::unwrap).unwrap_or_else(|| {
         rig.wait(Duration::from_secs(3));
         rig.lookup(0, &row)
