@@ -5,7 +5,7 @@
 At `9f143e4` one lock guarded a host's cache, and every decision about a row was taken under it while the trainers waited. A profile showed
 up to 14 passes over each row's entry, and a fifth of the CPU in a thread pool that spun. From the last trainer's gradients until all had their
 next rows took 4 to 50 ms, and more threads did not help. The same code also carried the staleness rules that [rounds and leases](leases.md) replace.
-So the middle of the host was written anew, once, for solo jobs and for rounds. [host-step-measured](host-step-measured.md) has what that gained and missed.
+So the middle of the host was written anew, once, for solo jobs and for rounds. [Performance](../docs/performance.md) has what that gained and missed.
 
 The starting point was a prototype of a solo job with one table and no retries. Ranks and partitions met at five counters in shared memory,
 ranks gathered rows from the agent's slab for themselves, and rows that were used once lived in an arena without an entry. It cut the wait
