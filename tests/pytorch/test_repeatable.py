@@ -1,4 +1,4 @@
-"""A job of several hosts, with leases and the default wire, gives the same bits, whatever else its ranks do."""
+"""A job of several hosts gives the same bits, with leases and the default wire, whatever its ranks do."""
 
 import random
 import time
