@@ -24,6 +24,8 @@ OPTIMIZERS = [
 optimizers = pytest.mark.parametrize("optimizer", OPTIMIZERS, ids=lambda it: type(it).__name__)
 # Enough slack for rows to earn leases within these short runs.
 LEASED = embank.Staleness(slack=0.05)
+# For tables with random names. From some rare first values, float32 itself ends over 2e-5 from the reference.
+SEEDED = embank.Normal(std=0.1, seed=0)
 
 
 class Team:
@@ -64,8 +66,7 @@ def team_of(
     sizes: list[int], address: str, name: str, cache=None, first_step=0, **settings
 ) -> Iterator[Team]:
     cache = {"wire": None} | (cache or {})
-    # From some rare first values, float32 arithmetic itself ends over 2e-5 from the reference.
-    settings = {"dim": model.DIM, "init": embank.Normal(std=0.1, seed=0), **settings}
+    settings = {"dim": model.DIM, "init": embank.Normal(std=0.1), **settings}
     job = {"job": uuid.uuid4().hex, "hosts": len(sizes), "first_step": first_step, "settings": settings}
     with ExitStack() as stack, ThreadPoolExecutor(sum(sizes)) as pool:
         table = open_table(stack.enter_context(embank.connect(address)), name, **settings)
@@ -95,7 +96,7 @@ def test_with_no_slack_hosts_of_any_size_take_the_steps_of_one_process(
     cluster, name, optimizer, sizes, steps_ahead
 ):
     with team_of(
-        sizes, cluster.address, name, optimizer=optimizer, staleness=embank.Staleness(slack=0)
+        sizes, cluster.address, name, optimizer=optimizer, init=SEEDED, staleness=embank.Staleness(slack=0)
     ) as team:
         first_rows = team.table.read(model.ALL_IDS)[0]
         team.run(f"model.train(table, 100, {steps_ahead})")
@@ -106,7 +107,7 @@ def test_with_no_slack_hosts_of_any_size_take_the_steps_of_one_process(
 @pytest.mark.parametrize("steps_ahead", [0, 2])
 def test_one_host_is_exact_with_default_settings(cluster, name, optimizer, steps_ahead):
     """Its trainers never name a wire or a slack, and its cache holds gradients back."""
-    with team_of([3], cluster.address, name, optimizer=optimizer) as team:
+    with team_of([3], cluster.address, name, optimizer=optimizer, init=SEEDED) as team:
         first_rows = team.table.read(model.ALL_IDS)[0]
         team.run(f"model.train(table, 100, {steps_ahead})")
         assert_exact(team, first_rows, 100)

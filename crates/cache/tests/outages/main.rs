@@ -239,6 +239,7 @@ fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others
     assert!(rig.try_lookup(0, &on(0)).is_some());
     rig.wait(Duration::from_secs(1));
     assert!(rig.try_lookup(0, &on(0)).is_none());
+    assert_eq!(rig.workers[0].awaited, [ShardId(0)]);
     rig.step(0, &on(1));
 }
 

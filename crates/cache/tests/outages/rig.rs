@@ -61,6 +61,8 @@ pub struct Worker {
     pub group: Group,
     pub partition: Partition,
     pub retries: u64,
+    /// The shards that its last blocked call was waiting for.
+    pub awaited: Vec<ShardId>,
 }
 
 impl Worker {
@@ -76,7 +78,7 @@ impl Worker {
         };
         let mut partition = Partition::new(&config, (0..SHARDS).map(ShardId));
         (0..SHARDS).for_each(|shard| partition.handle_link(ShardId(shard), true));
-        Self { group: Group::new(config), partition, retries: 0 }
+        Self { group: Group::new(config), partition, retries: 0, awaited: Vec::new() }
     }
 
     pub fn stats(&self) -> &Stats {
@@ -152,7 +154,7 @@ impl Rig {
                 Poll::Pending => break,
             }
         }
-        self.workers[worker].group.cancel(pending);
+        self.workers[worker].awaited = self.workers[worker].group.cancel(pending).shards;
         None
     }
 
@@ -196,7 +198,7 @@ impl Rig {
 
     /// Moves the workers' requests into the network.
     pub fn collect(&mut self) {
-        for (worker, Worker { group, partition, retries }) in self.workers.iter_mut().enumerate() {
+        for (worker, Worker { group, partition, retries, .. }) in self.workers.iter_mut().enumerate() {
             let mut has_worked = true;
             while has_worked {
                 partition.handle_commands(self.now, &group.take_commands());
