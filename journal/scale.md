@@ -1,7 +1,7 @@
 # A thousand processes
 
 **The aim.** 3 million samples/s for five minutes, from 120 servers and 880 workers, over 200 million rows that are all
-written and replicated. [Performance](../docs/performance.md) has the results and the commands. This is how they came
+written and replicated. [Performance](../docs/performance.md) has the latest results and the commands. This is how they came
 about, and what we expected wrongly.
 
 ## Sizing it
@@ -19,6 +19,8 @@ needed `int8`, the largest batch allowed (2,048) and some 570 cores. We rehearse
 From 75 thousand a server we guessed at up to 7 million in all. **It was 3.5.**
 
 ## Frames bind, not rows
+
+![Version 0.1: samples a second over five minutes, around the loss of a machine, and for each server at four sizes](../docs/plots/many-machines.png)
 
 At full size (`7793dec`), one run each:
 
@@ -71,3 +73,43 @@ steps waited up to 9.8 s, and in two runs without any failover a step waited 5.5
 The thousand processes also run on 32 cores, and pass the version check, but at batch 512 a frame holds about 60 rows and a
 sample costs 85 CPU-us on workers and 93 on servers: 133 thousand samples/s (`d6f61e6`). It is a test of the protocol at
 that size, and no measure of speed.
+
+## Rounds on 116 machines
+
+Everything above is version 0.1. This is the first run of rounds and leases (`ffdb2e5`) on separate machines, beside the last commit before them (`9f143e4`)
+on the same ones. Both ran as 55 hosts of 16 workers with a barrier. Each figure is one run, and two alike gave 2.84 and 3.01 million samples/s.
+
+**I expected it to fail, and it did not.** No run hung, and no live server was declared dead. Four runs of 60 steps gave one digest: a calm one, one with
+six cache threads in place of three, a paced one, and one that lost a machine. That loss held one step for 1.2 s, where 0.6 s is usual.
+
+**We aimed at twice the old speed.** We got 0.65 of it over the same 320 steps with four shards a server (3.47 against 5.34 million samples/s), and 0.58 with one.
+After those 320 steps the held-out loss was 0.3% above the old commit's. Hosts sent and received 0.41 of the bytes, which bought nothing on links that were not full.
+
+The first suspect was the calendar. A lease needs `batch - hosts` to be twice the row's pace, and with 55 hosts at `slack=0.025` no row of steady pace gets there before about
+step 500. In five minutes, which is 600 steps, leases saved 0.5% of the rows. And a young row is urgent, so 86% of a host's rows were peeked in steps 16 to 60, and 54% over the whole run.
+But taking urgency away gained little:
+
+| The first 60 steps or so | Million samples/s | Step, ms | In lookup, p50 | From a host's gradients to its next rows, p50 |
+|---|--:|--:|--:|--:|
+| 120 shards | 2.84 | 636 | 297 | 521 |
+| `--no-adaptive`: no peeks and a fifth fewer rows. The model diverges | 3.67 | 491 | 35 | 393 |
+| `--step-ms 200` | 3.03 | 595 | 279 | 324 |
+| `--cache-threads 6` | 3.16 | 571 | 270 | 490 |
+| The same with 240 shards | 3.73 | 483 | 246 | 400 |
+| 480 shards, three cache threads | 4.23 | 426 | 257 | 329 |
+
+With no peeks the wait moves from the lookup into `step()`, which waits for the previous round. And 200 ms of sleep cost nothing, so they had been spent waiting.
+**The bound seems to be the length of one round, and no machine's capacity.** A host encodes, the primary adds up and previews, both copies log and apply, the primary answers the
+reads, and the host decodes. Each stage waits for the slowest machine of the stage before, and a host may not run more than one round ahead. The old design
+let pushes and reads of different steps overlap. With 120 shards, no thread of any host or server was more than 0.4 busy. A host's cache threads worked about 120 ms each in a step, and the
+slowest servers' threads about 250. We have no timestamps from inside a round, so the stages' shares are not known.
+
+It is no effect of size. 16 servers and 7 hosts took the same 600 ms a step: 373 and 386 thousand samples/s, against 699 for the old commit.
+
+**More shards looked like the cure, and were not.** A round is one entry, which one thread works through, so four shards a server should shorten it, and over 60 steps they gave 4.23 million.
+But the run of 320 steps began at 4.3 to 4.9, and after 35 s fell to between 3.1 and 3.8, while lookups got quicker and the machines idler. So the time went into waiting for
+the previous round. **We did not find out why.** The old commit did not sag in the same setting. I suspected the first writing of extents, since a round waits for the slowest of all the disks' syncs.
+But no server's machine averaged more than 0.06 of a core waiting for its disk, which neither shows nor excludes short stalls. These two runs also kept their files in another place than the others did.
+
+What is left to try, none of it measured: timing each stage of a round, and the syncs first; encoding and sending the last part while the peeks are out; and letting a host run two rounds ahead when the model is quicker than a round.
+A job whose model takes as long as a round should see only the peek, and a table that is thousands of steps old should have few of those. Neither was run at this size.
