@@ -21,9 +21,9 @@ def check(history: History, verdict: Verdict) -> None:
     calls = [call for call in history.calls if call.who.startswith(attempt.name)]
     served = [call for call in calls if call.kind in ("lookup", "read") and not call.error]
     served = [call for call in served if call.latest < until]
-    # A step raises once the one before it was refused. What was served for it trains nothing.
+    # A step raises once the one before it was refused. Only its lookup is excused, which trains nothing.
     refused = {(call.who, call.data.get("batch", -1)) for call in calls if call.error == "UpdatesLost"}
-    served = [call for call in served if (call.who, call.data.get("batch")) not in refused]
+    served = [c for c in served if c.kind == "read" or (c.who, c.data.get("batch")) not in refused]
     if attempt.kind.oracle == "reference":
         steps = [call for call in calls if call.kind == "update" and call.error in (None, OPEN)]
         _against_the_reference(verdict, steps, served, attempt.kind.is_solo)

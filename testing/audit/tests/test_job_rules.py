@@ -182,6 +182,14 @@ def exact_a_read_shows_half_a_round(story: Story, wrong: bool) -> str:
     return "3"
 
 
+def exact_a_refused_round_excuses_a_lookup_but_no_read(story: Story, wrong: bool) -> str:
+    story.add("operator", "episode", name="fill_disk").latest += 5
+    story.joint_step()
+    story.adagrad(story.ann, "read" if wrong else "lookup", 0.0, version=0, batch=1)
+    story.add(story.ann, "update", error="UpdatesLost", batch=1)
+    return "10"
+
+
 def repeatable_one_bit_differs(story: Story, wrong: bool) -> str:
     story.add(story.ann, "lookup", batch=0, digest="one")
     story.start(f"calm-{story.ann}", replace(story.attempt, calm=True), (0, 0))
