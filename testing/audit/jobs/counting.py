@@ -78,9 +78,12 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
     total = lookups.counts.sum(axis=1)
     claim = "a lookup holds an update for each step of its version"
     verdict.rows("3", claim, lookups, total < lookups.version, lambda i: f"it holds {total[i]:g}")
-    # A solo writer adds its own steps to a copy's version, which then may name no state of the shard.
-    solo = [history.names.index(each.who) for each in history.writers if _steps_its_copies(history, each.who)]
-    lookups = lookups.where(~np.isin(lookups.who, solo))
+    first = history.attempts[0]
+    if first.has_intruder:
+        # A solo writer adds its own steps to a copy's version. Beside another writer, that version may
+        # name no state of the shard.
+        solo = [each.who for each in history.writers if _steps_its_copies(history, each.who)]
+        lookups = lookups.where(~np.isin(lookups.who, [history.names.index(who) for who in solo]))
     for writer in history.writers:
         due = _by_version(reads, reads.counts[:, writer.column])
         least = due.before(lookups.row, _as_time(lookups.version + 0.5))
@@ -89,7 +92,6 @@ def _lookups_belong_to_their_versions(history: History, verdict: Verdict) -> Non
         )
 
     # Any other push may come between a peek and its round, so only a job that is alone is held to this.
-    first = history.attempts[0]
     if first.has_intruder or not first.kind.hosts_meet:
         return
     lookups = lookups.where(lookups.latest < history.broken_at(first.name))

@@ -17,13 +17,13 @@ S = 2
 
 
 class Story:
-    """A history of one row. `ann` and `bob` share host 0 of the job, and `cat` is on host 1."""
+    """A history of one row. `ann` and `bob` share host 0 of the job, and `cat` is on host 1, if any."""
 
-    def __init__(self, job: str) -> None:
-        self.attempt = attempt = Attempt(job, number=0, seed=0, load_factor=1.0)
+    def __init__(self, job: str, seed: int = 0) -> None:
+        self.attempt = attempt = Attempt(job, number=0, seed=seed, load_factor=1.0)
         self.calls: list[Call] = []
         self.now, self.step = 0.0, 0
-        self.ann, self.bob, self.cat = (attempt.who(*place) for place in attempt.places[:3])
+        self.ann, self.bob, self.cat = attempt.who(0, 0), attempt.who(0, 1), attempt.who(1, 0)
         self.onlooker = f"{attempt.name}-onlooker"
         for place in [*attempt.places[:3], None]:
             self.start(attempt.who(*place) if place else self.onlooker, attempt, place)
@@ -214,3 +214,16 @@ def test_only_the_broken_promise_is_refuted(tell: Any, wrong: bool) -> None:
     promise = tell(story, wrong)
     verdict = campaign.verdict_on(by_table(sorted(story.calls, key=lambda call: call.who)))
     assert verdict.broken == ({promise} if wrong else set()), str(verdict)
+
+
+@pytest.mark.parametrize(("seed", "has_intruder"), [(0, False), (1, True)])
+def test_only_an_intruder_excuses_a_solo_lookup_that_lacks_what_its_version_holds(
+    seed: int, has_intruder: bool
+) -> None:
+    story = Story("joint", seed)
+    assert story.attempt.has_intruder == has_intruder
+    story.update(2)
+    story.serve(story.onlooker, "read", 2, version=1)
+    story.serve(story.bob, "lookup", 1, version=1)
+    verdict = campaign.verdict_on(by_table(sorted(story.calls, key=lambda call: call.who)))
+    assert verdict.broken == (set() if has_intruder else {"3"}), str(verdict)
