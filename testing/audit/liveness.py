@@ -124,14 +124,7 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
             if call.error == "Unavailable":
                 stuck_since[key] = first
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
-            verdict.calls(
-                promise,
-                claim,
-                waited > _waits(call) * SLACK_S,
-                episode,
-                call,
-                why=f"it waited {waited:.1f} s",
-            )
+            verdict.calls(promise, claim, waited > SLACK_S, episode, call, why=f"it waited {waited:.1f} s")
 
 
 def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Call]) -> None:

@@ -157,6 +157,12 @@ def free_a_host_waits_for_another(story: Story, wrong: bool) -> str:
     return "9"
 
 
+def leased_a_long_drain_waits_for_a_stranger(story: Story, wrong: bool) -> str:
+    story.add("operator", "episode", worker="free-0.host0").latest += 5
+    story.add(story.ann, "flush", name="drain", seconds=4 if wrong else 2, steps_taken=64)
+    return "9"
+
+
 def leased_a_timeout_names_the_wrong_host(story: Story, wrong: bool) -> str:
     story.absence("pause_host", (1, None))
     message = f"step 1 still waits for hosts 0, {1 + wrong}"
