@@ -104,6 +104,15 @@ Five of the new rules were wrong in their first runs, and asked for more than is
 - A solo writer's copy was expected to match the shard's row of the same version. Its version includes its own steps, and only `read` is promised to match.
 - A `slack=0` lookup was expected to include a round that a full disk had refused. The next `step` raises, so that lookup trains nothing. A lookup whose gradients are accepted is still judged.
 
+An independent check then found that the last three corrections excused more than the documents do. Each was narrowed, with a test that the wider rule fails:
+
+- A drain's allowance under promise 9 had been multiplied by its empty steps too, to about 160 s, so a long drain could not break that rule. Now only its `timeout` is.
+- Every solo writer was excused, but the exception is for tables with several writers. Now a solo job is judged unless an outside client writes its table.
+- The `read`s of a batch whose step raised were excused along with its lookup. Now they are judged.
+
+Seeds 400 to 402 passed the narrowed rules at the first try (`960c67b`, 87 faults). Only one of those faults was a full disk, and a trainer reads in 3% of its batches,
+so that run says little about a `read` just after a refused round.
+
 Three planted bugs were missed at first, because no scenario reached them: `serves-early-rows` and `peek-sees-last-parts` need longer runs, and `no-dedup`
 in a synchronous job needs more lost replies. Even then it mostly ends the job without cause, and only sometimes doubles an update, so it counts there under promise 6. Two were never seen. With `joint-step-ignores-bound`, trainers that were cut off still stopped at exactly
 S updates. With `plain-push-leaves-twin`, a leaving host's parts were gone before the paused host woke.
