@@ -5,7 +5,7 @@
 At `9f143e4` one lock guarded a host's cache, and every decision about a row was taken under it while the trainers waited. A profile showed
 up to 14 passes over each row's entry, and a fifth of the CPU in a thread pool that spun. From the last trainer's gradients until all had their
 next rows took 4 to 50 ms, and more threads did not help. The same code also carried the staleness rules that [rounds and leases](leases.md) replace.
-So the middle of the host was written anew, once, for solo jobs and for rounds. [Performance](../docs/performance.md) has what that gained and missed.
+So the middle of the host was written anew, once, for solo jobs and for rounds. [host-step-measured](host-step-measured.md) has what that gained and missed.
 
 The starting point was a prototype of a solo job with one table and no retries. Ranks and partitions met at five counters in shared memory,
 ranks gathered rows from the agent's slab for themselves, and rows that were used once lived in an arena without an entry. It cut the wait
@@ -111,4 +111,4 @@ and the share of rows that were peeked at. There were 8 hosts and 3 or 4 seeds, 
 
 The two middle rules halve the peeks on `shop` at no cost that these runs can see. But on `news`, where a new row can be hot at once, they make the seeds
 disagree eight times as much, and that is the very case that urgency is for. Three seeds cannot settle it and the calendar is one rule fewer, so the calendar stays.
-With a full gate behind it, this is a cheap way to shorten a round.
+[Separate runs](leases.md#fewer-urgent-rows-tried-and-not-kept) of two such rules did find a cost of 0.03% there. All of these had a slack above today's default.
