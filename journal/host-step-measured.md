@@ -9,7 +9,7 @@ the absolute figures, and `benchmarks/results/rounds_*.csv` every run that finis
 ## One host, at `571b59e`
 
 New over old, as medians of three runs of `make bench CASE=host`. The old runs' range is up to 30% wide, and wider for the servers, so ratios above 0.85 show no gain.
-`608c77b` later changed the cache's loops, and this table was not repeated.
+`608c77b` later changed the cache's loops. A repeat of the first case at `889795e` met a very busy machine, and is left out of the results: its waits were 10 to 14 ms, against 23 to 40 for the old design.
 
 | | Aim | Measured | |
 |---|--:|--:|---|
