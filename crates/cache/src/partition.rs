@@ -13,18 +13,19 @@ use crate::shard::ShardCache;
 /// The caches of some shards. No result depends on how the shards are dealt out to partitions.
 ///
 /// A driver feeds it through the `handle_*` methods. After each burst of them, and at [`Self::next_timer`], it calls
-/// [`Self::advance`] and then [`Self::finish_a_step`] until that returns false. It passes on the requests and events.
+/// [`Self::advance`] and then [`Self::finish_a_step`], each until it returns false. It passes on the requests and events.
 pub struct Partition {
     shards: BTreeMap<ShardId, ShardCache>,
+    requests: Vec<(ShardId, History, RequestBody, bool)>,
+    events: Vec<Event>,
 }
 
 impl Partition {
     /// The partition that owns these `shards`, none of which is connected yet.
     pub fn new(config: &HostConfig, shards: impl IntoIterator<Item = ShardId>) -> Self {
         let config = Arc::new(config.clone());
-        Self {
-            shards: shards.into_iter().map(|shard| (shard, ShardCache::new(shard, config.clone()))).collect(),
-        }
+        let shards = shards.into_iter().map(|shard| (shard, ShardCache::new(shard, config.clone())));
+        Self { shards: shards.collect(), requests: Vec::new(), events: Vec::new() }
     }
 
     /// Takes all the commands that the group has given out together.
@@ -48,9 +49,19 @@ impl Partition {
         }
     }
 
-    /// Does all that trainers may be waiting for. Returns whether there was anything to look at.
+    /// Does what trainers may be waiting for, and returns whether there was anything to look at.
+    ///
+    /// It stops after the first shard that has requests, so that its server can work while the others' are encoded.
     pub fn advance(&mut self, now: Time) -> bool {
-        self.shards.values_mut().filter(|shard| shard.is_due(now)).map(|shard| shard.advance(now)).count() > 0
+        let mut has_worked = false;
+        for shard in self.shards.values_mut().filter(|shard| shard.is_due(now)) {
+            has_worked = true;
+            shard.advance(now);
+            if shard.take_output(&mut self.requests, &mut self.events) {
+                break;
+            }
+        }
+        has_worked
     }
 
     /// Does the second half of one shard's step, and returns whether there was one to do.
@@ -58,17 +69,21 @@ impl Partition {
     /// Pass the events on after every call, and hand in whatever has arrived before the next. Then no trainer waits
     /// behind more than one shard's bulk work.
     pub fn finish_a_step(&mut self, now: Time) -> bool {
-        self.shards.values_mut().any(|shard| shard.finish_step_if_due(now))
+        let finished =
+            self.shards.values_mut().find_map(|shard| shard.finish_step_if_due(now).then_some(shard));
+        finished.map(|shard| shard.take_output(&mut self.requests, &mut self.events)).is_some()
     }
 
     /// Hands over the requests to send, each with its history and whether it is a retry. Only connected shards have any.
     pub fn take_requests(&mut self, mut send: impl FnMut(ShardId, History, RequestBody, bool)) {
-        self.shards.values_mut().for_each(|shard| shard.take_requests(&mut send));
+        self.requests
+            .drain(..)
+            .for_each(|(shard, history, body, is_retry)| send(shard, history, body, is_retry));
     }
 
     /// What the group must be told, in order.
     pub fn take_events(&mut self) -> Vec<Event> {
-        self.shards.values_mut().flat_map(ShardCache::take_events).collect()
+        std::mem::take(&mut self.events)
     }
 
     /// When to call [`Self::advance`] if nothing arrives.

@@ -18,7 +18,7 @@ use embank_rows::Format;
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
-use crate::worker::{Push, Read, RequestBody};
+use crate::worker::{Push, Read, ReadKind, RequestBody};
 
 /// The id is at the cursor, which moves past it.
 const NEXT: u8 = 0;
@@ -295,6 +295,9 @@ impl IdExpander {
 
 /// Each compact block's ids in full and in short, one of which is empty, and whether they enter the ring.
 fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &mut Bytes, Remember)> {
+    // A peek names some of the rows of an earlier read, in their order there, as a push does.
+    let is_peek = matches!(request, RequestBody::Read(Read { kind: ReadKind::Peek { .. }, .. }));
+    let of_reads = if is_peek { Remember::No } else { Remember::Yes };
     let (reads, pushes) = match request {
         RequestBody::Read(Read { tables, .. }) => (&mut tables[..], &mut [][..]),
         RequestBody::Push(Push { tables, .. }) => (&mut [][..], &mut tables[..]),
@@ -302,7 +305,7 @@ fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &m
     };
     let reads = reads.iter_mut().map(|it| &mut it.rows).filter(|it| it.format() == Format::Compact);
     let pushes = pushes.iter_mut().map(|it| &mut it.rows).filter(|it| it.format == Format::Compact);
-    (reads.map(|it| (&mut it.ids, &mut it.short_ids, Remember::Yes)))
+    (reads.map(move |it| (&mut it.ids, &mut it.short_ids, of_reads)))
         .chain(pushes.map(|it| (&mut it.ids, &mut it.short_ids, Remember::No)))
 }
 

@@ -285,6 +285,15 @@ impl RequestBody {
         }
     }
 
+    /// Whether its answer waits for other hosts' parts of a synchronous round.
+    pub fn awaits_round(&self) -> bool {
+        match self {
+            Self::Push(push) => push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free),
+            Self::Read(read) => matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Ahead { .. }),
+            Self::Open(_) | Self::Close(_) => false,
+        }
+    }
+
     /// Whether it has rows in the compact format.
     pub fn is_compact(&self) -> bool {
         match self {

@@ -158,15 +158,17 @@ impl ShardCache {
         is_due
     }
 
-    pub fn take_requests(&mut self, send: &mut impl FnMut(ShardId, History, RequestBody, bool)) {
-        self.requests
-            .drain(..)
-            .for_each(|(body, is_retry)| send(self.state.shard, self.history, body, is_retry));
-    }
-
-    pub fn take_events(&mut self) -> impl Iterator<Item = Event> + use<> {
-        let shard = self.state.shard;
-        self.state.reports.take().map(move |report| Event(shard, report))
+    /// Hands over what it has to say to its shard and to the group. Returns whether there were any requests.
+    pub fn take_output(
+        &mut self,
+        requests: &mut Vec<(ShardId, History, RequestBody, bool)>,
+        events: &mut Vec<Event>,
+    ) -> bool {
+        let (shard, has_requests) = (self.state.shard, !self.requests.is_empty());
+        requests
+            .extend(self.requests.drain(..).map(|(body, is_retry)| (shard, self.history, body, is_retry)));
+        events.extend(self.state.reports.take().map(|report| Event(shard, report)));
+        has_requests
     }
 
     pub fn check_invariants(&self) {

@@ -26,10 +26,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// More than a request takes without its rows.
 const REQUEST_BYTES: usize = 128;
-/// A server acts on a frame only once it has all of it. So more rows than this go in short frames, and the first
-/// are answered or replicated while the last are still on their way.
-const ONE_FRAME_BYTES: usize = 256 << 10;
-pub(super) const SHORT_FRAME_BYTES: usize = 64 << 10;
 
 embank_cache::counters! {
     /// What has crossed a client's connections to servers.
@@ -140,11 +136,9 @@ impl Task {
     ) -> Result<Infallible, Error> {
         let mut shortener = None;
         while let Some(mut requests) = outbox.recv().await {
-            let bytes = requests.iter().map(|request| request.body.row_bytes()).sum::<usize>();
-            let frame_bytes = if bytes > ONE_FRAME_BYTES { SHORT_FRAME_BYTES } else { MAX_ROWS_BYTES };
             let mut rest = &mut requests[..];
             while !rest.is_empty() {
-                let frame = take_frame(&mut rest, frame_bytes);
+                let frame = take_frame(&mut rest);
                 if let Some(&size) = self.ring_size.get() {
                     let shortener = shortener.get_or_insert_with(|| IdShortener::new(size));
                     frame.iter_mut().for_each(|request| shortener.shorten_request(&mut request.body));
@@ -227,12 +221,12 @@ async fn can_reach(server: SocketAddr) -> bool {
     matches!(timeout(SILENCE_TIMEOUT, TcpStream::connect(server)).await, Ok(Ok(_)))
 }
 
-/// Takes from the front as many requests as surely fit in `frame_bytes`, and at least one.
-fn take_frame<'a>(requests: &mut &'a mut [Request], frame_bytes: usize) -> &'a mut [Request] {
+/// Takes from the front as many requests as surely fit in a frame, and at least one.
+fn take_frame<'a>(requests: &mut &'a mut [Request]) -> &'a mut [Request] {
     let mut bytes = 0;
     let fitting = requests.iter().take_while(|request| {
         bytes += REQUEST_BYTES + request.body.row_bytes();
-        bytes <= frame_bytes
+        bytes <= MAX_ROWS_BYTES
     });
     let count = fitting.count().max(1);
     requests.split_off_mut(..count).expect("no more than there are")

@@ -12,9 +12,13 @@ use embank_cache::{Command, Partition};
 use embank_rows::ShardId;
 use embank_wire::{Reply, Request};
 
-use super::connection::{Outbox, SHORT_FRAME_BYTES};
+use super::connection::Outbox;
 use super::event::ConnectionId;
 use super::shared::Shared;
+
+/// A server acts on a frame only once it has all of it. So a frame goes once it has this many bytes of rows, and one
+/// shard's answer is on its way back while the next shard's rows are still on their way there.
+const FRAME_BYTES: usize = 16 << 10;
 
 /// The queues need no bound of their own: the group gives one step at a time, and replies answer requests.
 pub(super) struct Partitions {
@@ -84,15 +88,20 @@ pub(super) fn run(shared: &Shared, mut partition: Partition, inbox: &Receiver<Me
                 Message::Stop => is_stopped = true,
             }
         }
-        if partition.advance(shared.now()) {
+        // Small requests wait for those of the server's other shards, to share a frame.
+        let mut has_advanced = false;
+        while partition.advance(shared.now()) {
+            has_advanced = true;
             frames.collect(shared, &mut partition, &links);
+            frames.send(FRAME_BYTES);
+        }
+        if has_advanced {
             frames.send(0);
             report(shared, &mut partition);
         }
         if partition.finish_a_step(shared.now()) {
-            // Small requests wait for those of the server's other shards, to share a frame.
             frames.collect(shared, &mut partition, &links);
-            frames.send(SHORT_FRAME_BYTES);
+            frames.send(FRAME_BYTES);
             report(shared, &mut partition);
         } else if is_stopped {
             return;

@@ -82,6 +82,16 @@ impl HostedReplica {
         self.run(|running, now| input(&mut running.replica, now))
     }
 
+    /// Gives the replica some input, and leaves the work to its own task. A server's shards then work side by side,
+    /// though their input came on one connection.
+    pub fn wake_with(&self, input: impl FnOnce(&mut Replica, Time)) {
+        if let Some(running) = &mut *self.running.lock() {
+            running.follow_map();
+            input(&mut running.replica, host::now());
+            self.sooner.notify_one();
+        }
+    }
+
     /// Logs an operator's entry, and returns once it is committed and applied.
     pub async fn submit(&self, entry: LogEntry) -> Result<(), Refusal> {
         let (done, outcome) = oneshot::channel();
@@ -108,13 +118,7 @@ impl HostedReplica {
     fn run<T>(&self, input: impl FnOnce(&mut Running, Time) -> T) -> Option<T> {
         let mut slot = self.running.lock();
         let running = slot.as_mut()?;
-        if running.maps.has_changed().unwrap_or(false) {
-            let map = running.maps.borrow_and_update().clone();
-            if let Some(map) = map {
-                running.replica.handle_map(host::now(), &map);
-                running.peers.follow(&map);
-            }
-        }
+        running.follow_map();
         running.replica.set_headroom(self.server.capacity.headroom());
         running.replica.set_memory_share(self.memory_share());
         let result = input(running, host::now());
@@ -207,6 +211,16 @@ impl HostedReplica {
 }
 
 impl Running {
+    fn follow_map(&mut self) {
+        if self.maps.has_changed().unwrap_or(false) {
+            let map = self.maps.borrow_and_update().clone();
+            if let Some(map) = map {
+                self.replica.handle_map(host::now(), &map);
+                self.peers.follow(&map);
+            }
+        }
+    }
+
     fn set_timer(&mut self) -> Time {
         self.timer_set_for = self.replica.next_wake();
         self.timer_set_for

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use embank_link::{Error, Link, Receiver, Sender};
 use embank_planted::planted;
-use embank_replica::ConnectionId;
+use embank_replica::{ConnectionId, Replica};
 use embank_wire::{IdExpander, MAX_REQUEST_FRAME_BYTES, Refusal, Reply, ReplyBody, Request, frame};
 
 use super::Server;
@@ -101,11 +101,17 @@ impl<'a> Connection<'a> {
 
     fn handle(&self, request: Request) {
         let is_ours = request.cluster == self.server.identity.cluster;
+        let (hosted, awaits_round) =
+            (self.server.replica(request.shard).filter(|_| is_ours), request.body.awaits_round());
         let mut unhandled = Some(request);
-        if let Some(hosted) =
-            unhandled.as_ref().filter(|_| is_ours).and_then(|it| self.server.replica(it.shard))
-        {
-            hosted.drive(|replica, now| unhandled.take().map(|it| replica.handle_request(now, self.id, it)));
+        let input = |replica: &mut Replica, now| {
+            unhandled.take().into_iter().for_each(|it| replica.handle_request(now, self.id, it));
+        };
+        match hosted {
+            // The slowest host's frame completes the rounds of all of a server's shards at once.
+            Some(hosted) if awaits_round => hosted.wake_with(input),
+            Some(hosted) => _ = hosted.drive(input),
+            None => {}
         }
         // A worker of another cluster has stale routes, and its own coordinator will set it right.
         if let Some(request) = unhandled {
