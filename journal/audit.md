@@ -94,7 +94,7 @@ the trainers in step, they pause at random, and most have a timeout of 1.5 s, so
 |---|---|---|---|
 | E | 0 | A free-running trainer's own update was missing from its lookups for up to 26 steps, with S = 16. No fault was needed | Fixed: a copy now ends when the gradients that it lacks are pushed |
 | F | 100, 102 | The same in a synchronous job. A row was read anew while the host held a gradient for it, and the new copy got a whole new lease | Gone after the same fix |
-| G | 101 | With a timeout of 1.5 s, one error blamed all eight shards and did not name the paused host | Open. It was seen once, and no change has been made for it |
+| G | 101 | With a timeout of 1.5 s, one error blamed all eight shards and did not name the paused host | [Fixed later](three-small-defects.md): shards said whom they waited for only once a round was a second old |
 
 Five of the new rules were wrong in their first runs, and asked for more than is promised:
 

@@ -58,9 +58,8 @@ The seed is the first that showed the bug at the time. Seeds move whenever the s
 | Host | A thread whose lookup overlapped another's step could then be served older rows, which that step had gathered in advance | `free-running` 212 |
 | Host | A new history went unnoticed if all of a cache's tables had been dropped. This one was found by reading, while looking into a seed that was stuck for another reason | |
 
-Two things are left as they are. A trainer works out the length of a drain from the bounds that its host has open at that moment. So if a
-table is opened with other bounds just then, trainers take different numbers of empty steps (`table-changes` 52). And each lookup that is repeated during an outage adds an empty read, and all of them are answered before the
-lookup is served. At the default timeout that is one a minute.
+It also showed two faults that were [mended later](three-small-defects.md): drains of unequal length after a change of bounds (`table-changes` 52), and an empty read
+for each lookup that is repeated during an outage.
 
 The fuzzers share a small driver of the same entry points. `agent` found that opening a table's id again under another shape broke
 the cache's accounts. An exact read that was answered with too few rows made the cache panic. That was found by reading, since

@@ -274,6 +274,25 @@ def test_a_host_that_dies_is_named_by_the_others_whose_updates_are_all_saved(sta
     assert (table.read(IDS)[0] == 5 * (1 + trainers) + 1).all()
 
 
+@pytest.mark.parametrize(("timeout", "neighbour_is_late_s"), [(0.9, 0), (1.5, 0.6)])
+def test_a_missing_host_is_named_though_the_round_is_younger_than_a_second(
+    join, timeout, neighbour_is_late_s
+):
+    """A shard says by itself whom it waits for only after a second."""
+    neighbour, other = join(host=0, hosts=2, trainer=0, trainers=2), join(host=1, hosts=2)
+    table = join(timeout, host=0, hosts=2, trainer=1, trainers=2)
+    for trainer in neighbour, other, table:
+        trainer.job.step()
+    neighbour.read(IDS)
+    table.job.step()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(table.job.step)
+        time.sleep(neighbour_is_late_s)
+        neighbour.job.step()
+        assert "step 1 still waits for host 1" in str(waiting.exception())
+    other.job.step()
+
+
 @pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
 @pytest.mark.parametrize("steps_before", [0, 30])
 def test_free_running_hosts_go_on_beside_one_that_is_paused_or_dead(start, join, harm, steps_before):

@@ -106,6 +106,17 @@ def test_a_host_that_disagrees_with_the_first_is_told_how_and_only_its_step_is_r
     assert_saved([first], 1)
 
 
+def test_a_host_whose_drain_would_take_other_steps_is_told_in_its_first_step(join):
+    bounds = [{"staleness": embank.Staleness(adaptive=False, write_bound=it)} for it in (18, 10)]
+    first, second = (join(timeout=3, host=host, hosts=2, settings=bounds[host]) for host in range(2))
+    first.reopen()
+    step(first)
+    with pytest.raises(embank.Unavailable):
+        first.job.step()
+    error = step_until_it_fails(second)
+    assert isinstance(error, embank.JobEnded) and "host 1 drains in 8 steps, but host 0 in 16" in str(error)
+
+
 def test_a_host_that_disagrees_in_a_step_without_gradients_is_told_too(join):
     first, second = join(timeout=3, host=0, hosts=2), join(host=1, hosts=3)
     step(first)

@@ -217,6 +217,25 @@ def test_held_gradients_show_within_the_write_bound_and_a_drain_saves_the_rest(j
         assert table.stats().unrepeatable_events == 0
 
 
+@pytest.mark.parametrize("write_bound", [1, 6, 40])
+def test_hosts_drain_in_equally_many_steps_though_only_one_has_heard_of_new_bounds(join, write_bound):
+    tables = hosts_with_long_leases(join)
+    for _ in range(5):
+        step(*tables)
+    bounds = embank.Staleness(adaptive=False, write_bound=write_bound)
+    open_table(tables[0].client, tables[0].name, staleness=bounds)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda table: table.job.drain(), tables))
+        assert [table.job.next_step for table in tables] == [5 + 16] * 2
+        tables[1].reopen()
+        assert (tables[1].read(IDS)[0] == 10).all()
+        for _ in range(5):
+            step(*tables)
+        list(pool.map(lambda table: table.job.drain(), tables))
+    assert [table.stats().updates_pending for table in tables] == [0, 0]
+    assert (tables[1].read(IDS)[0] == 20).all()
+
+
 def test_a_drain_that_timed_out_goes_on_from_where_it_stopped(join):
     settings = {"staleness": embank.Staleness(adaptive=False)}
     early, late = (join(2, host=host, hosts=2, settings=settings) for host in range(2))

@@ -50,6 +50,8 @@ pub(crate) enum Order {
     Evict(Vec<Handle>),
     /// Reports when all pushes so far are acknowledged.
     Settle(Ticket),
+    /// Has the shard say whom the open round waits for, which comes as [`Report::Waiting`].
+    AskWhoIsMissing,
     /// Ends the job once its open round is over, or has had its time. The host is solo from then on.
     Leave,
     /// Ends the wait that [`Self::Leave`] began.
@@ -67,6 +69,8 @@ pub(crate) struct JointStep {
     pub finished: Vec<BatchId>,
     /// Batches whose rows are now to be read, with the step that will use them. In order of step, table and rank.
     pub announced: Vec<(u64, Arc<SplitBatch>)>,
+    /// For the shards to check that all hosts agree on it.
+    pub steps_to_drain: u32,
 }
 
 /// All trainers' gradients for one table.

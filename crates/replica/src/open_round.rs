@@ -86,7 +86,7 @@ impl OpenRound {
 
     /// Says why `push`, which is its writer's next, can never be part of this round.
     pub fn disagreement(&self, push: &Push) -> Option<String> {
-        let RoundTag { step, host, hosts, part, ref rates, .. } = *tag_of(push);
+        let RoundTag { step, host, hosts, part, ref rates, steps_to_drain, .. } = *tag_of(push);
         let &other = self.members.keys().next()?;
         if (part == Part::Free) != self.step.is_none() {
             let [free, synchronous] = if part == Part::Free { [host, other] } else { [other, host] };
@@ -110,6 +110,14 @@ impl OpenRound {
             return Some(format!(
                 "host {host} is at step {step}, but host {other} of its job is at step {open_step}: \
                  all must call step() equally often, and each attempt needs a new name"
+            ));
+        }
+        let first = tag_of(&self.parts[0].push);
+        if steps_to_drain != first.steps_to_drain {
+            return Some(format!(
+                "host {host} drains in {steps_to_drain} steps, but host {} in {}: all must declare the job with the \
+                 same tables, bounds and max_read_delay",
+                first.host, first.steps_to_drain
             ));
         }
         if !self.has_room_for(push) {

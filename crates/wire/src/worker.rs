@@ -100,6 +100,8 @@ pub struct RoundTag {
     pub rates: Vec<(TableId, f32)>,
     /// Whether the host holds no gradient back whatever the leases are, as with a `max_read_delay` of 0.
     pub is_exact: bool,
+    /// How many empty steps the host takes in a drain. All hosts of a synchronous job must take as many.
+    pub steps_to_drain: u32,
 }
 
 /// A host's part in a round.

@@ -105,6 +105,11 @@ impl Attempt {
                 other => panic!("worker {} cannot open {name}: {other:?}", self.worker),
             }
         }
+        if !is_fixed && env.plan.training == Training::Synchronous {
+            let open = self.tables.iter().flat_map(|(_, open)| open);
+            let longest = open.map(|it| it.info.staleness.longest_lease(&it.info.spec.optimizer)).max();
+            env.declared_leases.entry(self.number).or_default().extend(longest);
+        }
         let is_one_missing = self.tables.iter().any(|(_, open)| open.is_none());
         self.must_reopen = self.has_no_table() || (is_one_missing && !self.is_job);
         self.cache.pass_on(env);
@@ -143,6 +148,11 @@ impl Attempt {
         if env.plan.script.is_none() || env.transcript.is_cut {
             env.next_attempt = env.next_attempt.max(self.number + 1);
         }
+    }
+
+    /// Whether this is `why` a shard rightly refuses hosts that have declared their job before and after a table changed.
+    pub fn is_declared_differently(&self, why: &str, env: &Env) -> bool {
+        why.contains("drains in") && env.declared_leases.get(&self.number).is_some_and(|it| it.len() > 1)
     }
 
     /// Whether waiting any longer for the other hosts is in vain.

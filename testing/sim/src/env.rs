@@ -81,6 +81,10 @@ pub(crate) struct Env {
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
     pub next_attempt: u64,
+    /// For each attempt at a synchronous job, the longest row leases under which its hosts have declared it.
+    pub declared_leases: BTreeMap<u64, BTreeSet<u32>>,
+    /// For each attempt at a synchronous job, and each step in which a drain began, the step in which it ended.
+    pub drains: BTreeMap<(u64, u64), u64>,
     /// What the first sends to the second is lost.
     pub cuts: BTreeSet<(Host, Host)>,
     pub mishaps: f64,
@@ -128,6 +132,8 @@ impl Env {
             oracle,
             transcript: Transcript::default(),
             next_attempt: 0,
+            declared_leases: BTreeMap::new(),
+            drains: BTreeMap::new(),
             removals: None,
             counters: Counters::new(),
             cuts: BTreeSet::new(),

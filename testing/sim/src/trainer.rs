@@ -110,8 +110,12 @@ impl Trainer {
         let is_stopping = matches!(self.actions[0], Action::Stop);
         let deadline = call.began + if is_stopping { PAUSE } else { env.plan.call_timeout };
         let Poll::Ready(result) = attempt.cache.group.poll(now, &mut call.pending) else {
+            let halfway = call.began + (deadline - call.began) / 2;
+            if env.now >= halfway {
+                attempt.cache.group.ask_who_is_missing();
+            }
             if env.now < deadline {
-                (self.call, self.wakes_at) = (Some(call), deadline);
+                (self.call, self.wakes_at) = (Some(call), if env.now < halfway { halfway } else { deadline });
             } else {
                 let outage = attempt.cache.group.cancel(call.pending);
                 self.trace(format_args!("times out: {outage:?}"), attempt, env);
@@ -262,8 +266,12 @@ impl Trainer {
                 }
             }
             (Action::Flush(None) | Action::Settle(_), _) => {
-                let caller =
-                    if let Action::Settle(step) = action { Caller { step, ..caller } } else { caller };
+                let mut caller = caller;
+                if let Action::Settle(began) = action {
+                    let ended = *env.drains.entry((attempt.number, began)).or_insert(self.step);
+                    assert_eq!(ended, self.step, "unequal: the drain of step {began} ends in two steps");
+                    caller.step = began;
+                }
                 attempt.promises.all().for_each(|promises| promises.check_flush(caller));
                 assert_eq!(
                     self.told_lost,
@@ -290,7 +298,10 @@ impl Trainer {
         self.trace(format_args!("hears: {error}"), attempt, env);
         match error {
             Error::UpdatesLost(Lost { refused, unknown, reason }) => {
-                let is_a_bug = matches!(*reason, Error::Refused(Cause::Other(_) | Cause::Internal(_)));
+                let is_a_bug = match &*reason {
+                    Error::Refused(Cause::Other(why)) => !attempt.is_declared_differently(why, env),
+                    reason => matches!(reason, Error::Refused(Cause::Internal(_))),
+                };
                 assert!(!is_a_bug, "refused: worker {} lost updates, because {reason}", attempt.worker);
                 env.transcript.is_cut |= *reason == Error::HistoryChanged;
                 self.told_lost += refused + unknown;

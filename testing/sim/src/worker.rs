@@ -269,10 +269,14 @@ impl Worker {
 
     /// Whatever the cache makes of it, a shard's answer must hold all that was acknowledged before the question.
     fn check_reply(&mut self, reply: &Reply, env: &mut Env) {
-        let is_fatal = matches!(
-            reply.body,
-            ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. }
-        );
+        let is_fatal = match &reply.body {
+            ReplyBody::Refused { refusal: Refusal::Invalid(why), .. } => {
+                self.attempt.is_declared_differently(why, env)
+            }
+            body => {
+                matches!(body, ReplyBody::Refused { refusal: Refusal::Full(_) | Refusal::UnknownWriter, .. })
+            }
+        };
         self.attempt.may_have_ended |= is_fatal && env.plan.has_rounds();
         let promises = &mut self.attempt.promises;
         if let ReplyBody::Acknowledged { writer, applied } | ReplyBody::Closed { writer, applied } =

@@ -100,6 +100,14 @@ impl Group {
         }
     }
 
+    /// Has the shards say at once whom the host's open round waits for, so that [`Self::cancel`] can name them. Unasked,
+    /// they say so only once a round is a second old. Call it at every poll of a call that is running out of time.
+    pub fn ask_who_is_missing(&mut self) {
+        if self.config.mode() == Mode::Synchronous && self.steps.take_unexplained_wait() {
+            self.out.send(Order::AskWhoIsMissing);
+        }
+    }
+
     /// Notes that a trainer has gone for good. What it had handed over is still delivered, and its job ends.
     pub fn handle_departure(&mut self, now: Time, rank: Rank) {
         self.steps.depart(rank);
@@ -181,8 +189,9 @@ impl Group {
     }
 
     /// How many empty steps it takes until every row lease has ended. Only a synchronous job needs any.
+    /// The number is fixed once the job's tables are open.
     pub fn steps_to_drain(&self) -> Option<u32> {
-        (self.config.mode() == Mode::Synchronous).then(|| self.tables.longest_lease())
+        (self.config.mode() == Mode::Synchronous).then(|| self.tables.steps_to_drain())
     }
 
     fn advance(&mut self, now: Time, pending: &mut PendingCall) -> Poll<Result<Outcome>> {
@@ -392,6 +401,7 @@ impl Group {
 
     fn take_step(&mut self, now: Time) {
         let (number, mut step) = self.steps.take();
+        step.steps_to_drain = self.steps_to_drain().unwrap_or(0);
         let stepped = Vec::from_iter(step.tables.iter().map(|it| it.table.handle));
         let next = self.batches.finish_step(number, &stepped, &mut step);
         self.batches.take_discarded().into_iter().for_each(|it| self.fetches.cancel(it, &mut self.out));

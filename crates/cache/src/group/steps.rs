@@ -23,6 +23,8 @@ pub(super) struct Steps {
     trainers: Vec<Trainer>,
     /// The shards that have not yet said that they can take another step, with the hosts that they wait for.
     unready: BTreeMap<ShardId, Vec<u32>>,
+    /// Whether the shards have been asked whom the latest step waits for.
+    has_asked: bool,
     shards: u32,
     /// Why the job takes no more steps.
     ended: Option<Error>,
@@ -49,6 +51,7 @@ impl Steps {
             next: config.first_step(),
             trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
             unready: BTreeMap::new(),
+            has_asked: false,
             shards: config.shards,
             ended: None,
         }
@@ -95,6 +98,11 @@ impl Steps {
         }
     }
 
+    /// Whether a shard has not said why it is unready. That is true only once for each step.
+    pub fn take_unexplained_wait(&mut self) -> bool {
+        self.unready.values().any(Vec::is_empty) && !std::mem::replace(&mut self.has_asked, true)
+    }
+
     /// A row takes one optimizer step on the sum of all trainers' gradients, so they must agree on its rate.
     pub fn check_rates(&self, rank: Rank, tables: &[Arc<Table>], gradients: &[Gradients]) -> Result<()> {
         let rates =
@@ -131,7 +139,7 @@ impl Steps {
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
         self.unready.extend(concerned.map(|shard| (shard, Vec::new())));
-        self.next += 1;
+        (self.next, self.has_asked) = (self.next + 1, false);
         (self.next - 1, step)
     }
 

@@ -8,7 +8,7 @@ use embank_rows::{Batch, ShardId, TableId};
 use embank_wire::{Cause, Error, History, Lost, Result, TableInfo};
 
 use crate::call::Gradients;
-use crate::config::{Handle, HostConfig, Rank, Table};
+use crate::config::{Handle, HostConfig, Mode, Rank, Table};
 use crate::stats::{Count, Stats};
 
 #[derive(Default)]
@@ -20,6 +20,9 @@ pub(super) struct Tables {
     is_history_in_use: bool,
     /// The updates to all tables that are accepted, and have had no outcome yet.
     pending: u64,
+    /// The longest lease of any table, under the bounds that it had when it was first opened. Hosts hear of later bounds
+    /// in different steps, so those cannot decide how many steps all of them take.
+    steps_to_drain: u32,
 }
 
 struct OpenTable {
@@ -49,9 +52,14 @@ impl Tables {
         }
         let same = self.all.iter().position(|it| it.table.info.id == info.id && it.table.history == history);
         let handle = Handle(same.unwrap_or(self.all.len()) as u32);
-        let table = Arc::new(Table::new(handle, info.clone(), history, config));
+        let mut table = Table::new(handle, info.clone(), history, config);
+        if same.is_some() && config.mode() == Mode::Synchronous {
+            table.longest_lease = table.longest_lease.min(self.steps_to_drain);
+        }
+        let table = Arc::new(table);
         let Some(open) = self.all.get_mut(handle.0 as usize) else {
             self.is_history_in_use = true;
+            self.steps_to_drain = self.steps_to_drain.max(table.longest_lease);
             self.all.push(OpenTable {
                 table: table.clone(),
                 failure: None,
@@ -114,8 +122,8 @@ impl Tables {
         checked.collect()
     }
 
-    pub fn longest_lease(&self) -> u32 {
-        self.all.iter().map(|it| it.table.longest_lease).max().unwrap_or(0)
+    pub fn steps_to_drain(&self) -> u32 {
+        self.steps_to_drain
     }
 
     pub fn change_bounds(&mut self, handle: Handle, old_revision: u64) {

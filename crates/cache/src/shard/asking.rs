@@ -65,9 +65,12 @@ impl Wanted {
         Self { step, is_for_later: step > state.step, tables: BTreeMap::new() }
     }
 
-    /// Asks for a table's clock, even if for none of its rows.
-    pub fn add_table(&mut self, table: Handle) {
-        self.tables.entry(table).or_default();
+    /// Asks for a table's clock, even if for none of its rows, unless such a read is still unanswered. Otherwise every
+    /// call during an outage would add one. Whoever finds that answer too old asks again.
+    pub fn add_table(&mut self, table: Handle, state: &State) {
+        if state.stream.reads.are_done_through(state.tables[&table].clock_read) {
+            self.tables.entry(table).or_default();
+        }
     }
 
     /// Adds those of a table's rows whose copies are not good, or were read before the `oldest_clock`.
@@ -148,6 +151,9 @@ impl Wanted {
             }
         }
         questions.send(state);
+        for (handle, _) in self.tables.iter().filter(|(_, slots)| slots.is_empty()) {
+            state.tables.get_mut(handle).expect("it is open").clock_read = state.stream.reads.last_number();
+        }
     }
 }
 

@@ -129,8 +129,9 @@ impl ShardCache {
         self.state.now = now;
         self.leave_if_due();
         self.drop_spoiled_copies();
-        let may_overtake =
-            |order: &Order| matches!(order, Order::Lookup { .. } | Order::Cancel(_) | Order::Leave);
+        let may_overtake = |order: &Order| {
+            matches!(order, Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave)
+        };
         while let Some(order) = self.orders.pop_front_if(|order| self.plan.is_none() || may_overtake(order)) {
             self.carry_out(&order);
         }
@@ -277,6 +278,7 @@ impl ShardCache {
                 }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
+            Order::AskWhoIsMissing => state.stream.pushes.ask_who_is_missing(),
             Order::Leave | Order::LeaveNow => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);

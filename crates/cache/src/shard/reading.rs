@@ -57,7 +57,7 @@ impl Reader {
                 let is_news_old = known.heard.is_none_or(|(as_of, _)| as_of + half_delay < state.now);
                 wanted.add_lacking(batch.table, &joined.slots, known.oldest_good_clock(known.clock), state);
                 if is_news_old && !half_delay.is_zero() {
-                    wanted.add_table(batch.table);
+                    wanted.add_table(batch.table, state);
                 }
             }
             wanted.ask(Occasion::Announcement, state);
@@ -233,7 +233,7 @@ impl Reader {
         if let Some(wanted) = wanted {
             wanted.add_lacking(table, &joined.slots, oldest_clock, state);
             if lookup.bound.is_none() {
-                wanted.add_table(table);
+                wanted.add_table(table, state);
             }
             lookup.awaits = ReadNumber(u64::MAX);
         }

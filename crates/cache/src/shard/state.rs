@@ -37,6 +37,8 @@ pub(super) struct TableState {
     pub own_clock: u64,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
+    /// The latest read that asked for the clock alone.
+    pub clock_read: ReadNumber,
     /// The shard's clock at which the oldest copy that was gathered in this step was current. The group may be keeping
     /// it for a lookup that has not begun.
     pub oldest_gathered: Option<u64>,
@@ -117,6 +119,7 @@ impl TableState {
             clock: 0,
             own_clock: 0,
             heard: None,
+            clock_read: ReadNumber::default(),
             oldest_gathered: None,
             void_reads: ReadNumber::default(),
             is_unreadable: false,

@@ -164,6 +164,7 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, limit: usize, state: &m
         part,
         rates,
         is_exact: state.config.cache.max_read_delay.is_zero(),
+        steps_to_drain: plan.step.steps_to_drain,
     });
     state.stream.pushes.add(state.now, push);
 }

@@ -69,6 +69,8 @@ pub(crate) struct Pushes {
     fates: Vec<(Block, Fate)>,
     /// Why a part of a round was given up, until that is reported. The part may have had no rows.
     pub lost_part: Option<Error>,
+    /// Whether to repeat the open round's first part, which a shard answers with whom it waits for.
+    must_repeat_part: bool,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
     backoff: Backoff,
@@ -126,6 +128,11 @@ impl Pushes {
         if self.queue.iter_mut().filter_map(|push| push.tag.take()).count() > 0 {
             self.handle_reset();
         }
+    }
+
+    /// Has the shard say whom the open round waits for, if there is one.
+    pub fn ask_who_is_missing(&mut self) {
+        self.must_repeat_part = self.queue.iter().any(|push| push.tag.is_some());
     }
 
     /// Takes a table's rows out of all pushes.
@@ -196,13 +203,16 @@ impl Pushes {
                 self.state = WriterState::Opening;
                 RequestBody::Open(RequestId(self.ended))
             }
-            WriterState::Open(id) if may_push => {
-                let Outgoing { tag, blocks, .. } = &self.queue[self.sent];
+            &mut WriterState::Open(id) if may_push => {
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
-                let sequence = Sequence(self.acknowledged.0 + self.sent as u64);
-                let tables = blocks.iter().map(|block| block.push.clone()).collect();
-                RequestBody::Push(Push { writer: *id, sequence, tag: tag.clone(), tables })
+                self.request(id, self.sent - 1)
+            }
+            &mut WriterState::Open(id)
+                if self.sent > 0 && self.queue[0].tag.is_some() && self.must_repeat_part =>
+            {
+                self.must_repeat_part = false;
+                return Some((self.request(id, 0), true));
             }
             WriterState::Closing { id, is_sent: is_sent @ false, .. } => {
                 *is_sent = true;
@@ -318,6 +328,14 @@ impl Pushes {
             WriterState::Open(id) | WriterState::Closing { id, .. } => Some(id),
             WriterState::Absent | WriterState::Opening => None,
         }
+    }
+
+    /// The push at this `place` in the queue.
+    fn request(&self, writer: WriterId, place: usize) -> RequestBody {
+        let Outgoing { tag, blocks, .. } = &self.queue[place];
+        let sequence = Sequence(self.acknowledged.0 + place as u64 + 1);
+        let tables = blocks.iter().map(|block| block.push.clone()).collect();
+        RequestBody::Push(Push { writer, sequence, tag: tag.clone(), tables })
     }
 
     /// A shard stages the parts of a round and queues plain pushes, so one kind waits until the other is acknowledged.

@@ -244,6 +244,23 @@ fn an_unreachable_shard_blocks_its_own_rows_once_their_news_is_old_and_no_others
 }
 
 #[test]
+fn lookups_and_prefetches_that_are_repeated_during_an_outage_leave_one_question_behind() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
+    let row = batch([1]);
+    rig.lookup(0, &row);
+    rig.workers[0].partition.handle_link(shard_of(RowId(1)), false);
+    for _ in 0..100 {
+        rig.wait(Duration::from_secs(2));
+        rig.call(0, Call::Prefetch { batches: vec![(TABLE, row.clone())], steps_ahead: 1 }).unwrap().unwrap();
+        assert!(rig.try_lookup(0, &row).is_none());
+    }
+    rig.sent.clear();
+    rig.workers[0].partition.handle_link(shard_of(RowId(1)), true);
+    rig.lookup(0, &row);
+    assert_eq!(rig.sent.len(), 1);
+}
+
+#[test]
 fn a_new_history_fails_every_call_and_reports_what_was_held() {
     let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default()]);
     let rows = batch(0..20);

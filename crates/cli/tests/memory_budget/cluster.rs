@@ -51,7 +51,7 @@ impl Cluster {
         (peak(&self.processes[0]), peak(&self.processes[1]).max(peak(&self.processes[2])))
     }
 
-    /// Opens a table, and waits for its shard to have a primary.
+    /// Opens a table, and waits until its shard has a primary that knows it.
     pub async fn table(&self, name: &str, dim: usize, optimizer: Optimizer) -> Table {
         let mut link = connect(&self.address).await;
         let spec = TableSpec { dim, optimizer, init: Init::Zeros };
@@ -60,7 +60,9 @@ impl Cluster {
             link.sender.send(&call).await.unwrap();
             match link.receiver.receive().await.unwrap() {
                 Answer::Table(info, routes) if routes.address(ShardId(0)).is_some() => {
-                    return Table { info: *info, routes };
+                    let table = Table { info: *info, routes };
+                    table.wait_until_known().await;
+                    return table;
                 }
                 _ => sleep(Duration::from_millis(20)).await,
             }
@@ -118,6 +120,16 @@ impl Table {
 
     pub fn request(&self, body: RequestBody) -> Request {
         Request { shard: ShardId(0), cluster: self.routes.cluster, history: self.routes.history, body }
+    }
+
+    /// A coordinator may describe a new table before the primary has logged it. Until then the shard is `Busy`.
+    async fn wait_until_known(&self) {
+        let (mut link, mut read) = (connect(self.primary()).await, [self.read(0, WriterId(0), 0)]);
+        let RequestBody::Read(Read { writer, .. }) = &mut read[0].body else { unreachable!() };
+        *writer = None;
+        while !matches!(exchange(&mut link, &read).await[0], ReplyBody::Rows(_)) {
+            sleep(Duration::from_millis(20)).await;
+        }
     }
 
     pub async fn open_writer(&self, link: &mut Link) -> WriterId {

@@ -148,6 +148,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
             part: Part::First,
             rates: Vec::new(),
             is_exact: false,
+            steps_to_drain: 0,
         });
         parts.push([request]);
     }
@@ -203,7 +204,11 @@ async fn many_small_tables_are_counted_at_the_memory_that_they_take() {
         let is_full = match table.try_open_writer(&mut link).await {
             Some(writer) => {
                 let replies = exchange(&mut link, &[table.push(writer, 1, Format::Int8, 0..17)]).await;
-                matches!(replies[0], ReplyBody::Refused { .. })
+                match &replies[0] {
+                    ReplyBody::Acknowledged { .. } => false,
+                    ReplyBody::Refused { refusal: Refusal::Full(Full::Memory(_)), .. } => true,
+                    other => panic!("table {number}: {other:?}"),
+                }
             }
             None => true,
         };

@@ -96,6 +96,9 @@ impl Shared {
             let polled = state
                 .check()
                 .map_or_else(|error| Poll::Ready(Err(error)), |()| state.group.poll(now, &mut pending));
+            if polled.is_pending() && now >= began + timeout / 2 {
+                state.group.ask_who_is_missing();
+            }
             let has_news = self.pass_on(&mut state);
             let is_interrupted = match polled {
                 Poll::Ready(result) => return result,

@@ -212,8 +212,16 @@ impl Host {
         let mut rows = PushedRowsBuilder::new(Format::F32, 1, 1.0, 1);
         rows.add(PushedRow { id: RowId(7), updates: 1, occurrences: 1 }, &[gradient], 0);
         let Self { writer, job, number: host, hosts, .. } = self;
-        let tag =
-            RoundTag { job, step: Step(step), host, hosts, part, rates: vec![(TABLE, 1.0)], is_exact: false };
+        let tag = RoundTag {
+            job,
+            step: Step(step),
+            host,
+            hosts,
+            part,
+            rates: vec![(TABLE, 1.0)],
+            is_exact: false,
+            steps_to_drain: 0,
+        };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }
     }

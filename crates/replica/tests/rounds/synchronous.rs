@@ -268,7 +268,10 @@ fn hosts_that_disagree_are_told_who_and_about_what_and_the_round_goes_on() {
     cluster.push(a, first(a));
     let mut other_rate = first(b);
     other_rate.tag.as_mut().unwrap().rates[0].1 = 0.5;
+    let mut other_drain = first(b);
+    other_drain.tag.as_mut().unwrap().steps_to_drain = 8;
     for (part, expected) in [
+        (other_drain, "host 1 drains in 8 steps, but host 0 in 0"),
         (other_rate, "host 1 trains table 1 at a learning rate of 0.5, but host 0 at 1"),
         (first(Host { hosts: 3, ..b }), "host 1 says that its job has 3 hosts, but host 0 says 2"),
         (first(Host { number: 2, ..b }), "no host 2 in a job of 2 hosts"),

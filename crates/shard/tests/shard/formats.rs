@@ -32,6 +32,7 @@ fn entries() -> Vec<LogEntry> {
         part: Part::Last,
         rates,
         is_exact: true,
+        steps_to_drain: 0,
     };
     let part = Push { tag: Some(tag), ..push.clone() };
 

@@ -92,6 +92,7 @@ impl Logged {
             part: Part::First,
             rates,
             is_exact: false,
+            steps_to_drain: 0,
         };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }
