@@ -40,7 +40,7 @@ pub(crate) enum Order {
     Read { ticket: Ticket, batch: Arc<SplitBatch> },
     /// Nobody waits for this ticket any more.
     Cancel(Ticket),
-    /// A shard gets no other step until it has reported [`Report::Ready`].
+    /// A shard gets no other step until it has reported [`Report::Ready`]. It begins this one once its last round is over.
     Step(Arc<JointStep>),
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
@@ -121,8 +121,8 @@ pub(crate) enum Report {
     BoundsChanged(Handle, u64),
     /// The shard says that this history is over.
     HistoryOver(History),
-    /// The open round waits for these hosts.
-    Waiting(Vec<u32>),
+    /// The round of this step waits for these hosts. With `None`, the round that was last said to wait is over.
+    Waiting(Option<(u64, Vec<u32>)>),
     /// The job cannot go on, for this reason.
     Broken(String),
 }

@@ -158,7 +158,7 @@ impl Group {
             }
             Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
             Report::HistoryOver(_) => {}
-            Report::Waiting(hosts) => self.steps.handle_waiting(shard, hosts),
+            Report::Waiting(round) => self.steps.handle_waiting(shard, round),
             Report::Broken(why) => self.end_job(now, why),
         }
     }

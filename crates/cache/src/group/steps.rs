@@ -21,8 +21,10 @@ pub(super) struct Steps {
     /// The number of the step that is being handed over.
     next: u64,
     trainers: Vec<Trainer>,
-    /// The shards that have not yet said that they can take another step, with the hosts that they wait for.
-    unready: BTreeMap<ShardId, Vec<u32>>,
+    /// The shards that have not yet said that they can take another step.
+    unready: BTreeSet<ShardId>,
+    /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
+    waiting: BTreeMap<ShardId, (u64, Vec<u32>)>,
     /// Whether the shards have been asked whom the latest step waits for.
     has_asked: bool,
     shards: u32,
@@ -50,7 +52,8 @@ impl Steps {
             host: config.job.as_ref().map(|job| job.host),
             next: config.first_step(),
             trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
-            unready: BTreeMap::new(),
+            unready: BTreeSet::new(),
+            waiting: BTreeMap::new(),
             has_asked: false,
             shards: config.shards,
             ended: None,
@@ -83,7 +86,7 @@ impl Steps {
     pub fn unready_shards(&self, batches: &[Arc<SplitBatch>]) -> impl Iterator<Item = ShardId> {
         let is_needed =
             |shard| self.host.is_some() || batches.iter().any(|it| !it.positions(shard).is_empty());
-        self.unready.keys().copied().filter(move |&shard| is_needed(shard))
+        self.unready.iter().copied().filter(move |&shard| is_needed(shard))
     }
 
     /// Returns whether that may let a step through.
@@ -92,15 +95,16 @@ impl Steps {
         self.host.is_none() || self.unready.is_empty()
     }
 
-    pub fn handle_waiting(&mut self, shard: ShardId, hosts: Vec<u32>) {
-        if let Some(awaited) = self.unready.get_mut(&shard) {
-            *awaited = hosts;
+    pub fn handle_waiting(&mut self, shard: ShardId, round: Option<(u64, Vec<u32>)>) {
+        match round {
+            Some(round) => _ = self.waiting.insert(shard, round),
+            None => self.has_asked &= self.waiting.remove(&shard).is_none(),
         }
     }
 
-    /// Whether a shard has not said why it is unready. That is true only once for each step.
+    /// Whether a shard has not said whom it waits for. That is true only once for each round.
     pub fn take_unexplained_wait(&mut self) -> bool {
-        self.unready.values().any(Vec::is_empty) && !std::mem::replace(&mut self.has_asked, true)
+        self.waiting.len() < self.shards as usize && !std::mem::replace(&mut self.has_asked, true)
     }
 
     /// A row takes one optimizer step on the sum of all trainers' gradients, so they must agree on its rate.
@@ -138,7 +142,7 @@ impl Steps {
         let step = JointStep { tables: tables.into_values().collect(), ..JointStep::default() };
         let concerned =
             (0..self.shards).map(ShardId).filter(|&shard| self.host.is_some() || step.touches(shard));
-        self.unready.extend(concerned.map(|shard| (shard, Vec::new())));
+        self.unready.extend(concerned);
         (self.next, self.has_asked) = (self.next + 1, false);
         (self.next - 1, step)
     }
@@ -170,8 +174,11 @@ impl Steps {
                 self.next,
             )
         } else {
-            let late = shards.iter().filter_map(|shard| self.unready.get(shard)).flatten().copied();
-            (name("host", late.filter(|&other| other != host).collect()), self.next.saturating_sub(1))
+            // Later rounds may be waiting only because the earliest is.
+            let rounds = || shards.iter().filter_map(|shard| self.waiting.get(shard));
+            let step = rounds().map(|round| round.0).min().unwrap_or_default();
+            let late = rounds().filter(|round| round.0 == step).flat_map(|round| round.1.iter().copied());
+            (name("host", late.filter(|&other| other != host).collect()), step)
         };
         let describe =
             |who| format!("step {step} still waits for {who}. Every trainer must call step() equally often");

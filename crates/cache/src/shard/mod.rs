@@ -31,7 +31,7 @@ use self::reading::Reader;
 use self::state::{State, TableState};
 use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
-use crate::stream::{Destination, News};
+use crate::stream::{Destination, News, Stream};
 
 pub(crate) struct ShardCache {
     state: State,
@@ -44,6 +44,8 @@ pub(crate) struct ShardCache {
     plan: Option<Plan>,
     /// Whether the group waits to hear that it may give another step.
     owes_ready: bool,
+    /// Whether the group has been told that the open round waits for other hosts.
+    has_reported_wait: bool,
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
     flushes: Vec<(Ticket, Option<u64>)>,
     /// When the host leaves its job, even if its round is still open.
@@ -66,6 +68,7 @@ impl ShardCache {
             orders: VecDeque::new(),
             plan: None,
             owes_ready: false,
+            has_reported_wait: false,
             flushes: Vec::new(),
             leaves_at: None,
             spoiled: Vec::new(),
@@ -80,6 +83,7 @@ impl ShardCache {
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
+            Order::AskWhoIsMissing => self.state.stream.pushes.ask_who_is_missing(),
             _ => {}
         }
         self.orders.push_back(order.clone());
@@ -97,7 +101,10 @@ impl ShardCache {
             Some(News::Answer(question, answer, as_of)) => {
                 self.reader.handle_answer(question, &answer, as_of, state)
             }
-            Some(News::Waiting(hosts)) => state.reports.add(Report::Waiting(hosts)),
+            Some(News::Waiting(hosts)) => {
+                self.has_reported_wait = true;
+                state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
+            }
             Some(News::Dropped(id)) => {
                 let dropped = state.tables.values().find(|known| known.table.info.id == id);
                 if let Some(known) = dropped {
@@ -129,10 +136,12 @@ impl ShardCache {
         self.state.now = now;
         self.leave_if_due();
         self.drop_spoiled_copies();
-        let may_overtake = |order: &Order| {
-            matches!(order, Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave)
-        };
-        while let Some(order) = self.orders.pop_front_if(|order| self.plan.is_none() || may_overtake(order)) {
+        if self.has_reported_wait && !self.is_in_round() {
+            self.has_reported_wait = false;
+            self.state.reports.add(Report::Waiting(None));
+        }
+        while self.orders.front().is_some_and(|order| self.may_carry_out(order)) {
+            let order = self.orders.pop_front().expect("it was just looked at");
             self.carry_out(&order);
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
@@ -229,6 +238,24 @@ impl ShardCache {
         }
     }
 
+    fn may_carry_out(&self, order: &Order) -> bool {
+        let Stream { pushes, reads, .. } = &self.state.stream;
+        match order {
+            Order::Lookup { .. } | Order::Cancel(_) | Order::AskWhoIsMissing | Order::Leave => true,
+            _ if self.plan.is_some() => false,
+            // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows. Each shard
+            // goes on as soon as its own round is over, which keeps the links busy while the others' are replicated.
+            Order::Step(_) if self.state.mode == Mode::Synchronous => {
+                pushes.pending().len() == 0 && reads.pending().all(|it| it.kind == ReadKind::Plain)
+            }
+            _ => true,
+        }
+    }
+
+    fn is_in_round(&self) -> bool {
+        self.plan.is_some() || self.state.stream.pushes.pending().any(|push| push.tag.is_some())
+    }
+
     fn carry_out(&mut self, order: &Order) {
         let state = &mut self.state;
         match order {
@@ -280,8 +307,7 @@ impl ShardCache {
                 }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
-            Order::AskWhoIsMissing => state.stream.pushes.ask_who_is_missing(),
-            Order::Leave | Order::LeaveNow => {}
+            Order::AskWhoIsMissing | Order::Leave | Order::LeaveNow => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));
@@ -330,11 +356,9 @@ impl ShardCache {
 
     /// Turns the host solo once its last round has closed, or has had its time. All that it holds goes as plain pushes.
     fn leave_if_due(&mut self) {
-        let is_in_round =
-            self.plan.is_some() || self.state.stream.pushes.pending().any(|push| push.tag.is_some());
         // A step that is still queued was complete before the job ended, and belongs in a round.
         let mut before_leaving = self.orders.iter().take_while(|order| !matches!(***order, Order::Leave));
-        let is_in_round = is_in_round || before_leaving.any(|order| matches!(**order, Order::Step(_)));
+        let is_in_round = self.is_in_round() || before_leaving.any(|order| matches!(**order, Order::Step(_)));
         if self.leaves_at.take_if(|at| !is_in_round || *at <= self.state.now).is_none()
             || self.state.mode == Mode::Solo
         {
@@ -382,15 +406,8 @@ impl ShardCache {
 
     fn report_progress(&mut self) {
         let state = &mut self.state;
-        let (pushes, reads) = (&state.stream.pushes, &state.stream.reads);
-        let is_ready = || match state.mode {
-            // Nothing is ever more than one round ahead, so a read that is asked again finds the same rows.
-            Mode::Synchronous => {
-                pushes.pending().len() == 0 && reads.pending().all(|it| it.kind == ReadKind::Plain)
-            }
-            Mode::Solo | Mode::FreeRunning => writing::has_room(state),
-        };
-        let is_ready = self.owes_ready && self.plan.is_none() && is_ready();
+        let pushes = &state.stream.pushes;
+        let is_ready = self.owes_ready && self.plan.is_none() && writing::has_room(state);
         let is_done =
             |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
         for (ticket, _) in self.flushes.extract_if(.., |flush| is_done(flush.1)) {
