@@ -3,7 +3,7 @@
 use embank_rows::{Format, RowId, TableId, Version, check_lr};
 use embank_store::RowStore;
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Full, History, MAX_ROWS_BYTES, Push, Refusal, TableInfo, TablePush};
+use embank_wire::{Full, History, MAX_ROWS_BYTES, Part, Push, Refusal, TableInfo, TablePush};
 
 use crate::block::RowBlock;
 use crate::entry::LogEntry;
@@ -59,6 +59,9 @@ impl Shard {
         }
         if push.tables.iter().any(|it| it.rows.has_local_steps() || it.rows.is_overwrite()) {
             return Err(invalid("a round takes only plain gradients"));
+        }
+        if tag.forecast.is_some() && tag.part != Part::Last {
+            return Err(invalid("only a last part has a forecast"));
         }
         tag.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)
     }

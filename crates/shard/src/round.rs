@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use embank_planted::planted;
 use embank_rows::{Optimizer, TableId, TableSpec};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Push, Staleness, Step};
+use embank_wire::{Forecast, Overlap, Push, Staleness, Step, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::blocks_by_table;
@@ -31,24 +31,37 @@ pub struct Round {
     pub pushes: Vec<Push>,
     /// Whether all of its gradients are of this very step, so that no row steps at a mean of earlier rates.
     pub is_exact: bool,
+    /// What the hosts' forecasts have in common, if all of them have made one.
+    pub overlaps: Vec<(WriterId, Overlap)>,
 }
 
 impl Round {
     /// The round of these tagged `pushes`, at the mean of the rates that they name.
     pub fn new(step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Self {
         let is_exact = pushes.iter().all(|push| push.tag.as_ref().is_some_and(|tag| tag.is_exact));
-        let mut rates = BTreeMap::<_, Mean>::new();
+        let (overlaps, mut rates) = (overlaps(hosts, &pushes), BTreeMap::<_, Mean>::new());
         for (table, rate) in pushes.iter_mut().filter_map(|push| push.tag.take()).flat_map(|tag| tag.rates) {
             rates.entry(table).or_default().add(rate);
         }
         let rates = rates.into_iter().filter_map(|(table, rate)| Some((table, rate.get()?))).collect();
-        Self { step, hosts, rates, pushes, is_exact }
+        Self { step, hosts, rates, pushes, is_exact, overlaps }
     }
+}
+
+fn overlaps(hosts: u32, pushes: &[Push]) -> Vec<(WriterId, Overlap)> {
+    let (writers, forecasts): (Vec<_>, Vec<_>) =
+        pushes.iter().filter_map(|it| Some((it.writer, it.forecast()?))).unzip();
+    if forecasts.len() < hosts as usize {
+        return Vec::new();
+    }
+    writers.into_iter().zip(Forecast::overlaps(&forecasts)).filter(|it| it.1.bytes() > 0).collect()
 }
 
 impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
+        pushes.iter().for_each(|push| self.writers.set_overlap(push.writer, None));
+        round.overlaps.iter().for_each(|(writer, overlap)| self.writers.set_overlap(*writer, Some(overlap)));
         let (rates, mut blocks) =
             (BTreeMap::from_iter(round.rates.iter().copied()), blocks_by_table(&pushes));
         // A table notes a step's rate even if none of this shard's rows is due.

@@ -3,8 +3,8 @@
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence, Subject,
-    TablePush, TableRead, TableRows, WriterId, frame,
+    Catalog, History, LogIndex, MAX_ROWS_BYTES, Marks, Overlap, Push, Read, ReadKind, Refusal, ReplyBody,
+    Rows, Sequence, Subject, TablePush, TableRead, TableRows, WriterId, frame,
 };
 
 use crate::block::RowBlock;
@@ -167,19 +167,29 @@ impl Shard {
             Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
             Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
         };
-        let answer = |wanted: &TableRead| match self.table(wanted.table) {
+        let (overlap, mut place) = match (read.kind, read.writer.and_then(|it| self.writers.overlap(it))) {
+            (ReadKind::Ahead { place: Some(place), .. }, Some(overlap)) => (overlap.clone(), place as usize),
+            _ => (Overlap::default(), 0),
+        };
+        let peeked = if place == 0 { overlap.pushes } else { Marks::default() };
+        let mut answer = |wanted: &TableRead, place: usize| match self.table(wanted.table) {
             Err(Refusal::Dropped(_)) => Ok(TableRows::Dropped),
             Err(refusal) => Err(refusal),
             Ok((listed, _)) if wanted.revision < listed.revision => Ok(TableRows::BoundsChanged),
             Ok((listed, _)) if wanted.revision > listed.revision => Err(Refusal::Busy),
             Ok((_, table)) => {
                 let open = open.as_mut().and_then(|preview| preview.of_table(wanted.table, self.applied));
-                let rows = table.read(&wanted.rows, read.kind, open, read.after > applied);
+                let may_be_pushed = |i| overlap.reads.has(place + i);
+                let rows = table.read(&wanted.rows, read.kind, open, read.after > applied, may_be_pushed);
                 Ok(TableRows::Found { clock: table.push_stats.clock, rows })
             }
         };
-        let tables = read.tables.iter().map(answer).collect::<Result<_, _>>()?;
-        Ok(Rows { id: read.id, position: self.applied, applied, tables })
+        let mut tables = Vec::with_capacity(read.tables.len());
+        for wanted in &read.tables {
+            tables.push(answer(wanted, place)?);
+            place += wanted.rows.ids().len();
+        }
+        Ok(Rows { id: read.id, position: self.applied, applied, tables, peeked })
     }
 
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.

@@ -295,18 +295,26 @@ impl IdExpander {
 
 /// Each compact block's ids in full and in short, one of which is empty, and whether they enter the ring.
 fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &mut Bytes, Remember)> {
-    // A peek names some of the rows of an earlier read, in their order there, as a push does.
-    let is_peek = matches!(request, RequestBody::Read(Read { kind: ReadKind::Peek { .. }, .. }));
-    let of_reads = if is_peek { Remember::No } else { Remember::Yes };
-    let (reads, pushes) = match request {
-        RequestBody::Read(Read { tables, .. }) => (&mut tables[..], &mut [][..]),
-        RequestBody::Push(Push { tables, .. }) => (&mut [][..], &mut tables[..]),
-        RequestBody::Open(_) | RequestBody::Close(_) => (&mut [][..], &mut [][..]),
+    let (of_reads, reads, pushes, forecast) = match request {
+        // These name rows that the connection has just carried, and in the same order, as a push does.
+        RequestBody::Read(Read {
+            kind: ReadKind::Peek { .. } | ReadKind::Ahead { place: Some(_), .. },
+            tables,
+            ..
+        }) => (Remember::No, &mut tables[..], &mut [][..], None),
+        RequestBody::Read(Read { tables, .. }) => (Remember::Yes, &mut tables[..], &mut [][..], None),
+        RequestBody::Push(Push { tables, tag, .. }) => {
+            (Remember::No, &mut [][..], &mut tables[..], tag.as_mut().and_then(|tag| tag.forecast.as_mut()))
+        }
+        RequestBody::Open(_) | RequestBody::Close(_) => (Remember::No, &mut [][..], &mut [][..], None),
     };
     let reads = reads.iter_mut().map(|it| &mut it.rows).filter(|it| it.format() == Format::Compact);
     let pushes = pushes.iter_mut().map(|it| &mut it.rows).filter(|it| it.format == Format::Compact);
+    let lists = forecast.filter(|it| it.is_compact).into_iter();
+    let lists = lists.flat_map(|it| [(&mut it.pushes, Remember::No), (&mut it.reads, Remember::Yes)]);
     (reads.map(move |it| (&mut it.ids, &mut it.short_ids, of_reads)))
         .chain(pushes.map(|it| (&mut it.ids, &mut it.short_ids, Remember::No)))
+        .chain(lists.map(|(it, remember)| (&mut it.ids, &mut it.short_ids, remember)))
 }
 
 #[inline]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::{ClusterId, History, LogIndex};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
+use crate::forecast::{Forecast, Marks};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
@@ -102,6 +103,8 @@ pub struct RoundTag {
     pub is_exact: bool,
     /// How many empty steps the host takes in a drain. All hosts of a synchronous job must take as many.
     pub steps_to_drain: u32,
+    /// In a last part: what the host will do next, if it knows. Unless all hosts do, every urgent row is peeked at.
+    pub forecast: Option<Forecast>,
 }
 
 /// A host's part in a round.
@@ -124,9 +127,15 @@ pub struct TablePush {
 }
 
 impl Push {
+    /// The forecast in its tag, if it has both.
+    pub fn forecast(&self) -> Option<&Forecast> {
+        self.tag.as_ref()?.forecast.as_ref()
+    }
+
     /// The size of its rows.
     pub fn row_bytes(&self) -> usize {
-        self.tables.iter().map(|it| it.rows.bytes()).sum()
+        let forecast = self.forecast().map_or(0, Forecast::bytes);
+        self.tables.iter().map(|it| it.rows.bytes()).sum::<usize>() + forecast
     }
 
     /// How many rows it has.
@@ -164,8 +173,9 @@ pub enum ReadKind {
     /// For a synchronous job's `step`, once the round before it is applied.
     Current { step: Step },
     /// For a synchronous job's `step`, one round earlier than that. An urgent row that is due in the round between
-    /// is answered with [`crate::Found::Deferred`].
-    Ahead { step: Step },
+    /// is answered with [`crate::Found::Deferred`], unless the hosts' forecasts show that nobody pushes it. The rows are
+    /// those of the writer's [`Forecast::reads`] from this `place` on, if it has made one.
+    Ahead { step: Step, place: Option<u32> },
     /// For the deferred rows of `step`. It is answered once the round that holds the writer's push `after` has every
     /// host's first part, with the values that those parts give the rows.
     Peek { step: Step },
@@ -239,6 +249,8 @@ pub struct Rows {
     pub applied: Sequence,
     /// In the order asked for.
     pub tables: Vec<TableRows>,
+    /// For the first rows of a forecast: which of its [`Forecast::pushes`] some host will peek at.
+    pub peeked: Marks,
 }
 
 /// The answer to a [`TableRead`].
@@ -299,6 +311,7 @@ impl RequestBody {
     /// Whether it has rows in the compact format.
     pub fn is_compact(&self) -> bool {
         match self {
+            Self::Push(push) if push.forecast().is_some_and(|it| it.is_compact) => true,
             Self::Push(push) => push.tables.iter().any(|it| it.rows.format == Format::Compact),
             Self::Read(read) => read.tables.iter().any(|it| it.rows.format() == Format::Compact),
             Self::Open(_) | Self::Close(_) => false,

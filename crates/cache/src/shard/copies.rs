@@ -215,6 +215,13 @@ impl Copies {
         *self.held.note(buffer)
     }
 
+    /// The step in which a job of several hosts pushes what a row holds, or the end of time if it holds nothing.
+    #[inline]
+    pub fn held_until(&self, slot: Slot) -> u64 {
+        let held = self[slot].held;
+        if held.exists() { self.held.note(held).due } else { u64::MAX }
+    }
+
     /// Whether this row could stay without the cache going over its budget.
     #[inline]
     pub fn has_room_for(&self, slot: Slot) -> bool {

@@ -9,6 +9,7 @@ mod buffers;
 mod copies;
 mod execute;
 mod flush_timer;
+mod forecast;
 mod index;
 mod pages;
 mod plan;
@@ -26,6 +27,7 @@ use embank_rows::ShardId;
 use embank_wire::{Cause, Error, History, ReadKind, ReplyBody, RequestBody, Time};
 
 use self::flush_timer::FlushTimer;
+use self::forecast::ExpectedPushes;
 use self::plan::{Calendar, Plan};
 use self::reading::Reader;
 use self::state::{State, TableState};
@@ -37,6 +39,7 @@ pub(crate) struct ShardCache {
     state: State,
     reader: Reader,
     calendar: Calendar,
+    expected: ExpectedPushes,
     flush_timer: FlushTimer,
     /// The orders that wait for the step under way to be finished.
     orders: VecDeque<Arc<Order>>,
@@ -65,6 +68,7 @@ impl ShardCache {
             state: State::new(shard, config),
             reader: Reader::default(),
             calendar: Calendar::new(),
+            expected: ExpectedPushes::default(),
             orders: VecDeque::new(),
             plan: None,
             owes_ready: false,
@@ -99,7 +103,10 @@ impl ShardCache {
         match news {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
-                self.reader.handle_answer(question, &answer, as_of, state)
+                if matches!(question.kind, ReadKind::Ahead { place: Some(0), .. }) {
+                    self.expected.peeked = answer.peeked;
+                }
+                self.reader.handle_answer(question, &answer.tables, as_of, state)
             }
             Some(News::Waiting(hosts)) => {
                 self.has_reported_wait = true;
@@ -189,7 +196,8 @@ impl ShardCache {
         });
         let pushed =
             stream.pushes.pending().flat_map(|it| &it.blocks).flat_map(|it| &it.entries).map(|it| &it.0);
-        let planned = self.plan.iter().flat_map(|plan| &plan.pinned).chain(self.calendar.values().flatten());
+        let planned = self.plan.iter().flat_map(|plan| &plan.pinned).chain(&self.expected.slots);
+        let planned = planned.chain(self.calendar.values().flatten());
         self.state
             .copies
             .check_invariants(asked.chain(pushed).chain(planned).copied().chain(self.reader.pinned()));
@@ -210,6 +218,7 @@ impl ShardCache {
                 known.oldest_gathered = None;
             }
         }
+        std::mem::take(&mut self.expected).settle(state);
         let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
         state.step += 1;
         match state.mode {
@@ -230,6 +239,11 @@ impl ShardCache {
             writing::push_rest(&plan, state);
         }
         self.reader.prefetch(&plan.step.announced, state);
+        if let Some(batches) = self.reader.batches_of(state.step).filter(|_| state.mode == Mode::Synchronous)
+        {
+            let due = self.calendar.get(&state.step).map(Vec::as_slice);
+            self.expected = ExpectedPushes::announce(batches.chain(due), state);
+        }
         self.reader.release(&plan.step.finished, state);
         state.copies.unpin_all(&plan.pinned);
 
@@ -372,6 +386,7 @@ impl ShardCache {
             state.count_unrepeatable(table);
         }
         writing::drop_copies(&tables, state);
+        std::mem::take(&mut self.expected).settle(state);
         for slot in std::mem::take(&mut self.calendar).into_values().flatten() {
             state.copies.count_as_kept(slot, false, &mut state.reports);
             state.copies.unpin(slot);

@@ -24,6 +24,8 @@ pub(super) struct Reader {
     parked: Vec<Arrived>,
     /// The latest peek.
     peek: ReadNumber,
+    /// A synchronous job's batches that are announced, and their steps.
+    upcoming: Vec<(u64, BatchId)>,
 }
 
 /// A batch's entries, which it pins.
@@ -48,6 +50,13 @@ impl Reader {
     pub fn prefetch(&mut self, announced: &[(u64, Arc<SplitBatch>)], state: &mut State) {
         // News that will be too old by the time of the lookup is renewed now.
         let half_delay = state.config.cache.max_read_delay / 2;
+        self.upcoming.retain(|&(step, _)| step >= state.step);
+        let may_be_urgent =
+            |batch: &SplitBatch| state.tables.get(&batch.table).is_some_and(|it| it.table.longest_lease > 0);
+        let upcoming = announced.iter().filter(|it| may_be_urgent(&it.1));
+        if state.mode == Mode::Synchronous {
+            self.upcoming.extend(upcoming.map(|(step, batch)| (*step, batch.id)));
+        }
         for of_one_step in announced.chunk_by(|a, b| a.0 == b.0) {
             let mut wanted = Wanted::new(of_one_step[0].0, state);
             let batches = || of_one_step.iter().map(|(_, batch)| batch);
@@ -68,6 +77,13 @@ impl Reader {
                 }
             }
         }
+    }
+
+    /// The entries of each batch that is announced for `step`, unless none is.
+    pub fn batches_of(&self, step: u64) -> Option<impl Iterator<Item = &[Slot]>> {
+        let mut ids = self.upcoming.iter().filter(move |it| it.0 == step).peekable();
+        ids.peek()?;
+        Some(ids.filter_map(|(_, id)| Some(&self.batches.get(id)?.slots[..])))
     }
 
     pub fn begin_lookup(&mut self, ticket: Ticket, batch: &Arc<SplitBatch>, horizon: Time, state: &State) {

@@ -35,8 +35,7 @@ pub(super) fn push_rest(plan: &Plan, state: &mut State) {
         Mode::Solo => {}
         Mode::FreeRunning => push_part(plan, &mut rows, Part::Free, share_of_round(state), state),
         Mode::Synchronous => {
-            let first_bytes = state.stream.pushes.pending().last().map_or(0, |first| first.bytes);
-            push_part(plan, &mut rows, Part::Last, share_of_round(state) - first_bytes, state);
+            push_part(plan, &mut rows, Part::Last, room_in_round(state), state);
             if let Some(left_over) = rows.first() {
                 report_excess(left_over.table, state);
             }
@@ -165,6 +164,7 @@ fn push_part(plan: &Plan, rows: &mut &[Row], part: Part, limit: usize, state: &m
         rates,
         is_exact: state.config.cache.max_read_delay.is_zero(),
         steps_to_drain: plan.step.steps_to_drain,
+        forecast: None,
     });
     state.stream.pushes.add(state.now, push);
 }
@@ -180,6 +180,12 @@ fn push_plainly(plan: &Plan, mut rows: &[Row], state: &mut State) {
 fn share_of_round(state: &State) -> usize {
     let hosts = state.config.job.as_ref().map_or(1, |job| job.hosts);
     (MAX_ROUND_BYTES / hosts as usize).min(MAX_ROWS_BYTES)
+}
+
+/// What a synchronous host's parts have left of its share.
+pub(super) fn room_in_round(state: &State) -> usize {
+    let parts = state.stream.pushes.pending().filter(|push| push.tag.is_some());
+    share_of_round(state).saturating_sub(parts.map(|part| part.bytes).sum())
 }
 
 /// Rows that do not fit in their round take a step of their own, which an exact job cannot allow.

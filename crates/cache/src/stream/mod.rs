@@ -11,7 +11,7 @@ mod reads;
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_wire::{Refusal, ReplyBody, RequestBody, Subject, TableRows, Time};
+use embank_wire::{Refusal, ReplyBody, RequestBody, Rows, Subject, Time};
 
 pub(crate) use self::pushes::{Block, Fate, Outgoing, Pushes};
 pub(crate) use self::reads::{Destination, Question, ReadNumber, Reads, Section};
@@ -26,7 +26,7 @@ pub(crate) struct Stream {
 /// What a reply means, besides the fates of pushes.
 pub(crate) enum News {
     /// An answer, which holds as of the given time.
-    Answer(Question, Vec<TableRows>, Time),
+    Answer(Question, Rows, Time),
     /// The open round waits for these hosts.
     Waiting(Vec<u32>),
     Dropped(TableId),
@@ -59,7 +59,7 @@ impl Stream {
             ReplyBody::Closed { writer, applied } => self.pushes.handle_closed(now, writer, applied),
             ReplyBody::Rows(rows) => {
                 let (question, as_of) = self.reads.handle_rows(now, &rows, &mut self.pushes)?;
-                return Some(News::Answer(question, rows.tables, as_of));
+                return Some(News::Answer(question, rows, as_of));
             }
             ReplyBody::Waiting { writer, staged, hosts }
                 if self.pushes.handle_staged(now, writer, staged) =>

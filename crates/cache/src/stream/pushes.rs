@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::{
-    Error, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush, Time, WriterId,
+    Error, Forecast, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush, Time,
+    WriterId,
 };
 
 use super::backoff::Backoff;
@@ -101,6 +102,13 @@ impl Pushes {
             self.retire();
         }
         self.queue.push_back(push);
+    }
+
+    /// Adds a `forecast` to the last part that was just added.
+    pub fn add_forecast(&mut self, forecast: Forecast) {
+        if let Some(tag) = self.queue.iter_mut().rev().find_map(|push| push.tag.as_mut()) {
+            tag.forecast = Some(forecast);
+        }
     }
 
     /// The pushes that have not met their fate, oldest first.

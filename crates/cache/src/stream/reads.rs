@@ -85,6 +85,17 @@ impl Reads {
         self.pending.push_back(Pending { question, attempt: None, was_sent: false });
     }
 
+    /// Notes in the reads ahead, which were just added, that a forecast has listed their rows in order.
+    pub fn place_in_forecast(&mut self) {
+        let mut listed = 0;
+        for Pending { question, .. } in &mut self.pending {
+            if let ReadKind::Ahead { place, .. } = &mut question.kind {
+                *place = Some(listed);
+                listed += question.sections.iter().map(|it| it.rows.ids().len() as u32).sum::<u32>();
+            }
+        }
+    }
+
     pub fn last_number(&self) -> ReadNumber {
         self.last_number
     }

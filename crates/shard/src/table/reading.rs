@@ -11,7 +11,8 @@ use crate::round::{RoundTerms, Stepper};
 
 impl ShardTable {
     /// Answers a read. Rows that have a sum in the `open` round are sent as its step would leave them, under their
-    /// committed versions. `has_pushed` says whether the reader is in that round.
+    /// committed versions. `has_pushed` says whether the reader is in that round, and `may_be_pushed` whether the row
+    /// at some place may be in the next round's first parts.
     ///
     /// Nothing but the arguments and the log reaches the bytes, so a retry at any replica gets the same ones.
     pub fn read(
@@ -20,6 +21,7 @@ impl ShardTable {
         kind: ReadKind,
         open: Option<(RoundTerms, &mut TablePreview)>,
         has_pushed: bool,
+        may_be_pushed: impl Fn(usize) -> bool,
     ) -> FoundRows {
         let Self { spec, staleness, push_stats, .. } = self;
         let mut open = open.map(|(terms, preview)| {
@@ -50,10 +52,18 @@ impl ShardTable {
                     usage = stepped_usage;
                 }
             }
-            let lease = leased_for
-                .map_or(RowLease::default(), |(step, lacked)| calendar.lease(id, usage, step, lacked));
+            let (step, lacked) = leased_for.unwrap_or_default();
+            let mut lease =
+                leased_for.map_or(RowLease::default(), |_| calendar.lease(id, usage, step, lacked));
+            if is_early && lease.is_urgent && !lease.is_lasting {
+                if may_be_pushed(i) {
+                    found.deferred();
+                    continue;
+                }
+                // A peek would find just this.
+                lease = calendar.lease(id, usage, step, 0);
+            }
             match floats {
-                _ if is_early && lease.is_urgent && !lease.is_lasting => found.deferred(),
                 None => found.unwritten(lease),
                 Some(_) if is_unchanged => found.unchanged(lease),
                 Some(floats) => {
@@ -76,7 +86,7 @@ impl ShardTable {
         match kind {
             ReadKind::Plain => None,
             ReadKind::Current { step } | ReadKind::Peek { step } => Some((step, 0)),
-            ReadKind::Ahead { step } => Some((step, 1)),
+            ReadKind::Ahead { step, .. } => Some((step, 1)),
             ReadKind::Free { steps_ahead } => {
                 let lacked = steps_ahead.saturating_add(has_pushed.into());
                 Some((Step(self.push_stats.history.next_step.0.wrapping_add(lacked.into())), lacked))
