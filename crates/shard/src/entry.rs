@@ -52,8 +52,12 @@ impl LogEntry {
 
     /// About the size of its payload, if that is mostly rows.
     pub fn bytes(&self) -> usize {
-        let loaded = if let Self::Load { rows, .. } = self { rows.bytes() } else { 0 };
-        ENVELOPE_BYTES + loaded + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
+        let besides_pushes = match self {
+            Self::Load { rows, .. } => rows.bytes(),
+            Self::Round(round) => round.overlaps.iter().map(|it| it.1.bytes() + ENVELOPE_BYTES).sum(),
+            _ => 0,
+        };
+        ENVELOPE_BYTES + besides_pushes + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
     }
 
     /// The most that `push` adds to an entry, and about the memory that it takes until then.

@@ -149,6 +149,7 @@ async fn rounds_that_never_close_share_one_bound_and_go_with_their_connection() 
             rates: Vec::new(),
             is_exact: false,
             steps_to_drain: 0,
+            forecast: None,
         });
         parts.push([request]);
     }

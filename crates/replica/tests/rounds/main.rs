@@ -221,6 +221,7 @@ impl Host {
             rates: vec![(TABLE, 1.0)],
             is_exact: false,
             steps_to_drain: 0,
+            forecast: None,
         };
         let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
         Push { writer, sequence: Sequence(sequence), tag: Some(tag), tables }

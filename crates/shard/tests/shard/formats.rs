@@ -33,6 +33,7 @@ fn entries() -> Vec<LogEntry> {
         rates,
         is_exact: true,
         steps_to_drain: 0,
+        forecast: None,
     };
     let part = Push { tag: Some(tag), ..push.clone() };
 

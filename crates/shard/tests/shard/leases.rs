@@ -101,8 +101,11 @@ fn exact_training_gets_no_lease_and_no_row_is_deferred() {
         let mut logged = Logged::new(config(), optimizer, staleness);
         let writer = logged.open();
         let step = Step(train(&mut logged, writer, 0, 3000, 1));
-        for kind in [ReadKind::Current { step }, ReadKind::Ahead { step }, ReadKind::Free { steps_ahead: 1 }]
-        {
+        for kind in [
+            ReadKind::Current { step },
+            ReadKind::Ahead { step, place: None },
+            ReadKind::Free { steps_ahead: 1 },
+        ] {
             assert_eq!([7, 8].map(|id| logged.ask(kind, id, None, None).lease()), [RowLease::default(); 2]);
         }
     }
@@ -133,7 +136,8 @@ fn a_read_ahead_defers_an_urgent_row_and_lends_any_other_for_one_step_if_it_is_d
         assert!(period(&logged, 7) > 1 && lease(&logged, 7, first).is_urgent == is_urgent);
         let version = logged.row(7).0;
         for step in first..first + 130 {
-            let (ahead, current) = (ReadKind::Ahead { step: Step(step) }, lease(&logged, 7, step));
+            let (ahead, current) =
+                (ReadKind::Ahead { step: Step(step), place: None }, lease(&logged, 7, step));
             let expected = match (lease(&logged, 7, step - 1).due_in, is_urgent) {
                 (0, true) => Answer::Deferred,
                 (0, false) => Answer::Unchanged(RowLease { is_lasting: false, ..current }),

@@ -1,6 +1,7 @@
 //! A shard, driven through its log as a replica would drive it.
 
 mod extents;
+mod forecasts;
 mod formats;
 mod leases;
 mod pushes;
@@ -93,6 +94,7 @@ impl Logged {
             rates,
             is_exact: false,
             steps_to_drain: 0,
+            forecast: None,
         };
         Push { writer, sequence: Sequence(self.applied(writer) + 1), tag: Some(tag), tables }
     }

@@ -1,0 +1,70 @@
+//! Which rows a read ahead defers, once hosts have said what they will push and read.
+
+use embank_rows::{Format, RowId};
+use embank_shard::{Loader, LogEntry, Round, Shard};
+use embank_wire::{
+    Forecast, Found, Part, Read, ReadKind, RoundTag, Staleness, Step, TableRows, WantedRowsBuilder, WriterId,
+};
+
+use crate::{ADAGRAD, Logged, TABLE, config, read};
+
+/// The rows that a host will push, and those that it reads. No row was ever written, so all are urgent.
+type Plans<'a> = Option<(&'a [u64], &'a [u64])>;
+
+fn round(logged: &mut Logged, hosts: [(WriterId, Plans<'_>); 2]) {
+    let list = |ids: &[u64]| ids.iter().map(|&id| (TABLE, RowId(id))).collect();
+    let parts = hosts.map(|(writer, plans)| {
+        let forecast = plans.map(|(pushes, reads)| Forecast {
+            pushes: list(pushes),
+            reads: list(reads),
+            is_compact: false,
+        });
+        let mut push = logged.part(writer, None, Vec::new());
+        push.tag = push.tag.map(|tag| RoundTag { part: Part::Last, forecast, ..tag });
+        push
+    });
+    logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 2, parts.into())));
+}
+
+/// The rows that are deferred, and which of the writer's first two pushes will be peeked at.
+fn read_ahead(shard: &Shard, writer: WriterId, place: u32, ids: &[u64]) -> (Vec<u64>, [bool; 2]) {
+    let mut wanted = WantedRowsBuilder::default();
+    ids.iter().for_each(|&id| wanted.add_id(RowId(id)));
+    let kind = ReadKind::Ahead { step: Step(2), place: Some(place) };
+    let answer = shard.read(&Read { writer: Some(writer), ..read(kind, wanted, Format::F32) }, None).unwrap();
+    let [TableRows::Found { rows, .. }] = &answer.tables[..] else { panic!("{answer:?}") };
+    let found = ids.iter().zip(rows.iter(Format::F32, &shard.catalog().tables[0].spec));
+    let deferred = found.filter(|(_, found)| *found == Found::Deferred).map(|(&id, _)| id).collect();
+    (deferred, [0, 1].map(|place| answer.peeked.has(place)))
+}
+
+fn after_a_round_with_forecasts() -> (Logged, [WriterId; 2]) {
+    let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+    let [a, b] = [logged.open(), logged.open()];
+    round(&mut logged, [(a, Some((&[1, 2], &[2, 3, 4]))), (b, Some((&[5, 4], &[6, 7])))]);
+    (logged, [a, b])
+}
+
+#[test]
+fn only_rows_that_some_host_pushes_and_some_host_reads_are_peeked_at() {
+    let (logged, [a, b]) = after_a_round_with_forecasts();
+    assert_eq!(read_ahead(&logged.shard, a, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
+    assert_eq!(read_ahead(&logged.shard, b, 0, &[6, 7]), (vec![], [false, true]));
+    assert_eq!(read_ahead(&logged.shard, a, 1, &[3, 4]).0, [4], "a large read comes in several");
+}
+
+#[test]
+fn if_one_host_makes_no_forecast_all_urgent_rows_are_peeked_at() {
+    let (mut logged, [a, b]) = after_a_round_with_forecasts();
+    round(&mut logged, [(a, Some((&[1, 2], &[2, 3, 4]))), (b, None)]);
+    assert_eq!(read_ahead(&logged.shard, a, 0, &[2, 3, 4]), (vec![2, 3, 4], [true, true]));
+}
+
+#[test]
+fn a_replica_that_is_copied_after_the_round_gives_the_same_answer() {
+    let (logged, [a, _]) = after_a_round_with_forecasts();
+    let header = logged.shard.next_block(&mut logged.shard.scan(), 300).unwrap();
+    let loader = Loader::new(config(), Default::default(), header).unwrap();
+    let (copy, _) = loader.finish(logged.shard.applied()).unwrap();
+    assert_eq!(read_ahead(&copy, a, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
+}
