@@ -54,7 +54,7 @@ impl LogEntry {
     pub fn bytes(&self) -> usize {
         let besides_pushes = match self {
             Self::Load { rows, .. } => rows.bytes(),
-            Self::Round(round) => round.overlaps.iter().map(|it| it.1.bytes() + ENVELOPE_BYTES).sum(),
+            Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };
         ENVELOPE_BYTES + besides_pushes + self.pushes().iter().map(Self::push_bytes).sum::<usize>()

@@ -98,7 +98,7 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
     let mut shard = Shard::new(config);
     shard.applied = head.position;
     shard.adopt(&head.catalog);
-    shard.writers = head.writers;
+    (shard.writers, shard.overlaps) = (head.writers, head.overlaps);
     for (id, push_stats) in head.push_stats {
         let table =
             shard.tables.get_mut(&id).ok_or(Malformed::Content("push statistics of no known table"))?;

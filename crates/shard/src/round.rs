@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use embank_planted::planted;
 use embank_rows::{Optimizer, TableId, TableSpec};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Forecast, Overlap, Push, Staleness, Step, WriterId};
+use embank_wire::{Forecast, Push, Staleness, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::blocks_by_table;
 use crate::lease::{Calendar, RowUsage};
+use crate::overlaps::JobOverlaps;
 use crate::rates::{self, MeanRates};
 use crate::shard::Shard;
 use crate::sums::RowSum;
@@ -31,8 +32,8 @@ pub struct Round {
     pub pushes: Vec<Push>,
     /// Whether all of its gradients are of this very step, so that no row steps at a mean of earlier rates.
     pub is_exact: bool,
-    /// What the hosts' forecasts have in common, if all of them have made one.
-    pub overlaps: Vec<(WriterId, Overlap)>,
+    /// What the hosts' forecasts have in common.
+    pub overlaps: JobOverlaps,
 }
 
 impl Round {
@@ -48,20 +49,18 @@ impl Round {
     }
 }
 
-fn overlaps(hosts: u32, pushes: &[Push]) -> Vec<(WriterId, Overlap)> {
-    let (writers, forecasts): (Vec<_>, Vec<_>) =
-        pushes.iter().filter_map(|it| Some((it.writer, it.forecast()?))).unzip();
-    if forecasts.len() < hosts as usize {
-        return Vec::new();
-    }
-    writers.into_iter().zip(Forecast::overlaps(&forecasts)).filter(|it| it.1.bytes() > 0).collect()
+/// The `pushes` are in order of host, and only last parts have forecasts.
+fn overlaps(hosts: u32, pushes: &[Push]) -> JobOverlaps {
+    let job = pushes.iter().find_map(|push| Some(push.tag.as_ref()?.job)).unwrap_or_default();
+    let forecasts = Vec::from_iter(pushes.iter().filter_map(Push::forecast));
+    let is_complete = forecasts.len() == hosts as usize;
+    JobOverlaps { job, hosts: if is_complete { Forecast::overlaps(&forecasts) } else { Vec::new() } }
 }
 
 impl Shard {
     pub(crate) fn take_round(&mut self, at: ApplyContext, round: &Round) {
         let pushes: Vec<_> = round.pushes.iter().filter(|push| self.writers.take(push)).collect();
-        pushes.iter().for_each(|push| self.writers.set_overlap(push.writer, None));
-        round.overlaps.iter().for_each(|(writer, overlap)| self.writers.set_overlap(*writer, Some(overlap)));
+        self.overlaps.replace(&round.overlaps);
         let (rates, mut blocks) =
             (BTreeMap::from_iter(round.rates.iter().copied()), blocks_by_table(&pushes));
         // A table notes a step's rate even if none of this shard's rows is due.

@@ -14,6 +14,7 @@ use embank_wire::{Catalog, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
+use crate::overlaps::Overlaps;
 use crate::shard::Shard;
 use crate::table::{PushStats, Tombstone};
 use crate::writers::Writers;
@@ -33,6 +34,7 @@ pub(crate) struct ScanHeader {
     pub catalog: Catalog,
     pub writers: Writers,
     pub push_stats: Vec<(TableId, PushStats)>,
+    pub overlaps: Overlaps,
 }
 
 /// How far a fuzzy scan has come.
@@ -69,6 +71,7 @@ impl Shard {
             position: self.applied,
             catalog: self.catalog.clone(),
             writers: self.writers.clone(),
+            overlaps: self.overlaps.clone(),
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
         };
         Block::Header(header).encode()

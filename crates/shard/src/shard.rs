@@ -3,7 +3,7 @@
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, LogIndex, MAX_ROWS_BYTES, Marks, Overlap, Push, Read, ReadKind, Refusal, ReplyBody,
+    Catalog, History, InForecast, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal, ReplyBody,
     Rows, Sequence, Subject, TablePush, TableRead, TableRows, WriterId, frame,
 };
 
@@ -12,6 +12,7 @@ use crate::checks::invalid;
 use crate::config::ShardConfig;
 use crate::copy_on_write::Snapshots;
 use crate::entry::{LogEntry, blocks_by_table};
+use crate::overlaps::Overlaps;
 use crate::preview::Preview;
 use crate::sums::Sums;
 use crate::table::{ApplyContext, ShardTable};
@@ -33,6 +34,7 @@ pub struct Shard {
     /// Exactly the catalog's tables.
     pub(crate) tables: Tables,
     pub(crate) writers: Writers,
+    pub(crate) overlaps: Overlaps,
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
@@ -48,6 +50,7 @@ impl Shard {
             catalog: Catalog::default(),
             tables: Tables::default(),
             writers: Writers::default(),
+            overlaps: Overlaps::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
         }
@@ -167,9 +170,11 @@ impl Shard {
             Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
             Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
         };
-        let (overlap, mut place) = match (read.kind, read.writer.and_then(|it| self.writers.overlap(it))) {
-            (ReadKind::Ahead { place: Some(place), .. }, Some(overlap)) => (overlap.clone(), place as usize),
-            _ => (Overlap::default(), 0),
+        let (overlap, mut place) = match read.kind {
+            ReadKind::Ahead { forecast: Some(InForecast { job, host, place }), .. } => {
+                (self.overlaps.get(job, host).cloned().unwrap_or_default(), place as usize)
+            }
+            _ => Default::default(),
         };
         let peeked = if place == 0 { overlap.pushes } else { Marks::default() };
         let mut answer = |wanted: &TableRead, place: usize| match self.table(wanted.table) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use embank_planted::planted;
-use embank_wire::{Full, LogIndex, Overlap, Push, Refusal, Sequence, WriterId};
+use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
 /// Far more than any job has. All of them still fit in the one frame that begins a copy.
@@ -45,9 +45,6 @@ pub(crate) struct Writers {
     closing_order: VecDeque<WriterId>,
     /// Writers opened before this entry belong to an older history.
     history_began: LogIndex,
-    /// Those of open writers' last rounds, for the reads that follow them, and their size.
-    overlaps: BTreeMap<WriterId, Overlap>,
-    overlap_bytes: u64,
 }
 
 impl Writers {
@@ -73,19 +70,6 @@ impl Writers {
         is_next
     }
 
-    /// The overlap of the writer's last round, if that had one.
-    pub fn overlap(&self, id: WriterId) -> Option<&Overlap> {
-        self.overlaps.get(&id)
-    }
-
-    pub fn set_overlap(&mut self, id: WriterId, overlap: Option<&Overlap>) {
-        self.overlap_bytes -= self.overlaps.remove(&id).map_or(0, |old| old.bytes() as u64);
-        if let Some(overlap) = overlap.filter(|_| self.open.contains_key(&id)) {
-            self.overlap_bytes += overlap.bytes() as u64;
-            self.overlaps.insert(id, overlap.clone());
-        }
-    }
-
     /// Why a writer that is neither open nor has a tombstone is refused.
     pub fn refuse_unknown(&self, id: WriterId) -> Refusal {
         if id.0 < self.history_began.0 { Refusal::HistoryChanged } else { Refusal::UnknownWriter }
@@ -93,7 +77,7 @@ impl Writers {
 
     /// The memory of the open writers. Tombstones are few and small, and nobody could free them.
     pub fn bytes(&self) -> u64 {
-        self.open.len() as u64 * WRITER_BYTES + self.overlap_bytes
+        self.open.len() as u64 * WRITER_BYTES
     }
 
     pub fn check_capacity(&self) -> Result<(), Refusal> {
@@ -129,7 +113,6 @@ impl Writers {
     /// Closes a writer if it is open.
     pub fn close(&mut self, id: WriterId, max_tombstones: usize) {
         let Some(applied) = self.open.remove(&id) else { return };
-        self.set_overlap(id, None);
         self.tombstones.insert(id, applied);
         self.closing_order.push_back(id);
         let excess = self.closing_order.len().saturating_sub(max_tombstones.max(1));

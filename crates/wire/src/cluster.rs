@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::staleness::Staleness;
 
 number! {
+    /// A hash of a job's name.
+    JobId(u64)
+}
+
+number! {
     /// Drawn at random when a cluster is created, so that disks and workers cannot stray into another.
     ClusterId(u64)
 }

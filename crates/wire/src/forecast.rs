@@ -9,6 +9,7 @@ use bytes::Bytes;
 use embank_rows::{RowId, TableId, mix};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::JobId;
 use crate::columns;
 
 /// A set of rows takes at least so many bits for each. At most one row in as many is then wrongly found in it, which
@@ -36,6 +37,16 @@ pub struct RowList {
     pub(crate) ids: Bytes,
     /// Stands for `ids` on a connection, and is empty everywhere else.
     pub(crate) short_ids: Bytes,
+}
+
+/// Says that a read's rows are some of the [`Forecast::reads`] that a host made in its job's last round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the first two are as in the round's tag")]
+pub struct InForecast {
+    pub job: JobId,
+    pub host: u32,
+    /// How many rows of the list come before them.
+    pub place: u32,
 }
 
 /// Which rows of one host's [`Forecast`] are both pushed by some host in the next round, and read by some for the step

@@ -27,10 +27,10 @@ pub mod transfer;
 mod worker;
 pub mod zero_copy;
 
-pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
+pub use cluster::{Catalog, ClusterId, Epoch, History, JobId, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
-pub use forecast::{Forecast, Marks, Overlap, RowList};
+pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
 pub use found_values::FoundValues;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
@@ -42,6 +42,6 @@ pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};
 pub use staleness::Staleness;
 pub use time::Time;
 pub use worker::{
-    JobId, MAX_ROUND_BYTES, Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody,
-    RequestId, RoundTag, Rows, Sequence, Step, Subject, TablePush, TableRead, TableRows, WriterId,
+    MAX_ROUND_BYTES, Part, Push, Read, ReadKind, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId,
+    RoundTag, Rows, Sequence, Step, Subject, TablePush, TableRead, TableRows, WriterId,
 };

@@ -298,7 +298,7 @@ fn id_columns(request: &mut RequestBody) -> impl Iterator<Item = (&mut Bytes, &m
     let (of_reads, reads, pushes, forecast) = match request {
         // These name rows that the connection has just carried, and in the same order, as a push does.
         RequestBody::Read(Read {
-            kind: ReadKind::Peek { .. } | ReadKind::Ahead { place: Some(_), .. },
+            kind: ReadKind::Peek { .. } | ReadKind::Ahead { forecast: Some(_), .. },
             tables,
             ..
         }) => (Remember::No, &mut tables[..], &mut [][..], None),

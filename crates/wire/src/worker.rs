@@ -6,10 +6,10 @@
 use embank_rows::{Format, ShardId, TableId, number};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{ClusterId, History, LogIndex};
+use crate::cluster::{ClusterId, History, JobId, LogIndex};
 use crate::columns;
 use crate::error::{Cause, Error, Full};
-use crate::forecast::{Forecast, Marks};
+use crate::forecast::{Forecast, InForecast, Marks};
 use crate::pulled::{FoundRows, WantedRows};
 use crate::pushed::PushedRows;
 
@@ -30,11 +30,6 @@ number! {
 number! {
     /// Chosen by a worker, to match an answer with its question.
     RequestId(u64)
-}
-
-number! {
-    /// A hash of a job's name.
-    JobId(u64)
 }
 
 number! {
@@ -173,9 +168,8 @@ pub enum ReadKind {
     /// For a synchronous job's `step`, once the round before it is applied.
     Current { step: Step },
     /// For a synchronous job's `step`, one round earlier than that. An urgent row that is due in the round between
-    /// is answered with [`crate::Found::Deferred`], unless the hosts' forecasts show that nobody pushes it. The rows are
-    /// those of the writer's [`Forecast::reads`] from this `place` on, if it has made one.
-    Ahead { step: Step, place: Option<u32> },
+    /// is answered with [`crate::Found::Deferred`], unless the hosts' forecasts show that nobody pushes it.
+    Ahead { step: Step, forecast: Option<InForecast> },
     /// For the deferred rows of `step`. It is answered once the round that holds the writer's push `after` has every
     /// host's first part, with the values that those parts give the rows.
     Peek { step: Step },

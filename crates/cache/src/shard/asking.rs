@@ -111,7 +111,7 @@ impl Wanted {
             _ if slots().next().is_none() => ReadKind::Plain,
             Mode::Solo => ReadKind::Plain,
             Mode::FreeRunning => ReadKind::Free { steps_ahead: self.is_for_later.into() },
-            Mode::Synchronous if self.is_for_later => ReadKind::Ahead { step, place: None },
+            Mode::Synchronous if self.is_for_later => ReadKind::Ahead { step, forecast: None },
             Mode::Synchronous if occasion == Occasion::Peek => ReadKind::Peek { step },
             Mode::Synchronous => ReadKind::Current { step },
         };

@@ -37,7 +37,7 @@ impl ExpectedPushes {
         let forecast = Forecast { pushes, reads, is_compact };
         if forecast.bytes() <= room_in_round(state) {
             state.stream.pushes.add_forecast(forecast);
-            state.stream.reads.place_in_forecast();
+            state.stream.reads.place_in_forecast(state.config.job.as_ref().expect("only a job has rounds"));
         }
         Self { slots, peeked: Marks::default() }
     }

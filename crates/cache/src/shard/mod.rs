@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Cause, Error, History, ReadKind, ReplyBody, RequestBody, Time};
+use embank_wire::{Cause, Error, History, InForecast, ReadKind, ReplyBody, RequestBody, Time};
 
 use self::flush_timer::FlushTimer;
 use self::forecast::ExpectedPushes;
@@ -99,11 +99,18 @@ impl ShardCache {
         state.now = now;
         let host = state.config.job.as_ref().map_or(0, |job| job.host);
         let news = state.stream.handle_reply(now, reply, host, state.config.full_timeout);
+        // The other hosts may have closed that round or not, so a step that is queued must not begin another.
+        if state.mode == Mode::Synchronous && state.stream.pushes.lost_part.is_some() {
+            self.leaves_at = Some(now);
+        }
         self.spoiled.extend(writing::settle(state));
         match news {
             None => {}
             Some(News::Answer(question, answer, as_of)) => {
-                if matches!(question.kind, ReadKind::Ahead { place: Some(0), .. }) {
+                if matches!(
+                    question.kind,
+                    ReadKind::Ahead { forecast: Some(InForecast { place: 0, .. }), .. }
+                ) {
                     self.expected.peeked = answer.peeked;
                 }
                 self.reader.handle_answer(question, &answer.tables, as_of, state)

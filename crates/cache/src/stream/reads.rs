@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use embank_rows::number;
 use embank_wire::{
-    LogIndex, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, TableRead, Time, WantedRows,
+    InForecast, LogIndex, Read, ReadKind, Refusal, RequestBody, RequestId, Rows, TableRead, Time, WantedRows,
 };
 
 use super::backoff::Backoff;
 use super::pushes::{Incarnation, Pushes};
 use crate::command::Ticket;
-use crate::config::Table;
+use crate::config::{JobSpec, Table};
 
 number! {
     /// Counts a stream's reads, from 1.
@@ -86,12 +86,12 @@ impl Reads {
     }
 
     /// Notes in the reads ahead, which were just added, that a forecast has listed their rows in order.
-    pub fn place_in_forecast(&mut self) {
-        let mut listed = 0;
+    pub fn place_in_forecast(&mut self, job: &JobSpec) {
+        let mut place = 0;
         for Pending { question, .. } in &mut self.pending {
-            if let ReadKind::Ahead { place, .. } = &mut question.kind {
-                *place = Some(listed);
-                listed += question.sections.iter().map(|it| it.rows.ids().len() as u32).sum::<u32>();
+            if let ReadKind::Ahead { forecast, .. } = &mut question.kind {
+                *forecast = Some(InForecast { job: job.id(), host: job.host, place });
+                place += question.sections.iter().map(|it| it.rows.ids().len() as u32).sum::<u32>();
             }
         }
     }

@@ -44,7 +44,7 @@ impl Trainer {
             (!self.has_peeked).then(|| read(ReadKind::Peek { step: Step(step + 1) }, first)),
             (self.has_peeked && !self.is_acknowledged).then(|| self.part(first + 1, Part::Last)),
             (self.has_peeked && !self.has_read)
-                .then(|| read(ReadKind::Ahead { step: Step(step + 2), place: None }, first + 1)),
+                .then(|| read(ReadKind::Ahead { step: Step(step + 2), forecast: None }, first + 1)),
         ];
         requests.into_iter().flatten().filter(|_| step < STEPS).collect()
     }

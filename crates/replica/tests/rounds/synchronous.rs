@@ -15,7 +15,7 @@ use crate::{Cluster, EXPIRY, Host, SPEC, TABLE, refusals, row_in, table};
 /// A shard may first hear of a job at any step.
 const STEP: u64 = 500;
 const PEEK: ReadKind = ReadKind::Peek { step: Step(STEP + 1) };
-const AHEAD: ReadKind = ReadKind::Ahead { step: Step(STEP + 2), place: None };
+const AHEAD: ReadKind = ReadKind::Ahead { step: Step(STEP + 2), forecast: None };
 const SECOND: Duration = Duration::from_secs(1);
 
 fn first(host: Host) -> Push {

@@ -3,7 +3,8 @@
 use embank_rows::{Format, RowId};
 use embank_shard::{Loader, LogEntry, Round, Shard};
 use embank_wire::{
-    Forecast, Found, Part, Read, ReadKind, RoundTag, Staleness, Step, TableRows, WantedRowsBuilder, WriterId,
+    Forecast, Found, InForecast, JobId, Part, ReadKind, RoundTag, Staleness, Step, TableRows,
+    WantedRowsBuilder, WriterId,
 };
 
 use crate::{ADAGRAD, Logged, TABLE, config, read};
@@ -26,12 +27,12 @@ fn round(logged: &mut Logged, hosts: [(WriterId, Plans<'_>); 2]) {
     logged.apply(LogEntry::Round(Round::new(Some(Step(0)), 2, parts.into())));
 }
 
-/// The rows that are deferred, and which of the writer's first two pushes will be peeked at.
-fn read_ahead(shard: &Shard, writer: WriterId, place: u32, ids: &[u64]) -> (Vec<u64>, [bool; 2]) {
+/// The rows that are deferred, and which of the host's first two pushes will be peeked at.
+fn read_ahead(shard: &Shard, host: u32, place: u32, ids: &[u64]) -> (Vec<u64>, [bool; 2]) {
     let mut wanted = WantedRowsBuilder::default();
     ids.iter().for_each(|&id| wanted.add_id(RowId(id)));
-    let kind = ReadKind::Ahead { step: Step(2), place: Some(place) };
-    let answer = shard.read(&Read { writer: Some(writer), ..read(kind, wanted, Format::F32) }, None).unwrap();
+    let kind = ReadKind::Ahead { step: Step(2), forecast: Some(InForecast { job: JobId(1), host, place }) };
+    let answer = shard.read(&read(kind, wanted, Format::F32), None).unwrap();
     let [TableRows::Found { rows, .. }] = &answer.tables[..] else { panic!("{answer:?}") };
     let found = ids.iter().zip(rows.iter(Format::F32, &shard.catalog().tables[0].spec));
     let deferred = found.filter(|(_, found)| *found == Found::Deferred).map(|(&id, _)| id).collect();
@@ -47,24 +48,25 @@ fn after_a_round_with_forecasts() -> (Logged, [WriterId; 2]) {
 
 #[test]
 fn only_rows_that_some_host_pushes_and_some_host_reads_are_peeked_at() {
-    let (logged, [a, b]) = after_a_round_with_forecasts();
-    assert_eq!(read_ahead(&logged.shard, a, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
-    assert_eq!(read_ahead(&logged.shard, b, 0, &[6, 7]), (vec![], [false, true]));
-    assert_eq!(read_ahead(&logged.shard, a, 1, &[3, 4]).0, [4], "a large read comes in several");
+    let (logged, _) = after_a_round_with_forecasts();
+    assert_eq!(read_ahead(&logged.shard, 0, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
+    assert_eq!(read_ahead(&logged.shard, 1, 0, &[6, 7]), (vec![], [false, true]));
+    assert_eq!(read_ahead(&logged.shard, 0, 1, &[3, 4]).0, [4], "a large read comes in several");
 }
 
 #[test]
 fn if_one_host_makes_no_forecast_all_urgent_rows_are_peeked_at() {
     let (mut logged, [a, b]) = after_a_round_with_forecasts();
     round(&mut logged, [(a, Some((&[1, 2], &[2, 3, 4]))), (b, None)]);
-    assert_eq!(read_ahead(&logged.shard, a, 0, &[2, 3, 4]), (vec![2, 3, 4], [true, true]));
+    assert_eq!(read_ahead(&logged.shard, 0, 0, &[2, 3, 4]), (vec![2, 3, 4], [true, true]));
 }
 
 #[test]
-fn a_replica_that_is_copied_after_the_round_gives_the_same_answer() {
-    let (logged, [a, _]) = after_a_round_with_forecasts();
+fn the_answer_outlasts_the_hosts_writer_and_a_copy_to_a_new_replica() {
+    let (mut logged, [writer, _]) = after_a_round_with_forecasts();
+    logged.apply(LogEntry::Close { writer });
     let header = logged.shard.next_block(&mut logged.shard.scan(), 300).unwrap();
     let loader = Loader::new(config(), Default::default(), header).unwrap();
     let (copy, _) = loader.finish(logged.shard.applied()).unwrap();
-    assert_eq!(read_ahead(&copy, a, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
+    assert_eq!(read_ahead(&copy, 0, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
 }

@@ -103,7 +103,7 @@ fn exact_training_gets_no_lease_and_no_row_is_deferred() {
         let step = Step(train(&mut logged, writer, 0, 3000, 1));
         for kind in [
             ReadKind::Current { step },
-            ReadKind::Ahead { step, place: None },
+            ReadKind::Ahead { step, forecast: None },
             ReadKind::Free { steps_ahead: 1 },
         ] {
             assert_eq!([7, 8].map(|id| logged.ask(kind, id, None, None).lease()), [RowLease::default(); 2]);
@@ -137,7 +137,7 @@ fn a_read_ahead_defers_an_urgent_row_and_lends_any_other_for_one_step_if_it_is_d
         let version = logged.row(7).0;
         for step in first..first + 130 {
             let (ahead, current) =
-                (ReadKind::Ahead { step: Step(step), place: None }, lease(&logged, 7, step));
+                (ReadKind::Ahead { step: Step(step), forecast: None }, lease(&logged, 7, step));
             let expected = match (lease(&logged, 7, step - 1).due_in, is_urgent) {
                 (0, true) => Answer::Deferred,
                 (0, false) => Answer::Unchanged(RowLease { is_lasting: false, ..current }),

@@ -258,7 +258,8 @@ fn train(logged: &mut Logged, steps: std::ops::Range<u64>) -> Vec<embank_wire::F
         );
         let mut wanted = WantedRowsBuilder::default();
         (0..60).for_each(|id| wanted.add_id(RowId(id)));
-        let mut read = read(ReadKind::Ahead { step: Step(step + 2), place: None }, wanted, Format::Compact);
+        let mut read =
+            read(ReadKind::Ahead { step: Step(step + 2), forecast: None }, wanted, Format::Compact);
         read.id = RequestId(logged.shard.applied().0);
         match logged.shard.read(&read, None).unwrap().tables.pop() {
             Some(embank_wire::TableRows::Found { rows, .. }) => rows,
