@@ -251,7 +251,10 @@ impl ShardCache {
                 self.reader
                     .prefetch(&Vec::from_iter(batches.iter().map(|it| (state.step, it.clone()))), state);
             }
-            Order::Release(batches) => self.reader.release(batches, state),
+            Order::Release(batches) => {
+                self.reader.release(batches, state);
+                self.reader.cancel_unwanted_reads(state);
+            }
             Order::Lookup { ticket, batch, horizon } => {
                 self.reader.begin_lookup(*ticket, batch, *horizon, state)
             }

@@ -14,7 +14,7 @@ use super::writing::push_held;
 use crate::batch::{BatchId, SplitBatch};
 use crate::command::{Report, Ticket};
 use crate::config::Mode;
-use crate::stream::{Destination, Question, ReadNumber};
+use crate::stream::{Destination, Question, ReadNumber, Section};
 
 #[derive(Default)]
 pub(super) struct Reader {
@@ -89,6 +89,21 @@ impl Reader {
             .iter()
             .filter_map(|id| self.batches.remove(id))
             .for_each(|it| state.copies.unpin_all(&it.slots));
+    }
+
+    /// Cancels the reads whose rows nobody wants any more. Otherwise each batch that a trainer gives up on during an
+    /// outage would stay in memory until the shard is back.
+    pub fn cancel_unwanted_reads(&mut self, state: &mut State) {
+        let State { stream, copies, .. } = state;
+        let is_unwanted = |section: &Section| match &section.destination {
+            Destination::Copies(slots) => {
+                !slots.is_empty() && slots.iter().all(|&slot| copies[slot].pins == 1)
+            }
+            Destination::LaterCopies(_) | Destination::Trainer { .. } => false,
+        };
+        for question in stream.reads.cancel(|question| question.sections.iter().all(is_unwanted)) {
+            self.handle_answer(question, &[], state.now, state);
+        }
     }
 
     /// The entries of a batch, with a pin on each: its own, if it is among the `finished`.

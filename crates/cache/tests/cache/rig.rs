@@ -20,6 +20,8 @@ use embank_wire::{
 pub const SHARDS: u32 = 2;
 pub const DIM: usize = 4;
 pub const SGD: Optimizer = Optimizer::sgd(1.0);
+pub const ROWWISE: Optimizer =
+    Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 };
 pub const TABLE: Handle = Handle(0);
 const TABLE_NAME: &str = "tally";
 
@@ -39,12 +41,14 @@ pub struct Rig {
     pub sent: Vec<RequestBody>,
 }
 
+#[derive(Clone)]
 pub struct Packet {
     pub worker: usize,
     pub shard: ShardId,
     pub message: Message,
 }
 
+#[derive(Clone)]
 pub enum Message {
     Request(RequestBody),
     Reply(ReplyBody),
@@ -55,6 +59,16 @@ pub enum Message {
 pub struct Served {
     pub values: Vec<f32>,
     pub versions: Vec<Version>,
+}
+
+impl Served {
+    pub fn of(batch: &Batch, outcome: Outcome) -> Self {
+        let Outcome::Rows(fetched) = outcome else { panic!("{outcome:?}") };
+        let rows = batch.distinct().len();
+        let mut served = Self { values: vec![f32::NAN; rows * DIM], versions: vec![Version(0); rows] };
+        fetched[0].copy_to(&mut served.values, Some(&mut served.versions));
+        served
+    }
 }
 
 pub struct Worker {
@@ -96,6 +110,10 @@ pub fn shard_of(id: RowId) -> ShardId {
 
 pub fn batch(ids: impl IntoIterator<Item = u64>) -> Arc<Batch> {
     Arc::new(Batch::new(&ids.into_iter().map(RowId).collect::<Vec<_>>()))
+}
+
+pub fn uncached() -> CacheConfig {
+    CacheConfig { bytes: 0, ..CacheConfig::default() }
 }
 
 /// Bounds that every row has from the start.
@@ -159,13 +177,31 @@ impl Rig {
     }
 
     pub fn try_lookup(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Result<Served, Error>> {
-        let rows = batch.distinct().len();
-        let mut served = Served { values: vec![f32::NAN; rows * DIM], versions: vec![Version(0); rows] };
-        Some(self.call(worker, Call::Lookup(vec![(TABLE, batch.clone())]))?.map(|outcome| {
-            let Outcome::Rows(fetched) = outcome else { panic!("{outcome:?}") };
-            fetched[0].copy_to(&mut served.values, Some(&mut served.versions));
-            served
-        }))
+        Some(self.call(worker, Call::Lookup(vec![(TABLE, batch.clone())]))?.map(|it| Served::of(batch, it)))
+    }
+
+    pub fn read(&mut self, worker: usize, batch: &Arc<Batch>) -> Served {
+        self.try_read(worker, batch).expect("the read blocked")
+    }
+
+    pub fn try_read(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Served> {
+        Some(Served::of(batch, self.call(worker, Call::Read(vec![(TABLE, batch.clone())]))?.unwrap()))
+    }
+
+    pub fn prefetch(&mut self, worker: usize, batch: &Arc<Batch>) {
+        self.call(worker, Call::Prefetch { batches: vec![(TABLE, batch.clone())], steps_ahead: 1 })
+            .unwrap()
+            .unwrap();
+    }
+
+    /// How many ids the workers have sent since this was last asked.
+    pub fn take_ids_sent(&mut self) -> usize {
+        let ids = |request| match request {
+            RequestBody::Read(read) => read.tables.iter().map(|it| it.rows.ids().len()).sum(),
+            RequestBody::Push(push) => push.tables.iter().map(|it| it.rows.ids().len()).sum(),
+            RequestBody::Open(_) | RequestBody::Close(_) => 0,
+        };
+        self.sent.drain(..).map(ids).sum()
     }
 
     pub fn try_update(&mut self, worker: usize, batch: &Arc<Batch>) -> Option<Result<(), Error>> {
@@ -180,7 +216,7 @@ impl Rig {
         self.network.clear();
     }
 
-    fn tally_step(&self, worker: usize, batch: &Arc<Batch>) -> Call {
+    pub fn tally_step(&self, worker: usize, batch: &Arc<Batch>) -> Call {
         let lr = self.table.spec.optimizer.lr();
         Call::Step(vec![Gradients::new(TABLE, batch.clone(), tally(worker, batch), lr).unwrap()])
     }

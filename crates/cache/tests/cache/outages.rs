@@ -1,18 +1,12 @@
 //! What becomes of updates and copies while shards are silent, busy or full, and when writers expire.
 
-mod rig;
-
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_wire::{Error, Full, History, Lost, Refusal, ServerId, Staleness};
 
-use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of};
-
-fn uncached() -> CacheConfig {
-    CacheConfig { bytes: 0, ..CacheConfig::default() }
-}
+use crate::rig::{DIM, Rig, SGD, SHARDS, TABLE, batch, fixed, shard_of, uncached};
 
 fn applied(rig: &Rig, ids: std::ops::Range<u64>) -> u64 {
     ids.map(|id| rig.truth(RowId(id)).1.0).sum()
@@ -251,7 +245,7 @@ fn lookups_and_prefetches_that_are_repeated_during_an_outage_leave_one_question_
     rig.workers[0].partition.handle_link(shard_of(RowId(1)), false);
     for _ in 0..100 {
         rig.wait(Duration::from_secs(2));
-        rig.call(0, Call::Prefetch { batches: vec![(TABLE, row.clone())], steps_ahead: 1 }).unwrap().unwrap();
+        rig.prefetch(0, &row);
         assert!(rig.try_lookup(0, &row).is_none());
     }
     rig.sent.clear();

@@ -1,0 +1,111 @@
+//! When a copy is served, and what it costs on the wire.
+
+use std::time::Duration;
+
+use embank_cache::CacheConfig;
+use embank_rows::{Optimizer, RowId, ShardId, Version};
+use embank_wire::Staleness;
+
+use crate::rig::{ROWWISE, Rig, SGD, SHARDS, batch, fixed, uncached};
+
+#[test]
+fn a_hit_on_a_hot_row_puts_neither_the_row_nor_its_id_on_the_wire() {
+    let config = CacheConfig { flush_interval: Duration::from_secs(3600), ..CacheConfig::default() };
+    let mut rig = Rig::new(ROWWISE, fixed(1000, 64), &[config, uncached()]);
+    let hot = batch(0..100);
+    rig.lookup(0, &hot);
+    for _ in 0..10 {
+        rig.step(1, &hot);
+        rig.take_ids_sent();
+        // Longer than max_read_delay, so the table's clock is all that vouches for the copies.
+        rig.wait(Duration::from_secs(2));
+        rig.step(0, &hot);
+        assert!(!rig.sent.is_empty());
+        assert_eq!(rig.take_ids_sent(), 0);
+    }
+}
+
+#[test]
+fn past_the_read_bound_a_copy_is_checked_and_only_a_row_that_has_changed_is_sent_again() {
+    let mut rig = Rig::new(SGD, fixed(4, 64), &[CacheConfig::default(), uncached()]);
+    rig.update(1, &batch(0..100));
+    rig.lookup(0, &batch(0..100));
+    (0..5).for_each(|_| rig.update(1, &batch(0..20)));
+    rig.wait(Duration::from_secs(1));
+    let versions = rig.lookup(0, &batch(0..100)).versions;
+    assert_eq!(versions, [vec![Version(6); 20], vec![Version(1); 80]].concat());
+    let stats = rig.workers[0].stats();
+    assert_eq!((stats.rows_pulled, stats.rows_checked), (120, 80));
+}
+
+#[test]
+fn a_cache_of_no_bytes_moves_every_distinct_row_once_each_way() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+    (0..20).for_each(|step| drop(rig.step(0, &batch((step..step + 50).chain(0..3)))));
+    let stats = rig.workers[0].stats();
+    assert_eq!([stats.rows_pulled, stats.rows_pushed], [stats.distinct_rows; 2]);
+    assert_eq!(stats.cached_rows, 0);
+}
+
+#[test]
+fn a_prefetched_lookup_needs_no_round_trip() {
+    for config in [CacheConfig::default(), uncached()] {
+        let mut rig = Rig::new(ROWWISE, Staleness::default(), &[config]);
+        let rows = batch([1, 1, 2, 3]);
+        rig.prefetch(0, &rows);
+        rig.stalled.extend((0..SHARDS).map(ShardId));
+        assert!(rig.try_lookup(0, &rows).is_some());
+    }
+}
+
+#[test]
+fn a_prefetched_row_is_judged_when_it_is_used() {
+    for config in [CacheConfig::default(), uncached()] {
+        let mut rig = Rig::new(SGD, fixed(4, 64), &[config, uncached()]);
+        let rows = batch(0..20);
+        rig.prefetch(0, &rows);
+        (0..5).for_each(|_| rig.update(1, &rows));
+        rig.wait(config.max_read_delay);
+        assert_eq!(rig.lookup(0, &rows).versions, [Version(5); 20]);
+    }
+}
+
+#[test]
+fn a_lookup_never_shows_an_older_version_than_an_exact_read_did() {
+    let mut rig = Rig::new(SGD, fixed(1000, 64), &[CacheConfig::default(), uncached()]);
+    let rows = batch(0..20);
+    rig.lookup(0, &rows);
+    rig.update(1, &rows);
+    assert_eq!(rig.read(0, &rows), rig.lookup(0, &rows));
+}
+
+#[test]
+fn a_local_step_is_the_step_that_the_shard_takes_and_waits_for_no_push() {
+    for optimizer in [ROWWISE, Optimizer::adam(0.1)] {
+        let mut rig = Rig::new(optimizer, Staleness::default(), &[CacheConfig::default()]);
+        let row = batch([7]);
+        rig.holds_pushes = true;
+        rig.step(0, &row);
+        let served = rig.lookup(0, &row);
+        assert_eq!(served.versions, [Version(0)]);
+        rig.holds_pushes = false;
+        rig.flush(0);
+        let (values, version) = rig.truth(RowId(7));
+        assert_eq!((&served.values[..], version), (&values[..], Version(1)));
+    }
+}
+
+#[test]
+fn caches_that_join_a_table_which_one_has_trained_alone_hold_nothing_back() {
+    let mut rig = Rig::new(ROWWISE, Staleness::default(), &[CacheConfig::default(); 4]);
+    let rows = batch(0..20);
+    (0..100).for_each(|_| drop(rig.step(0, &rows)));
+    assert!(rig.workers[0].stats().updates_pending() > 0);
+    for _ in 0..60 {
+        rig.wait(Duration::from_secs(1));
+        (0..4).for_each(|worker| drop(rig.step(worker, &rows)));
+    }
+    for stats in rig.workers.iter().map(|worker| worker.stats()) {
+        assert!(stats.foreign_writes > 0 && stats.updates_pending() == 0, "{stats:?}");
+    }
+}

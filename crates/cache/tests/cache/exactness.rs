@@ -1,0 +1,161 @@
+//! One cache serves and leaves the rows that one plain process would have.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use embank_cache::{CacheConfig, Call, Gradients};
+use embank_rows::{Batch, Optimizer, RowId, ShardId};
+use embank_wire::Staleness;
+use rand::prelude::*;
+
+use crate::rig::{DIM, ROWWISE, Rig, SHARDS, TABLE, batch, fixed};
+
+const OPTIMIZERS: [Optimizer; 4] = [
+    Optimizer::sgd(0.05),
+    Optimizer::Adagrad { lr: 0.05, eps: 1e-8, initial_accumulator: 0.0, weight_decay: 0.0 },
+    ROWWISE,
+    Optimizer::Adam { lr: 0.05, beta1: 0.9, beta2: 0.999, eps: 1e-8, weight_decay: 0.0 },
+];
+
+/// The rows as one process would have them.
+struct Plain(Optimizer, BTreeMap<RowId, Vec<f32>>);
+
+impl Plain {
+    fn row(&mut self, id: RowId) -> &mut [f32] {
+        self.1.entry(id).or_insert_with(|| vec![0.0; DIM + self.0.state_floats(DIM)])
+    }
+
+    #[track_caller]
+    fn assert_has(&mut self, batch: &Batch, values: &[f32], context: &str) {
+        for (&id, found) in batch.distinct().iter().zip(values.chunks(DIM)) {
+            let wanted = &self.row(id)[..DIM];
+            let is_close = found.iter().zip(wanted).all(|(a, b)| (a - b).abs() < 2e-5);
+            assert!(is_close, "{context}: row {id} is {found:?}, not {wanted:?}");
+        }
+    }
+}
+
+/// Repeats a call that is blocked by the pushes held back, after letting them through.
+fn unblocked<T>(rig: &mut Rig, mut call: impl FnMut(&mut Rig) -> Option<T>) -> T {
+    call(rig).unwrap_or_else(|| {
+        rig.holds_pushes = false;
+        // A read that finds its writer closed is repeated after a short pause.
+        rig.wait(Duration::from_millis(100));
+        call(rig).expect("nothing is held back")
+    })
+}
+
+/// Gives the cache and the plain process the same gradients.
+fn update(rig: &mut Rig, plain: &mut Plain, batch: &Arc<Batch>, gradients: &[f32], lr: f32) {
+    let step = || Call::Step(vec![Gradients::new(TABLE, batch.clone(), gradients.to_vec(), lr).unwrap()]);
+    unblocked(rig, |rig| rig.call(0, step())).unwrap();
+    let optimizer = plain.0;
+    for (&id, gradient) in batch.distinct().iter().zip(gradients.chunks(DIM)) {
+        optimizer.step(plain.row(id), gradient, lr);
+    }
+}
+
+/// Ends the cache's writer on a shard, or loses what is on its way there after a long pause.
+fn disturb(rig: &mut Rig, rng: &mut StdRng) {
+    let shard = ShardId(rng.random_range(0..SHARDS));
+    rig.holds_pushes = false;
+    rig.settle();
+    if rng.random_bool(0.2) {
+        return rig.expire_writers(shard);
+    }
+    // The cache lets a writer go that has been idle for this long.
+    rig.now = rig.now + Duration::from_secs(25);
+    rig.collect();
+    rig.network.retain(|packet| packet.shard != shard);
+    rig.workers[0].partition.handle_link(shard, true);
+}
+
+#[test]
+fn one_cache_serves_and_leaves_the_rows_of_plain_training_whatever_it_is_asked() {
+    let mut held_back = 0;
+    for seed in 0..400 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let optimizer = OPTIMIZERS[seed as usize % 4];
+        let staleness = *[Staleness::default(), fixed(1000, 64), fixed(3, 5)].choose(rng).unwrap();
+        let bytes = *[0, 8 << 10, 1 << 20].choose(rng).unwrap();
+        let mut rig = Rig::new(optimizer, staleness, &[CacheConfig { bytes, ..CacheConfig::default() }]);
+        let plain = &mut Plain(optimizer, BTreeMap::new());
+        let (mut prefetched, mut served, mut lr) = (VecDeque::new(), Vec::new(), 0.05);
+        for action in 0..600 {
+            if seed >= 200 && rng.random_bool(0.02) {
+                disturb(&mut rig, rng);
+            }
+            let new =
+                batch((0..rng.random_range(0..8)).map(|_| (rng.random::<f64>().powi(4) * 100.0) as u64));
+            match rng.random_range(0..100) {
+                0..2 => lr = *[0.0, 0.001, 0.05].choose(rng).unwrap(),
+                2..8 => rig.holds_pushes = rng.random(),
+                8 => rig.wait(Duration::from_secs(rng.random_range(0..40))),
+                9 => drop(unblocked(&mut rig, |rig| rig.try_read(0, &new))),
+                10 => rig.workers[0].partition.handle_link(ShardId(rng.random_range(0..SHARDS)), true),
+                11..14 => drop(rig.call(0, Call::Evict(vec![TABLE]))),
+                14..30 if prefetched.len() < 3 => {
+                    rig.prefetch(0, &new);
+                    prefetched.push_back(new);
+                }
+                14..65 => {
+                    let batch = prefetched.pop_front().unwrap_or(new);
+                    let values = unblocked(&mut rig, |rig| rig.try_lookup(0, &batch)).unwrap().values;
+                    plain.assert_has(&batch, &values, &format!("seed {seed}, action {action}"));
+                    served.push(batch);
+                }
+                _ => {
+                    let batch = served.pop().unwrap_or(new);
+                    let gradients = (0..batch.distinct().len() * DIM).map(|_| rng.random_range(-1.0..1.0));
+                    update(&mut rig, plain, &batch, &Vec::from_iter(gradients), lr);
+                }
+            }
+        }
+        rig.holds_pushes = false;
+        rig.flush(0);
+        let all = batch(0..100);
+        let values = unblocked(&mut rig, |rig| rig.try_read(0, &all)).values;
+        plain.assert_has(&all, &values, &format!("seed {seed}, at the end"));
+        let stats = rig.workers[0].stats();
+        held_back += stats.updates_accepted - stats.rows_pushed;
+    }
+    assert!(held_back > 40_000, "only {held_back} updates were held back");
+}
+
+#[test]
+fn every_held_update_keeps_its_own_rate_however_many_rows_are_held() {
+    for optimizer in OPTIMIZERS {
+        for (first, then) in [(0.05, 0.0), (0.0, 0.05), (0.05, 0.04)] {
+            let mut rig = Rig::new(optimizer, fixed(1000, 64), &[CacheConfig::default()]);
+            let plain = &mut Plain(optimizer, BTreeMap::new());
+            let batches = (0..40).map(|i| (batch(i * 1000..(i + 1) * 1000), first));
+            for (rows, lr) in batches.chain([(batch(0..1000), then)]) {
+                rig.lookup(0, &rows);
+                update(&mut rig, plain, &rows, &[1.0; 1000 * DIM], lr);
+            }
+            assert!(rig.workers[0].stats().dirty_rows > 39_000);
+            rig.flush(0);
+            let all = batch(0..40_000);
+            plain.assert_has(&all, &rig.read(0, &all).values, &format!("{optimizer:?}, {first} then {then}"));
+        }
+    }
+}
+
+#[test]
+fn the_steps_of_a_cache_whose_copy_lacks_anothers_updates_are_not_merged_with_each_other() {
+    let config = CacheConfig { flush_interval: Duration::ZERO, ..CacheConfig::default() };
+    let mut rig = Rig::new(ROWWISE, fixed(1000, 64), &[config; 2]);
+    let (mut plain, row) = (Plain(ROWWISE, BTreeMap::new()), batch([1]));
+    rig.lookup(0, &row);
+    for (worker, steps) in [(1, 10), (0, 100)] {
+        for _ in 0..steps {
+            rig.lookup(worker, &row);
+            let gradients = Gradients::new(TABLE, row.clone(), vec![1.0; DIM], 0.05).unwrap();
+            rig.call(worker, Call::Step(vec![gradients])).unwrap().unwrap();
+            ROWWISE.step(plain.row(RowId(1)), &[1.0; DIM], 0.05);
+        }
+    }
+    let (found, wanted) = (rig.truth(RowId(1)).0[0], plain.row(RowId(1))[0]);
+    assert!((found / wanted - 1.0).abs() < 0.1, "the row moved to {found}, not {wanted}");
+}

@@ -1,0 +1,10 @@
+//! Caches of clients that have declared no job, driven through their public calls against real shards.
+//!
+//! Jobs of several hosts need a primary's rounds, so the simulator tests those.
+
+mod copies;
+mod exactness;
+mod hostile_network;
+mod memory;
+mod outages;
+mod rig;
