@@ -29,6 +29,8 @@ pub enum Mode {
     Restarts,
     /// A free-running job whose hosts die and return.
     FreeRunning,
+    /// Any kind of job under weight decay or FTRL. It is judged as in `exact`, `repeatable` or `free-running`.
+    Penalties,
     /// Any kind of job, while its tables are dropped, restored or given other bounds.
     TableChanges,
     /// Undeclared clients, while rows of another table are removed and come back.
@@ -67,6 +69,12 @@ impl Mode {
             Self::Repeatable => Plan::draw_scripted(seed, Synchronous),
             Self::Restarts => Plan::draw_job(seed, Synchronous),
             Self::FreeRunning => Plan::draw_job(seed, FreeRunning),
+            Self::Penalties => {
+                match one_of(&[Undeclared, OneHostJobs, Synchronous, Synchronous, FreeRunning]) {
+                    FreeRunning => Plan::draw_job(seed, FreeRunning).with_penalties(),
+                    training => Plan::draw_scripted(seed, training).with_penalties(),
+                }
+            }
             Self::TableChanges | Self::RemovalsInUse => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }

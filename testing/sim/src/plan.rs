@@ -248,6 +248,28 @@ impl Plan {
         plan
     }
 
+    /// The same plan, except that each table of weights decays or is trained by FTRL.
+    pub(crate) fn with_penalties(mut self) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(mix(self.seed));
+        for TableSpec { optimizer, .. } in &mut self.weights {
+            match optimizer {
+                Optimizer::Adagrad { weight_decay, .. }
+                | Optimizer::RowwiseAdagrad { weight_decay, .. }
+                | Optimizer::Adam { weight_decay, .. }
+                    if rng.random_bool(0.6) =>
+                {
+                    *weight_decay = 0.1
+                }
+                // So large an `l1` that many values are zero.
+                _ => {
+                    *optimizer =
+                        Optimizer::Ftrl { lr: 0.1, l1: 2.0, l2: 0.1, beta: 1.0, initial_accumulator: 0.1 }
+                }
+            }
+        }
+        self
+    }
+
     /// The same job on a small, quick cluster with as many shards, in which nothing goes wrong.
     pub fn calmed(&self) -> Self {
         let calm = Self::calm(self.seed, 1, self.settings.shards);

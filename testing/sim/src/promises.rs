@@ -99,6 +99,18 @@ impl AllPromises {
         self.tables.values_mut()
     }
 
+    /// Checks the count of `pending` updates that a trainer is told with a step. If its agent dies, it reports at most
+    /// so many as in doubt, or none after a flush.
+    pub fn check_in_doubt(&self, pending: u64) {
+        let rows = self.tables.values().flat_map(|promises| promises.rows.values());
+        let unacknowledged = rows.map(|row| row.unacknowledged.len() as u64).sum::<u64>();
+        let lost = self.tables.values().map(|promises| promises.lost).sum::<u64>();
+        assert!(
+            pending + lost >= unacknowledged,
+            "in doubt: a host counts {pending} of {unacknowledged} pending updates"
+        );
+    }
+
     /// Forgets all but how many updates of each row may never be applied.
     pub fn for_next_attempt(mut self) -> Self {
         self.sent.clear();

@@ -48,6 +48,8 @@ struct Calling {
     /// In true time.
     began: Time,
     batches: Vec<(OpenTable, Arc<Batch>)>,
+    /// A trainer that leaves stops waiting for the others after half of its time.
+    may_leave_now: bool,
 }
 
 impl Trainer {
@@ -109,10 +111,14 @@ impl Trainer {
         let Some(mut call) = self.call.take().or_else(|| self.begin(now, attempt, env)) else { return };
         let is_stopping = matches!(self.actions[0], Action::Stop);
         let deadline = call.began + if is_stopping { PAUSE } else { env.plan.call_timeout };
+        let halfway = call.began + (deadline - call.began) / 2;
         let Poll::Ready(result) = attempt.cache.group.poll(now, &mut call.pending) else {
-            let halfway = call.began + (deadline - call.began) / 2;
             if env.now >= halfway {
                 attempt.cache.group.ask_who_is_missing();
+                if std::mem::take(&mut call.may_leave_now) {
+                    env.count("trainers that left without waiting", 1);
+                    attempt.cache.group.leave_now(now, self.rank);
+                }
             }
             if env.now < deadline {
                 (self.call, self.wakes_at) = (Some(call), if env.now < halfway { halfway } else { deadline });
@@ -185,7 +191,13 @@ impl Trainer {
         };
         self.trace(format_args!("begins {:?}", Summary(&self.actions[0])), attempt, env);
         self.waits_since.get_or_insert(env.now);
-        Some(Calling { pending: PendingCall::new(now, self.rank, call), began: env.now, batches })
+        let may_leave_now = matches!(call, Call::Leave);
+        Some(Calling {
+            pending: PendingCall::new(now, self.rank, call),
+            began: env.now,
+            batches,
+            may_leave_now,
+        })
     }
 
     fn plan_iteration(&mut self, attempt: &mut Attempt, env: &mut Env) {
@@ -250,7 +262,7 @@ impl Trainer {
                     }
                 }
             }
-            (_, Outcome::Accepted { .. }) => {
+            (_, Outcome::Accepted { pending }) => {
                 for (table, batch) in &call.batches {
                     let (id, ids) = (table.info.id, batch.distinct().to_vec());
                     attempt.promises.of(id).check_update(caller, &ids);
@@ -259,6 +271,7 @@ impl Trainer {
                     let rows = Rows { table: id, ids, values, versions: Vec::new() };
                     env.transcribe(attempt.worker, caller, Kind::Gradients { lr }, rows);
                 }
+                attempt.promises.check_in_doubt(pending);
                 self.trace(format_args!("has handed its step over"), attempt, env);
                 (self.step, attempt.steps) = (self.step + 1, attempt.steps + 1);
                 if self.rank == Rank(0) {

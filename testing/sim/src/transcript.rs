@@ -93,7 +93,15 @@ impl Transcript {
                 }
                 host_sums.iter().for_each(|(&id, sum)| add(&mut sums, id, sum));
             }
-            sums.iter().for_each(|(&id, sum)| table.spec.optimizer.step(plain.row(id), sum, rate));
+            for (id, mut sum) in sums {
+                let (optimizer, row) = (table.spec.optimizer, plain.row(id));
+                if optimizer.decays() {
+                    sum.iter_mut()
+                        .zip(&*row)
+                        .for_each(|(sum, value)| *sum += optimizer.weight_decay() * value);
+                }
+                optimizer.step(row, &sum, rate);
+            }
         }
         for rows in self.tables.iter().filter(|rows| rows.table == table.id && !self.is_cut) {
             plain.check(rows, tolerance, format_args!("in the end"));

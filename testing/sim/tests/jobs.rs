@@ -45,9 +45,17 @@ fn a_synchronous_job_gives_the_bits_of_a_calm_run_through_any_fault() {
 }
 
 #[test]
+fn weight_decay_and_ftrl_are_as_exact_and_repeatable_as_other_training() {
+    let counters = run_seeds(Mode::Penalties, 200);
+    assert!(counters["runs compared with a calm one to the end"] > 50);
+    assert!(counters["tables compared with plain training"] > 200);
+}
+
+#[test]
 fn a_synchronous_job_that_ends_abruptly_loses_and_repeats_nothing() {
     let counters = run_seeds(Mode::Restarts, 200);
     assert!(counters["jobs started again"] > 200 && counters["unrepeatable events"] > 200);
+    assert!(counters["trainers that left without waiting"] > 200);
 }
 
 #[test]
