@@ -202,7 +202,7 @@ async fn first_failure(workers: &mut Processes) -> anyhow::Error {
 }
 
 fn examine(job: &Job, record: Record, table: &mut EmbankStore) -> Result<Report> {
-    let check = Check::of_table(&record, table).context("cannot check the updates")?;
+    let check = Check::of_table(job, &record, table).context("cannot check the updates")?;
     let score = verify::score(job, job.final_clock(record.samples), |batch| table.read_values(batch))?;
     let digest = verify::digest(&record.expected.ids(), |batch| table.read_values(batch))?;
     Ok(Report { digest, score, ..Report::of(record, check) })

@@ -42,7 +42,7 @@ pub(crate) fn run(job: &Job) -> Result<Report> {
             let input = Input { values: &table.read(&batch), inverse: batch.inverse(), width: *width };
             let (loss, gradients) = model.gradients(input, labels);
             table.lr = job.lr_at(round, steps);
-            update_counter.count(batch.distinct());
+            update_counter.count(batch.distinct(), round as u32 + 1);
             table.step(&batch, gradients);
 
             let distinct = batch.distinct().len() as u64;

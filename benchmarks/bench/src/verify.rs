@@ -15,6 +15,7 @@ use crate::model::{Input, Model};
 use crate::record::Record;
 use crate::score::Score;
 use crate::store::EmbankStore;
+use crate::update_counts::Merging;
 use crate::workload::Reader;
 
 const DEFAULT_HELDOUT: u64 = 1_000_000;
@@ -44,13 +45,16 @@ impl Check {
     }
 
     /// Compares the totals, and the counted rows one by one.
-    pub(crate) fn of_table(record: &Record, table: &mut EmbankStore) -> Result<Self> {
+    pub(crate) fn of_table(job: &Job, record: &Record, table: &mut EmbankStore) -> Result<Self> {
         let TableStats { rows, updates: updates_applied, .. } = table.table_stats()?;
         let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, updates_applied) };
+        let merging = merging(job, record);
         for ids in record.expected.ids().chunks(IDS_PER_READ / 16) {
             let versions = table.read(&Arc::new(Batch::new(ids)))?.1;
-            let wrong =
-                ids.iter().zip(versions).filter(|&(&id, version)| !record.expected.allows(id, version.0));
+            let wrong = ids
+                .iter()
+                .zip(versions)
+                .filter(|&(&id, version)| !record.expected.allows(id, version.0, merging));
             check.rows_wrong += wrong.count() as u64;
             check.rows_read_back += ids.len() as u64;
         }
@@ -80,6 +84,19 @@ impl fmt::Display for Check {
             )?;
         }
         Ok(())
+    }
+}
+
+/// A solo job takes one optimizer step for each training step, and so does a synchronous one without leases, unless
+/// a worker dies in the middle of one.
+fn merging(job: &Job, record: &Record) -> Merging {
+    let ((spec, _), staleness) = (job.declaration(0), job.table.staleness());
+    let is_exact =
+        spec.hosts == 1 || (spec.is_synchronous && staleness.longest_lease(&job.spec().optimizer) == 0);
+    if is_exact && record.updates_in_doubt == 0 {
+        Merging::ByStep
+    } else {
+        Merging::UpTo(staleness.write_bound)
     }
 }
 

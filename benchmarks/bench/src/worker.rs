@@ -102,7 +102,7 @@ impl<'a> Worker<'a> {
             let batch = Arc::new(Batch::new(&ids.by_ref().take(FILL_BATCH_ROWS).collect::<Vec<RowId>>()));
             store.update(&batch, self.model.noise(batch.distinct().len()), self.job.spec().optimizer.lr())?;
             store.drain()?;
-            self.count_updates(&batch);
+            self.count_updates(&batch, 0);
             self.link.send(&FromWorker::Filled(batch.distinct().len() as u64))?;
         }
         Ok(())
@@ -227,7 +227,7 @@ impl<'a> Worker<'a> {
         }
         self.handed_over_at = Some(machine_time());
         timed(&mut wait, || store.update(&batch, gradients, lr))?;
-        self.count_updates(&batch);
+        self.count_updates(&batch, self.counters["steps"] as u32);
 
         let microseconds = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         Ok(Step {
@@ -263,8 +263,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn count_updates(&mut self, batch: &Batch) {
-        self.update_counter.count(batch.distinct());
+    fn count_updates(&mut self, batch: &Batch, step: u32) {
+        self.update_counter.count(batch.distinct(), step);
         self.updates += batch.distinct().len() as u64;
     }
 
