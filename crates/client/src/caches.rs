@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Count, Handle, Rank};
+use embank_cache::{CacheConfig, Count, Handle};
 use embank_rows::TableId;
-use embank_wire::{Cause, History, Lost, Routes, TableInfo};
+use embank_wire::{Cause, History, Routes, TableInfo};
 use parking_lot::Mutex;
 
 use crate::control::ControlClient;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, worse};
 use crate::host::{RunningHost, Trainer};
 use crate::session::{Answer, Counts, Operation, Session};
 
@@ -238,17 +238,3 @@ impl State {
         }
     }
 }
-
-/// Of two errors, the one that tells of lost updates, or one that counts those of both.
-pub(crate) fn worse(first: Error, second: Error) -> Error {
-    match (first, second) {
-        (Error::UpdatesLost(a), Error::UpdatesLost(b)) => {
-            Lost { refused: a.refused + b.refused, unknown: a.unknown + b.unknown, ..a }.into()
-        }
-        (_, lost @ Error::UpdatesLost(_)) => lost,
-        (first, _) => first,
-    }
-}
-
-/// The only trainer of a cache in its own process.
-pub(crate) const ONLY_RANK: Rank = Rank(0);

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use embank_cache::{Count, Handle, Stats};
 use embank_rows::{Batch, TableId, Version};
+use embank_wire::activity::Activity;
 use embank_wire::{History, TableInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
-use crate::host::NetworkStats;
 
 /// The way to a cache.
 pub trait Session: Send + Sync {
@@ -117,5 +117,24 @@ impl dyn Session {
             Ok(Answer::Counts(counts)) => *counts,
             _ => Counts::default(),
         }
+    }
+}
+
+embank_cache::counters! {
+    /// What has crossed a client's connections to servers.
+    #[derive(Copy)]
+    pub struct NetworkStats {
+        /// Requests sent to servers, retries included.
+        requests: u64,
+        /// Requests sent again.
+        retries: u64 => retries,
+        /// Frames sent to servers, for all of the client's tables together.
+        frames_sent: u64,
+        /// Frames received from servers, for all of the client's tables together.
+        frames_received: u64,
+        /// Bytes in the frames sent, without the overhead of TCP and TLS.
+        bytes_sent: u64 => bytes_sent,
+        /// Bytes in the frames received, without the overhead of TCP and TLS.
+        bytes_received: u64 => bytes_received,
     }
 }

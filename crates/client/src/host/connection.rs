@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, Sender};
-use embank_wire::activity::Activity;
 use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -30,25 +29,6 @@ const REQUEST_BYTES: usize = 128;
 /// are answered or replicated while the last are still on their way.
 const ONE_FRAME_BYTES: usize = 256 << 10;
 pub(super) const SHORT_FRAME_BYTES: usize = 64 << 10;
-
-embank_cache::counters! {
-    /// What has crossed a client's connections to servers.
-    #[derive(Copy)]
-    pub struct NetworkStats {
-        /// Requests sent to servers, retries included.
-        requests: u64,
-        /// Requests sent again.
-        retries: u64 => retries,
-        /// Frames sent to servers, for all of the client's tables together.
-        frames_sent: u64,
-        /// Frames received from servers, for all of the client's tables together.
-        frames_received: u64,
-        /// Bytes in the frames sent, without the overhead of TCP and TLS.
-        bytes_sent: u64 => bytes_sent,
-        /// Bytes in the frames received, without the overhead of TCP and TLS.
-        bytes_received: u64 => bytes_received,
-    }
-}
 
 /// What all of a client's connections have in common.
 pub(super) struct Connector {

@@ -17,19 +17,19 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call, Group, HostConfig, JobSpec, Partition};
+use embank_cache::{CacheConfig, Call, Group, HostConfig, JobSpec, Partition, Rank};
 use embank_rows::ShardId;
 use embank_wire::Routes;
 use parking_lot::Mutex;
 
-pub use self::connection::NetworkStats;
 use self::partitions::{Message, Partitions};
 use self::shared::Shared;
 pub(crate) use self::trainer::Trainer;
-use crate::caches::ONLY_RANK;
 use crate::control::{ControlClient, new_runtime};
 use crate::error::{Error, Result};
 
+/// The only trainer of a cache in its own process.
+const ONLY_RANK: Rank = Rank(0);
 /// Telling shards that a writer is done is a courtesy, since it would expire anyway.
 const CLOSE_WRITERS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Long enough for a full server to trim its log, so that a passing shortage costs no updates.

@@ -10,10 +10,10 @@ use embank_wire::{Cause, ClusterId, Outage, Time};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::connection::NetworkStats;
 use super::partitions::{Message, Partitions};
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
+use crate::session::NetworkStats;
 
 /// A timeout's message names this many shards at most.
 const MAX_SHARDS_NAMED: usize = 3;

@@ -8,9 +8,8 @@ use embank_cache::{Call, Gradients, Handle, Outcome, Rank};
 use embank_wire::Lost;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::RunningHost;
-use crate::caches::{ONLY_RANK, worse};
-use crate::error::{Error, Result};
+use super::{ONLY_RANK, RunningHost};
+use crate::error::{Error, Result, worse};
 use crate::session::{AgentStats, Answer, Counts, Floats, Operand, Operation, Session};
 
 /// A trainer of a [`RunningHost`]. If it is dropped without being closed, its job ends, but a shared cache still
