@@ -16,7 +16,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 
 use crate::metrics::{Observable, scrape};
@@ -63,7 +64,10 @@ async fn serve(listener: TcpListener, node: Endpoints) {
     }
 }
 
-async fn answer(stream: TcpStream, node: Endpoints) -> hyper::Result<()> {
+pub(crate) async fn answer(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    node: Endpoints,
+) -> hyper::Result<()> {
     let service = service_fn(|request| ready(Ok::<_, Infallible>(page(&request, node.0.get().cloned()))));
     let mut http = http1::Builder::new();
     http.keep_alive(false).half_close(true).max_buf_size(MAX_REQUEST_BYTES);
@@ -90,6 +94,7 @@ fn page(request: &Request<Incoming>, node: Option<Arc<dyn Observable>>) -> Respo
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
 
     use super::*;
 

@@ -4,6 +4,8 @@
 //! that safety depends on: they carry messages, which may always be lost, and tell the time.
 
 pub mod coordinator;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 pub mod host;
 mod http;
 mod listeners;

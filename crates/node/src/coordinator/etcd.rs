@@ -35,15 +35,20 @@ pub struct EtcdConfig {
 #[error("cannot use etcd at {0}: {1}")]
 pub(super) struct Unreachable(String, String);
 
-pub(super) struct EtcdRegister {
+pub(crate) struct EtcdRegister {
     gateway: Gateway,
     key: String,
 }
 
 impl EtcdRegister {
-    pub(super) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
+    pub(crate) fn new(config: EtcdConfig) -> Result<EtcdRegister> {
         let key = BASE64_STANDARD.encode(format!("{}/map", config.prefix.trim_end_matches('/')));
         Ok(EtcdRegister { gateway: Gateway::new(config)?, key })
+    }
+
+    #[cfg(feature = "fuzzing")]
+    pub(crate) fn set_agent(&mut self, agent: ureq::Agent) {
+        self.gateway.agent = agent;
     }
 }
 

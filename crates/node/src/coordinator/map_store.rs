@@ -34,7 +34,7 @@ struct Stored {
 }
 
 /// The register, and the last value seen in it.
-pub(super) struct MapStore {
+pub(crate) struct MapStore {
     register: Box<dyn Register>,
     revision: Revision,
     stored: Stored,

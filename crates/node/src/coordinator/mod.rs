@@ -4,8 +4,8 @@
 //! of its own for that, so an outage of etcd stops changes to the map and nothing else.
 
 mod callers;
-mod etcd;
-mod map_store;
+pub(crate) mod etcd;
+pub(crate) mod map_store;
 mod map_sync;
 mod register;
 mod servers;

@@ -10,7 +10,7 @@ use crate::locked_dir::LockedDir;
 pub(super) type Revision = u64;
 
 /// What a read found.
-pub(super) enum Found {
+pub(crate) enum Found {
     /// What the reader already has.
     Unchanged,
     /// No value at all.
@@ -20,7 +20,7 @@ pub(super) enum Found {
 }
 
 /// A linearizable register. Calls block, and give up after a few seconds.
-pub(super) trait Register: Send {
+pub(crate) trait Register: Send {
     /// Reads the value, unless it is still at `known`.
     fn read(&mut self, known: Revision) -> Result<Found>;
 

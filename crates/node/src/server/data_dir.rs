@@ -38,7 +38,7 @@ struct Record {
     stopped_cleanly: bool,
 }
 
-pub(super) struct DataDir {
+pub(crate) struct DataDir {
     folder: LockedDir,
     record: Record,
 }

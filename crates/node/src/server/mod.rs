@@ -14,7 +14,7 @@
 
 mod buffers;
 mod capacity;
-mod data_dir;
+pub(crate) mod data_dir;
 mod disk;
 mod disk_queue;
 mod hosted;
