@@ -9,6 +9,7 @@ import pytest
 import embank
 from harness import Cluster, Etcd, Load, Node, run_embank, wait_until
 from harness.certificates import Authority
+from harness.etcd import etcd_members
 
 
 @pytest.fixture
@@ -56,6 +57,24 @@ def test_training_outlives_etcd_and_failover_waits_for_it(tmp_path: Path, etcd: 
             etcd.process.send_signal(signal.SIGCONT)
         load.advance()
         cluster.wait_until_redundant()
+
+
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_a_primary_fails_over_while_the_leader_of_three_etcd_members_dies(
+    tmp_path: Path, harm: signal.Signals
+) -> None:
+    with (
+        etcd_members(tmp_path, 3) as members,
+        Cluster(tmp_path, etcd=members, coordinators=2) as cluster,
+        Load(cluster.address) as load,
+    ):
+        primary, [leader] = cluster.holders()[0], [member for member in members if member.is_leader()]
+        leader.process.send_signal(harm)
+        primary.kill()
+        load.advance()
+        cluster.wait_until_redundant()
+        assert any(member.is_leader() for member in members if member is not leader)
+        wait_until(lambda: not cluster.status()["trouble"], "the coordinators use another member")
 
 
 def test_an_etcd_that_went_back_in_time_is_not_obeyed(tmp_path: Path, etcd: Etcd) -> None:

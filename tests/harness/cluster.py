@@ -27,7 +27,7 @@ class Cluster:
         servers: int = 3,
         shards: int = 6,
         *,
-        etcd: Etcd | None = None,
+        etcd: Etcd | Sequence[Etcd] = (),
         coordinators: int = 1,
         coordinator_flags: Sequence[object] = (),
         server_flags: Sequence[object] = (),
@@ -39,10 +39,11 @@ class Cluster:
         self._server_flags = server_flags
         addresses = [f"127.0.0.1:{free_port()}" for _ in range(coordinators)]
         self.address = ",".join(addresses)
+        urls = ",".join(member.url for member in ([etcd] if isinstance(etcd, Etcd) else etcd))
         self.coordinators: list[Node] = []
         for number, address in enumerate(addresses):
             data = folder / f"coordinator-{number}"
-            store = ["--etcd", etcd.url] if etcd else ["--data", data]
+            store = ["--etcd", urls] if urls else ["--data", data]
             args = ["coordinator", *store, "--listen", address, "--shards", shards, "--servers", servers]
             self.coordinators.append(Node(data, [*args, *coordinator_flags], self.env))
         self.servers: list[Node] = []
