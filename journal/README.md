@@ -55,6 +55,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 **The evidence**
 
 - [three-small-defects](three-small-defects.md): drains of unequal length, a timeout that blamed the shards, reads that piled up, and a test that took "busy" for "full".
+- [restored-checks](restored-checks.md): the checks that the rewrite for rounds had weakened, and the one defect that they found.
 - [benchmark](benchmark.md): how to count, and what fooled us.
 - [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
 - [all-to-all](all-to-all.md): the rival that users would really pick, and what became of each old benchmark command.

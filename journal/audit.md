@@ -115,4 +115,4 @@ so that run says little about a `read` just after a refused round.
 
 Three planted bugs were missed at first, because no scenario reached them: `serves-early-rows` and `peek-sees-last-parts` need longer runs, and `no-dedup`
 in a synchronous job needs more lost replies. Even then it mostly ends the job without cause, and only sometimes doubles an update, so it counts there under promise 6. Two were never seen. With `joint-step-ignores-bound`, trainers that were cut off still stopped at exactly
-S updates. With `plain-push-leaves-twin`, a leaving host's parts were gone before the paused host woke.
+S updates. With `plain-push-leaves-twin`, a leaving host's parts were gone before the paused host woke. Both were [caught later](restored-checks.md#two-planted-bugs).

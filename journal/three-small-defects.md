@@ -39,6 +39,7 @@ A lookup whose news is older than `max_read_delay` asks for the table's clock wi
 So did every prefetch. After 100 tries the shard was sent 101 reads. Now a table has one such read at a time, and a lookup that finds its answer too old asks again.
 
 Cancelling the read with its lookup would be as short. But two trainers that share one read would then cancel it for each other.
+[Reads of rows](restored-checks.md#the-old-caches-scripted-tests) piled up too.
 
 ## "Busy" is not "full"
 

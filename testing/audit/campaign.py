@@ -41,6 +41,8 @@ PLANTED_IN_JOBS = {
     "half-applied-push:exact": ("3", []),
     "joint-step-drops-gradient:solo": ("10", []),
     "in-flight-uncounted:joint": ("5", ["isolate_host:joint"] * 2),
+    "joint-step-ignores-bound:joint": ("5", ["isolate_host:joint"] * 2),
+    "plain-push-leaves-twin:leased": ("2", ["kill_beside_pause:leased"] * 2),
     "lookup-overtakes-step:exact": ("10", []),
     "peek-sees-last-parts:repeatable": ("10", ["lose_acknowledgements", "lose_packets", "kill_server"] * 2),
     "round-in-arrival-order:repeatable": ("10", []),

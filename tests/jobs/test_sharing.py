@@ -1,6 +1,7 @@
 """Trainers that share a cache: what they see of each other, what they are told, and what is left."""
 
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -164,6 +165,27 @@ def test_all_tables_and_trainers_together_stay_within_the_bytes(connect, name, t
         if taken % 25 == 24:
             peak = max(peak, sum(table.stats().bytes for table in jobs[0].tables))
     assert budget / 4 < peak <= budget
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_an_agent_grows_by_less_than_its_bytes_on_endless_new_ids(join, hosts):
+    """As the kernel counts it. Each id comes twice, so that a solo host keeps it too."""
+    budget, settings = 64 << 20, {"dim": 64, "staleness": embank.Staleness(adaptive=False)}
+    job = {"hosts": hosts, "trainers": 2, "cache": {"bytes": budget}, "settings": settings}
+    tables = [join(host=number // 2, trainer=number % 2, **job) for number in range(2 * hosts)]
+
+    def resident(field: str) -> int:
+        status = Path(f"/proc/{agent_of(tables[0])}/status").read_text()
+        return int(re.search(rf"{field}:\s*(\d+)", status)[1]) << 10
+
+    before = resident("VmRSS")
+    for taken in range(150):
+        for trainer, table in enumerate(tables):
+            ids = np.arange(3000) + (taken // 2 * 2 + trainer % 2) * 3000
+            table.job.step([(table, ids, table.lookup(ids))])
+    stats = tables[0].stats()
+    assert stats.evictions + stats.pushed_early > 100_000, "more rows were wanted than fit"
+    assert resident("VmHWM") - before < budget
 
 
 def test_an_agent_and_a_trainer_of_different_builds_refuse_each_other(join):
