@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use embank_link::{Error, Receiver, Sender};
-use embank_wire::activity::Activity;
 use embank_wire::{IdShortener, MAX_ROWS_BYTES, Reply, ReplyBody, Request, RingSize, Role};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -26,25 +25,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_SECOND: f64 = 250_000.0;
 /// More than a request takes without its rows.
 const REQUEST_BYTES: usize = 128;
-
-embank_cache::counters! {
-    /// What has crossed a client's connections to servers.
-    #[derive(Copy)]
-    pub struct NetworkStats {
-        /// Requests sent to servers, retries included.
-        requests: u64,
-        /// Requests sent again.
-        retries: u64 => retries,
-        /// Frames sent to servers, for all of the client's tables together.
-        frames_sent: u64,
-        /// Frames received from servers, for all of the client's tables together.
-        frames_received: u64,
-        /// Bytes in the frames sent, without the overhead of TCP and TLS.
-        bytes_sent: u64 => bytes_sent,
-        /// Bytes in the frames received, without the overhead of TCP and TLS.
-        bytes_received: u64 => bytes_received,
-    }
-}
 
 /// What all of a client's connections have in common.
 pub(super) struct Connector {
