@@ -8,6 +8,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 
 - [leases](leases.md): the quality gate on real servers, why the default slack is small, and a wire that cost more than the leases.
 - [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
+- [shorter-rounds](shorter-rounds.md): where a round's time went, and forecasts, by which only rows in two consecutive steps are peeked at.
 - [host-step-measured](host-step-measured.md): rounds and the planned host against the design before them, and the aims that they missed.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
 - [cache-policy](cache-policy.md): which rows the cache keeps.

@@ -50,7 +50,7 @@ impl Job {
     /// Hands over this trainer's gradients for its current step, if it has any: all of them or, if this fails, none.
     /// The step is then still open, and the call can be repeated.
     ///
-    /// It waits only for the trainer's previous step, and not for the other trainers to reach this one.
+    /// It waits only until the trainer's previous step has been sent, and not for the other trainers to reach this one.
     pub fn step(&self, updates: &[Update<'_>]) -> Result<()> {
         let operands = updates.iter().map(|update| match update.table.route()? {
             ((session, handle), _) if Arc::ptr_eq(&session, &self.session) => Ok(update.operand(handle)),
