@@ -1,14 +1,10 @@
 //! A trainer's batch as the shards divide it, and the rows that come back for it.
 
-use std::fmt;
 use std::sync::Arc;
 
-use embank_rows::{Batch, RowId, ShardId, Version, number, prefetch};
+use embank_rows::{Batch, RowId, ShardId, Version, number};
 
 use crate::config::{Handle, Table};
-
-/// How many rows ahead the place that a row is copied to is asked for.
-const AHEAD: usize = 8;
 
 number! {
     /// Names a batch from its announcement to its step, so that its rows are searched for only once.
@@ -73,32 +69,6 @@ impl SplitBatch {
     }
 }
 
-/// Floats that another process can write at any moment, though it should not.
-pub type LentFloats = Arc<dyn AsRef<[f32]> + Send + Sync>;
-
-/// A vector for each distinct row of a batch.
-#[derive(Clone)]
-pub(crate) enum Values {
-    Checked(Vec<f32>),
-    Lent(LentFloats),
-}
-
-impl Values {
-    #[inline]
-    pub fn floats(&self) -> &[f32] {
-        match self {
-            Self::Checked(floats) => floats,
-            Self::Lent(floats) => (**floats).as_ref(),
-        }
-    }
-}
-
-impl fmt::Debug for Values {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.floats().fmt(f)
-    }
-}
-
 /// Consecutive rows of one shard's share of a batch.
 #[derive(Debug)]
 pub(crate) struct Piece {
@@ -125,8 +95,7 @@ impl FetchedRows {
         for piece in &self.pieces {
             let dim = piece.values.len() / piece.versions.len();
             let positions = &self.batch.positions(piece.shard)[piece.offset..];
-            for (i, (&position, row)) in positions.iter().zip(piece.values.chunks_exact(dim)).enumerate() {
-                positions.get(i + AHEAD).inspect(|&&later| prefetch(&values[later as usize * dim..][..dim]));
+            for (&position, row) in positions.iter().zip(piece.values.chunks_exact(dim)) {
                 values[position as usize * dim..][..dim].copy_from_slice(row);
             }
             if let Some(versions) = &mut versions {

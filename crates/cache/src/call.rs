@@ -5,7 +5,7 @@ use std::sync::Arc;
 use embank_rows::{Batch, Invalid, TableId, check_gradients, check_lr};
 use embank_wire::{Error, History, TableInfo, Time};
 
-use crate::batch::{FetchedRows, LentFloats, SplitBatch, Values};
+use crate::batch::{FetchedRows, SplitBatch};
 use crate::command::Ticket;
 use crate::config::{Handle, Rank};
 
@@ -57,12 +57,12 @@ pub enum Outcome {
     },
 }
 
-/// One trainer's gradients for one table in one step.
+/// One trainer's checked gradients for one table in one step.
 #[derive(Clone, Debug)]
 pub struct Gradients {
     pub(crate) table: Handle,
     pub(crate) batch: Arc<Batch>,
-    pub(crate) values: Values,
+    pub(crate) values: Vec<f32>,
     pub(crate) lr: f32,
 }
 
@@ -71,14 +71,7 @@ impl Gradients {
     pub fn new(table: Handle, batch: Arc<Batch>, values: Vec<f32>, lr: f32) -> Result<Self, Invalid> {
         check_lr(lr)?;
         check_gradients(&values)?;
-        Ok(Self { table, batch, values: Values::Checked(values), lr })
-    }
-
-    /// The same for `values` that stay in the memory of a trainer, which has checked them itself. The cache reads them
-    /// until that trainer's next step is accepted. If one is unsound by then, it counts as zero.
-    pub fn lent(table: Handle, batch: Arc<Batch>, values: LentFloats, lr: f32) -> Result<Self, Invalid> {
-        check_lr(lr)?;
-        Ok(Self { table, batch, values: Values::Lent(values), lr })
+        Ok(Self { table, batch, values, lr })
     }
 }
 

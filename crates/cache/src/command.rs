@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use embank_rows::{ShardId, TypicalGradient, number};
 use embank_wire::{Error, History, Lost, Time};
 
-use crate::batch::{BatchId, Piece, SplitBatch, Values};
+use crate::batch::{BatchId, Piece, SplitBatch};
 use crate::config::{Handle, Table};
 use crate::stats::Stats;
 
@@ -79,7 +79,7 @@ pub(crate) struct TableGradients {
     pub table: Arc<Table>,
     pub lr: f32,
     /// In order of rank, which is the order in which they are added up.
-    pub parts: Vec<(Arc<SplitBatch>, Values)>,
+    pub parts: Vec<(Arc<SplitBatch>, Vec<f32>)>,
     /// Measured by whichever partition needs it first.
     pub typical: OnceLock<Arc<TypicalGradient>>,
 }
@@ -96,7 +96,7 @@ impl TableGradients {
         self.typical.get_or_init(|| {
             let (batch, values) =
                 self.parts.iter().max_by_key(|it| it.0.rows()).expect("a trainer had gradients");
-            TypicalGradient::of(batch.batch.counts(), values.floats(), self.table.spec().dim).into()
+            TypicalGradient::of(batch.batch.counts(), values, self.table.spec().dim).into()
         })
     }
 }

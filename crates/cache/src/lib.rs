@@ -25,7 +25,7 @@ mod shard;
 mod stats;
 mod stream;
 
-pub use batch::{FetchedRows, LentFloats};
+pub use batch::FetchedRows;
 pub use call::{Call, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Count, Gradients, Handle, LentFloats, Stats};
+use embank_cache::{Count, Handle, Stats};
 use embank_rows::{Batch, TableId, Version};
 use embank_wire::activity::Activity;
 use embank_wire::{History, TableInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Error, Result};
+use crate::error::Result;
 
 /// The way to a cache.
 pub trait Session: Send + Sync {
@@ -61,34 +61,8 @@ pub struct Operand<'a> {
 #[allow(missing_docs, reason = "they are the arguments of `Table::update` and `Table::lookup`")]
 pub enum Floats<'a> {
     None,
-    Gradients {
-        values: &'a [f32],
-        lr: f32,
-    },
-    /// A step's gradients, which the cache reads where they lie.
-    LentGradients {
-        values: LentFloats,
-        lr: f32,
-    },
-    Rows {
-        values: &'a mut [f32],
-        versions: Option<&'a mut [Version]>,
-    },
-}
-
-impl Operand<'_> {
-    /// Its gradients, in a form that the cache can keep. A copy is checked only once it is made, since the floats may lie
-    /// in memory that another process can write.
-    pub fn gradients(&self) -> Result<Gradients> {
-        let (table, batch) = (self.table, self.batch.clone());
-        Ok(match &self.floats {
-            Floats::Gradients { values, lr } => Gradients::new(table, batch, values.to_vec(), *lr)?,
-            Floats::LentGradients { values, lr } => Gradients::lent(table, batch, values.clone(), *lr)?,
-            Floats::None | Floats::Rows { .. } => {
-                return Err(Error::Invalid("a step's batches need gradients".into()));
-            }
-        })
-    }
+    Gradients { values: &'a [f32], lr: f32 },
+    Rows { values: &'a mut [f32], versions: Option<&'a mut [Version]> },
 }
 
 /// What a call returns, apart from rows.

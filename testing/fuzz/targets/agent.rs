@@ -1,14 +1,13 @@
 //! Whatever trainers send and put in their shared memory, their agent's cache neither crashes nor breaks an invariant.
 #![no_main]
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Handle, LentFloats, Outcome, PendingCall, Rank};
+use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
 use embank_client::agent::protocol::{Hello, Part, Request};
-use embank_client::agent::service::{self, Service};
+use embank_client::agent::service::Service;
 use embank_client::session::{Answer, Floats, Operand, Operation, Session};
 use embank_fuzz::{Host, catalog, values};
 use embank_wire::{Error, History, Reply, Result};
@@ -18,17 +17,6 @@ struct Trainer(Arc<Mutex<Host>>, Rank);
 
 #[repr(align(64))]
 struct Memory([u8; 1024]);
-
-/// What it lends is a copy, of whatever has been scribbled there.
-impl service::Memory for Memory {
-    fn bytes(&mut self) -> &mut [u8] { &mut self.0 }
-
-    fn lend(&self, bytes: Range<usize>) -> LentFloats {
-        Arc::new(Vec::from_iter(self.0[bytes].as_chunks().0.iter().map(|&float| f32::from_le_bytes(float))))
-    }
-
-    fn change_halves(&mut self) {}
-}
 
 #[derive(serde::Deserialize)]
 enum Input {
@@ -45,6 +33,12 @@ impl Session for Trainer {
         let host = &mut *self.0.lock().unwrap();
         host.now = host.now + Duration::from_millis(3);
         let batches = || operands.iter().map(|it| (it.table, it.batch.clone())).collect();
+        let gradients = |it: &Operand| match it.floats {
+            Floats::Gradients { values, lr } => {
+                Ok(Gradients::new(it.table, it.batch.clone(), values.to_vec(), lr)?)
+            }
+            _ => Err(Error::Closed),
+        };
         let call = match operation.clone() {
             Operation::Open { table, history } => {
                 table.spec.check().and_then(|()| table.staleness.check())?;
@@ -53,7 +47,7 @@ impl Session for Trainer {
             Operation::Prefetch { steps_ahead } => Call::Prefetch { batches: batches(), steps_ahead },
             Operation::Lookup => Call::Lookup(batches()),
             Operation::Read => Call::Read(batches()),
-            Operation::Step => Call::Step(operands.iter().map(Operand::gradients).collect::<Result<_>>()?),
+            Operation::Step => Call::Step(operands.iter().map(gradients).collect::<Result<_>>()?),
             Operation::Flush(tables) => Call::Flush(tables),
             Operation::Evict(tables) => Call::Evict(tables),
             Operation::Settle => Call::Settle,
@@ -94,7 +88,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     }
     for (trainer, table) in trainers.iter().flat_map(|it| [(it, 0), (it, 1)]) {
         let open = Operation::Open { table: catalog().tables.swap_remove(table), history: History(0) };
-        trainer.call(&open, &[], Duration::ZERO, &mut memory).unwrap();
+        trainer.call(&open, &[], Duration::ZERO, &mut []).unwrap();
     }
     for input in values(data) {
         let (trainer, operation, parts) = match input {
@@ -120,6 +114,6 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 continue;
             }
         };
-        let _ = trainers[usize::from(trainer) % 2].call(&operation, &parts, Duration::ZERO, &mut memory);
+        let _ = trainers[usize::from(trainer) % 2].call(&operation, &parts, Duration::ZERO, &mut memory.0);
     }
 });

@@ -382,7 +382,7 @@ impl Group {
         ready!(self.await_shards(rank, progress, |ticket| Order::Overwrite {
             ticket,
             batch: batch.expect("it is split just before the order is given"),
-            values: rows.values.floats().to_vec(),
+            values: std::mem::take(&mut rows.values),
         }));
         self.tables.for_writing(rows.table)?;
         Poll::Ready(self.tables.take_lost(rank, &[rows.table]).map_or(Ok(()), |lost| Err(lost.into())))

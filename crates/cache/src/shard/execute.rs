@@ -1,16 +1,14 @@
 //! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
 
 use embank_planted::planted;
-use embank_rows::{
-    BlockBuilder, Format, Precision, RowUpdate, Uses, accumulate, check_gradients, mix, prefetch,
-};
+use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, Uses, accumulate, mix, prefetch};
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{AHEAD, Copies, Flags};
 use super::index::Slot;
 use super::plan::{Plan, Row};
 use super::state::State;
-use crate::batch::{Piece, Values};
+use crate::batch::Piece;
 use crate::command::TableGradients;
 use crate::config::{Handle, Mode};
 use crate::stream::{Block, Outgoing};
@@ -19,57 +17,35 @@ use crate::stream::{Block, Outgoing};
 struct Summands<'a> {
     plan: &'a Plan,
     gradients: Option<&'a TableGradients>,
-    /// Each trainer's, in order of rank.
-    parts: Vec<&'a [f32]>,
-    are_lent: bool,
     sum: Vec<f32>,
-    term: Vec<f32>,
 }
 
 impl<'a> Summands<'a> {
     fn new(plan: &'a Plan, table: Handle, dim: usize) -> Self {
         let found = plan.step.tables.binary_search_by_key(&table, |it| it.table.handle);
-        let gradients = found.ok().map(|i| &plan.step.tables[i]);
-        let values = || gradients.into_iter().flat_map(|it| &it.parts).map(|(_, values)| values);
-        let (parts, are_lent) =
-            (values().map(Values::floats).collect(), values().any(|it| matches!(it, Values::Lent(_))));
-        Self { plan, gradients, parts, are_lent, sum: vec![0.0; dim], term: vec![0.0; dim] }
+        Self { plan, gradients: found.ok().map(|i| &plan.step.tables[i]), sum: vec![0.0; dim] }
+    }
+
+    #[inline]
+    fn terms(&self, row: &Row) -> impl Iterator<Item = &'a [f32]> + use<'a> {
+        let (parts, dim) = (self.gradients.map_or(&[][..], |it| &it.parts), self.sum.len());
+        self.plan
+            .sources_of(row)
+            .map(move |it| &parts[it.part as usize].1[it.position as usize * dim..][..dim])
     }
 
     /// The sum of the gradients of the row at `i`, in order of rank, after what it had `earlier`.
     #[inline]
     fn sum<'b>(&'b mut self, rows: &[Row], i: usize, earlier: Option<&'b [f32]>) -> &'b [f32] {
-        let Self { plan, parts, are_lent, sum, term: copy, .. } = self;
-        let dim = sum.len();
-        let terms_of = |row| {
-            plan.sources_of(row).map(|it| &parts[it.part as usize][it.position as usize * dim..][..dim])
-        };
-        if let Some(later) = rows.get(i + AHEAD) {
-            terms_of(later).take(2).for_each(prefetch);
-        }
-        let mut terms = terms_of(&rows[i]).peekable();
+        rows.get(i + AHEAD).into_iter().flat_map(|row| self.terms(row)).take(2).for_each(prefetch);
+        let mut terms = self.terms(&rows[i]).peekable();
         let first = earlier.or_else(|| terms.next()).expect("a listed row has a gradient");
-        match earlier.is_none() && *are_lent {
-            true => copy_if_sound(first, sum),
-            false if terms.peek().is_none() => return first,
-            false => sum.copy_from_slice(first),
+        if terms.peek().is_none() {
+            return first;
         }
-        for term in terms {
-            if *are_lent {
-                copy_if_sound(term, copy);
-            }
-            accumulate(sum, if *are_lent { copy } else { term }, 1.0);
-        }
-        sum
-    }
-}
-
-/// A lent gradient is checked once it is copied, since its trainer could still change it.
-#[inline]
-fn copy_if_sound(gradient: &[f32], copy: &mut [f32]) {
-    copy.copy_from_slice(gradient);
-    if check_gradients(std::hint::black_box(&*copy)).is_err() {
-        copy.fill(0.0);
+        self.sum.copy_from_slice(first);
+        terms.for_each(|term| accumulate(&mut self.sum, term, 1.0));
+        &self.sum
     }
 }
 

@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 use super::channel::Channel;
 use super::memory::SharedMemory;
 use super::protocol::{Arrays, BUILD, Hello, MAX_MEMORY_BYTES, Request};
-use super::service::Memory;
 use crate::error::{Error, Result};
 use crate::options::INTERRUPT_CHECK_INTERVAL;
 use crate::session::Answer;
@@ -98,10 +97,6 @@ impl Connection {
         Ok(match self.exchange(request, deadline)? {
             Received { message: Err(Error::Interrupted), was_interrupted: false, .. } => {
                 Err(Error::unavailable(format!("timed out after {:?}", deadline.timeout)))
-            }
-            Received { message: Ok(accepted @ Answer::Accepted { .. }), .. } => {
-                self.memory.change_halves();
-                Ok(accepted)
             }
             received => received.message,
         })

@@ -164,7 +164,7 @@ impl Agent {
                     memory = created.map_or(memory, |(memory, _)| memory);
                 }
                 Request::Call { operation, parts, timeout } => {
-                    channel.send(&service.call(&operation, &parts, timeout, &mut memory), None)?;
+                    channel.send(&service.call(&operation, &parts, timeout, memory.bytes()), None)?;
                     self.closed.fetch_add(matches!(operation, Operation::Close).into(), Relaxed);
                 }
             }

@@ -2,10 +2,8 @@
 //!
 //! A connection opens with the trainer's [`BUILD`] and a [`Hello`], each of which is answered. Then each [`Request`]
 //! gets one answer, in turn. The memory is the trainer's until it sends a request, and the agent's until it has
-//! answered. A step's gradients stay the agent's for longer, and the next calls use other memory.
-//! Both sides are the same build, so only the first message and its answer have to stay compatible.
+//! answered. Both sides are the same build, so only the first message and its answer have to stay compatible.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Handle, JobSpec, Rank};
@@ -89,24 +87,10 @@ pub(super) struct Arrays<'a> {
 }
 
 impl<'a> Arrays<'a> {
-    /// How much memory parts take that have so many rows, of so many floats.
-    pub fn total_bytes(shapes: &[(usize, usize)]) -> usize {
-        shapes.iter().flat_map(|&shape| Self::sizes(shape)).fold(0, usize::saturating_add)
-    }
-
-    /// Where the floats of each of them lie.
-    pub fn places_of_floats(shapes: &[(usize, usize)]) -> impl Iterator<Item = Range<usize>> {
-        shapes.iter().scan(0, |end, &(rows, dim)| {
-            let [ids, counts, floats, versions] = Self::sizes((rows, dim));
-            let start = *end + ids + counts;
-            *end = start + floats + versions;
-            Some(start..start + rows * dim * size_of::<f32>())
-        })
-    }
-
-    fn sizes((rows, dim): (usize, usize)) -> [usize; 4] {
+    /// How much memory a part of so many `rows` takes.
+    pub fn bytes(rows: usize, dim: usize) -> usize {
         let sizes = [size_of::<RowId>(), size_of::<u32>(), size_of::<f32>() * dim, size_of::<Version>()];
-        sizes.map(|size| (rows * size).next_multiple_of(ALIGNMENT))
+        sizes.iter().map(|size| (rows * size).next_multiple_of(ALIGNMENT)).sum()
     }
 
     /// Takes a part's arrays from the front of `memory`, if they fit.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Handle, JobSpec, Rank};
-use embank_rows::check_gradients;
 use embank_wire::{Cause, Lost};
 use parking_lot::Mutex;
 
@@ -22,9 +21,6 @@ use crate::session::{Answer, Counts, Floats, Operand, Operation, Session};
 /// An agent may be on its way out.
 const ATTEMPTS: u32 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
-
-/// Gradients are checked in pieces that are still in the processor's nearest cache from being copied.
-const CHECKED_AT_ONCE: usize = 2 << 10;
 
 struct AgentSession {
     hello: Hello,
@@ -146,19 +142,18 @@ impl AgentSession {
             Err(error) => Err(error),
         };
         let Ok((shapes, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
-        let mut answer = connection.reserve(Arrays::total_bytes(&shapes), deadline)?.map(|()| Answer::Done);
+        let mut answer = connection.reserve(memory_bytes(&shapes), deadline)?.map(|()| Answer::Done);
         if answer.is_ok() {
             let parts = operands
                 .iter()
                 .zip(connection.arrays(&shapes))
                 .map(|(operand, arrays)| write(operand, arrays));
-            answer = match parts.collect() {
-                Ok(parts) => {
-                    let (operation, timeout) = (operation.clone(), deadline.timeout);
-                    connection.call(&Request::Call { operation, parts, timeout }, deadline)?
-                }
-                Err(unsound) => Err(unsound),
+            let request = Request::Call {
+                operation: operation.clone(),
+                parts: parts.collect(),
+                timeout: deadline.timeout,
             };
+            answer = connection.call(&request, deadline)?;
         }
         if answer.is_ok() {
             operands
@@ -187,7 +182,7 @@ impl AgentSession {
             }
         });
         let shapes = shapes.collect::<Result<Vec<_>>>()?;
-        if Arrays::total_bytes(&shapes) > MAX_MEMORY_BYTES {
+        if memory_bytes(&shapes) > MAX_MEMORY_BYTES {
             return Err(Error::Invalid("one call on a shared cache takes at most 2 GiB of rows".into()));
         }
         Ok(shapes)
@@ -250,18 +245,19 @@ impl AgentSession {
     }
 }
 
-fn write(Operand { table, batch, floats }: &Operand<'_>, arrays: Arrays<'_>) -> Result<Part> {
+fn memory_bytes(shapes: &[(usize, usize)]) -> usize {
+    shapes.iter().map(|&(rows, dim)| Arrays::bytes(rows, dim)).sum()
+}
+
+fn write(Operand { table, batch, floats }: &Operand<'_>, arrays: Arrays<'_>) -> Part {
     arrays.ids.copy_from_slice(batch.distinct());
     arrays.counts.copy_from_slice(batch.counts());
     let mut part = Part { table: *table, rows: batch.distinct().len() as u32, lr: None };
     if let Floats::Gradients { values, lr } = floats {
-        for (from, to) in values.chunks(CHECKED_AT_ONCE).zip(arrays.floats.chunks_mut(CHECKED_AT_ONCE)) {
-            to.copy_from_slice(from);
-            check_gradients(to)?;
-        }
+        arrays.floats.copy_from_slice(values);
         part.lr = Some(*lr);
     }
-    Ok(part)
+    part
 }
 
 fn read(operand: &mut Operand<'_>, arrays: &Arrays<'_>) {

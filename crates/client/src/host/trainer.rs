@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Call, Handle, Outcome, Rank};
+use embank_cache::{Call, Gradients, Handle, Outcome, Rank};
 use embank_wire::Lost;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -82,9 +82,9 @@ impl Session for Trainer {
             Operation::Prefetch { steps_ahead } => Call::Prefetch { batches: batches(), steps_ahead },
             Operation::Lookup => Call::Lookup(batches()),
             Operation::Read => Call::Read(batches()),
-            Operation::Step => Call::Step(operands.iter().map(Operand::gradients).collect::<Result<_>>()?),
+            Operation::Step => Call::Step(operands.iter().map(copy_gradients).collect::<Result<_>>()?),
             Operation::Overwrite => match &*operands {
-                [rows] => Call::Overwrite(rows.gradients()?),
+                [rows] => Call::Overwrite(copy_gradients(rows)?),
                 _ => return Err(Error::Invalid("one call overwrites rows of one table".into())),
             },
             Operation::Flush(tables) => Call::Flush(tables),
@@ -113,4 +113,12 @@ impl Drop for Trainer {
         let shared = &self.host.shared;
         shared.change(|state| state.group.handle_departure(shared.now(), self.rank));
     }
+}
+
+/// The gradients are checked only once they are copied, since they may lie in memory that another process can write.
+fn copy_gradients(operand: &Operand<'_>) -> Result<Gradients> {
+    let Floats::Gradients { values, lr } = operand.floats else {
+        return Err(Error::Invalid("a step's batches need gradients".into()));
+    };
+    Ok(Gradients::new(operand.table, operand.batch.clone(), values.to_vec(), lr)?)
 }
