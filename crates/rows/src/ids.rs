@@ -69,7 +69,7 @@ number! {
 ///
 /// Many tables number their rows by popularity. Without a salt, the hottest row of each would be on the same shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardSalt(u64);
+pub struct ShardSalt(pub u64);
 
 impl ShardSalt {
     /// The salt of the table called `name`. A restore keeps a table's name, though not its id, and so keeps this.

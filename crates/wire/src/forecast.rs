@@ -6,7 +6,7 @@
 //! [`Overlap`] with the round. So a read that is asked again, even of another replica, gets the same answer.
 
 use bytes::Bytes;
-use embank_rows::{RowId, TableId, mix};
+use embank_rows::{RowId, mix};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::JobId;
@@ -30,9 +30,10 @@ pub struct Forecast {
 /// Rows of any tables, in order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowList {
-    /// Whose the ids are: so many of one table, then so many of the next.
+    /// Whose the ids are: so many of one table, then so many of the next. A table is given by its
+    /// [salt](crate::TableInfo::shard_salt), which is the same in every run, as its id is not.
     #[serde(deserialize_with = "columns::short_list")]
-    tables: Vec<(TableId, u32)>,
+    tables: Vec<(u64, u32)>,
     #[serde(with = "crate::zero_copy")]
     pub(crate) ids: Bytes,
     /// Stands for `ids` on a connection, and is empty everywhere else.
@@ -88,15 +89,15 @@ impl RowList {
     fn for_each_hash(&self, mut visit: impl FnMut(usize, u64)) {
         let mut ids = columns::ids(&self.ids).enumerate();
         for &(table, count) in &self.tables {
-            let salt = mix(table.0.into());
+            let salt = mix(table);
             ids.by_ref().take(count as usize).for_each(|(place, id)| visit(place, mix(id.0 ^ salt)));
         }
     }
 }
 
-impl FromIterator<(TableId, RowId)> for RowList {
-    fn from_iter<I: IntoIterator<Item = (TableId, RowId)>>(rows: I) -> Self {
-        let (mut tables, mut ids) = (Vec::<(TableId, u32)>::new(), Vec::new());
+impl FromIterator<(u64, RowId)> for RowList {
+    fn from_iter<I: IntoIterator<Item = (u64, RowId)>>(rows: I) -> Self {
+        let (mut tables, mut ids) = (Vec::<(u64, u32)>::new(), Vec::new());
         rows.into_iter().for_each(|(table, id)| {
             match tables.last_mut() {
                 Some((last, count)) if *last == table => *count += 1,
@@ -159,8 +160,8 @@ mod tests {
 
     use super::*;
 
-    fn list(table: u32, ids: Range<u64>) -> RowList {
-        ids.map(|id| (TableId(table), RowId(id))).collect()
+    fn list(table: u64, ids: Range<u64>) -> RowList {
+        ids.map(|id| (table, RowId(id))).collect()
     }
 
     fn marked(marks: &Marks, places: Range<usize>) -> usize {

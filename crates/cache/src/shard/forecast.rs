@@ -1,6 +1,8 @@
 //! Telling a shard what the next two steps will do, so that only the rows that both have are peeked at.
 //! [`embank_wire::Forecast`] has the idea.
 
+use std::iter::repeat;
+
 use embank_rows::Format;
 use embank_wire::{Forecast, Marks, ReadKind};
 
@@ -26,13 +28,13 @@ impl ExpectedPushes {
         let of_tables =
             slots.chunk_by(|&a, &b| state.copies[a].table == state.copies[b].table).flat_map(|slots| {
                 let (copies, known) = (&state.copies, state.tables.get(&state.copies[slots[0]].table));
-                let table = known.map(|known| known.table.info.id).unwrap_or_default();
+                let table = known.map(|known| known.table.info.shard_salt().0).unwrap_or_default();
                 slots.iter().map(move |&slot| (table, copies[slot].id))
             });
         let pushes = of_tables.collect();
         let ahead = state.stream.reads.pending().filter(|it| matches!(it.kind, ReadKind::Ahead { .. }));
         let sections = ahead.flat_map(|question| &question.sections);
-        let reads = sections.flat_map(|it| it.rows.ids().map(|id| (it.table.info.id, id))).collect();
+        let reads = sections.flat_map(|it| repeat(it.table.info.shard_salt().0).zip(it.rows.ids())).collect();
         let is_compact = state.tables.values().any(|known| known.table.format == Format::Compact);
         let forecast = Forecast { pushes, reads, is_compact };
         if forecast.bytes() <= room_in_round(state) {

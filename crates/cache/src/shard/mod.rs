@@ -47,6 +47,8 @@ pub(crate) struct ShardCache {
     plan: Option<Plan>,
     /// Whether the group waits to hear that it may give another step.
     owes_ready: bool,
+    /// Whether the latest step has a peek, whose answer shows that every host has taken that step.
+    has_peeked: bool,
     /// Whether the group has been told that the open round waits for other hosts.
     has_reported_wait: bool,
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
@@ -72,6 +74,7 @@ impl ShardCache {
             orders: VecDeque::new(),
             plan: None,
             owes_ready: false,
+            has_peeked: false,
             has_reported_wait: false,
             flushes: Vec::new(),
             leaves_at: None,
@@ -234,7 +237,7 @@ impl ShardCache {
             // Its one part goes before the peek, which would otherwise lack this host's own gradients.
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
-        self.reader.begin_step(state);
+        self.has_peeked = self.reader.begin_step(state);
         (self.plan, self.owes_ready) = (Some(plan), true);
     }
 
@@ -430,9 +433,11 @@ impl ShardCache {
     }
 
     fn report_progress(&mut self) {
+        // No host of a synchronous job gets more than one step ahead of another.
+        let have_all_stepped = self.state.mode != Mode::Synchronous || self.has_peeked || !self.is_in_round();
         let state = &mut self.state;
         let pushes = &state.stream.pushes;
-        let is_ready = self.owes_ready && self.plan.is_none() && writing::has_room(state);
+        let is_ready = self.owes_ready && self.plan.is_none() && have_all_stepped && writing::has_room(state);
         let is_done =
             |count: Option<u64>| count.map_or(!pushes.has_writer(), |count| pushes.settled() >= count);
         for (ticket, _) in self.flushes.extract_if(.., |flush| is_done(flush.1)) {

@@ -131,13 +131,16 @@ impl Reader {
     }
 
     /// Puts the answers that were read for the new step in their entries, and peeks at the rows that they left out.
-    pub fn begin_step(&mut self, state: &mut State) {
+    /// Returns whether there were any.
+    pub fn begin_step(&mut self, state: &mut State) -> bool {
         let mut deferred = Wanted::new(state.step, state);
         self.parked.drain(..).for_each(|arrived| arrived.install(Some(&mut deferred), state));
-        if !deferred.is_empty() {
+        let peeks = !deferred.is_empty();
+        if peeks {
             deferred.ask(Occasion::Peek, state);
             self.peek = state.stream.reads.last_number();
         }
+        peeks
     }
 
     pub fn is_peeking(&self, state: &State) -> bool {

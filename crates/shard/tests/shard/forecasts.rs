@@ -7,13 +7,13 @@ use embank_wire::{
     WantedRowsBuilder, WriterId,
 };
 
-use crate::{ADAGRAD, Logged, TABLE, config, read};
+use crate::{ADAGRAD, Logged, config, read};
 
 /// The rows that a host will push, and those that it reads. No row was ever written, so all are urgent.
 type Plans<'a> = Option<(&'a [u64], &'a [u64])>;
 
 fn round(logged: &mut Logged, hosts: [(WriterId, Plans<'_>); 2]) {
-    let list = |ids: &[u64]| ids.iter().map(|&id| (TABLE, RowId(id))).collect();
+    let list = |ids: &[u64]| ids.iter().map(|&id| (0, RowId(id))).collect();
     let parts = hosts.map(|(writer, plans)| {
         let forecast = plans.map(|(pushes, reads)| Forecast {
             pushes: list(pushes),
