@@ -49,3 +49,7 @@ everything slowed down alike. At the lowest priority on 18 busy cores it failed 
 The refusal was `Busy`, which the test took for `Full`. A writer's id is its place in the log, and those ids showed that the writer had been opened *before* the entry
 with its new table: the coordinator had answered the test sooner than the primary had heard of the table. That is allowed, and real clients send again.
 The test's cluster now waits until the shard knows a table, and the test accepts only `Full`. Under the same load it then passed 168 times of 168.
+
+Its neighbour `a_waiting_push…` then failed at a load of 80. It paused a backup, sent 500 MB, and wanted a read answered. But a primary without its backup rightly
+answers none once its lease is over, which there takes 1.5 s. With a pause of 3 s before the read the test failed on demand. It now makes that pause, and wakes the backup before it reads.
+The limit on memory is the same and covers the whole run. Without the code that copies waiting pushes out of their frames, it still fails.

@@ -69,9 +69,9 @@ impl Cluster {
         }
     }
 
-    pub fn pause_backup(&self, table: &Table) {
+    pub fn signal_backup(&self, table: &Table, signal: Signal) {
         let backup = self.server_addresses.iter().position(|address| address != table.primary()).unwrap();
-        kill_process(Pid::from_child(&self.processes[1 + backup]), Signal::STOP).unwrap();
+        kill_process(Pid::from_child(&self.processes[1 + backup]), signal).unwrap();
     }
 
     fn spawn(&mut self, args: &str) -> String {

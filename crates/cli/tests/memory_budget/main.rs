@@ -9,6 +9,7 @@ use embank_rows::{Format, MAX_DIM, Optimizer};
 use embank_wire::activity::{Activity, WorkerReport};
 use embank_wire::control::Call;
 use embank_wire::{Full, JobId, Part, Refusal, Reply, ReplyBody, RequestBody, RoundTag, Step, WriterId};
+use rustix::process::Signal;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -120,7 +121,7 @@ async fn a_waiting_push_does_not_keep_its_whole_frame_in_memory() {
     let mut padding = wide.push(wide_writer, 2, Format::F32, 0..60);
     padding.cluster.0 = 0;
     // Without its backup the shard commits nothing. Once it has logged all that it may, further pushes wait.
-    cluster.pause_backup(&table);
+    cluster.signal_backup(&table, Signal::STOP);
     for sequence in 2..5 {
         link.sender.send(&vec![wide.push(wide_writer, sequence, Format::F32, 0..44)]).await.unwrap();
     }
@@ -128,6 +129,9 @@ async fn a_waiting_push_does_not_keep_its_whole_frame_in_memory() {
         let frame = vec![table.push(writer, sequence, Format::F32, 0..1), padding.clone()];
         link.sender.send(&frame).await.unwrap();
     }
+    sleep(A_WHILE).await;
+    // The primary's lease has run out by now, and it rightly answers no read without one.
+    cluster.signal_backup(&table, Signal::CONT);
     assert_unharmed(&cluster, &wide, wide_writer).await;
 }
 
