@@ -97,6 +97,27 @@ def test_one_matrix_of_a_model_is_imported(
     assert (table.read(np.arange(300))[0] == weight.float().numpy()).all()
 
 
+@pytest.mark.parametrize(
+    ("flags", "expected"),
+    [
+        ("sgd --weight-decay 0.25", embank.Sgd(0.5, weight_decay=0.25)),
+        ("adagrad --weight-decay 0.25", embank.Adagrad(0.5, weight_decay=0.25)),
+        ("rowwise-adagrad --weight-decay 0.25", embank.RowwiseAdagrad(0.5, weight_decay=0.25)),
+        ("adam --weight-decay 0.25", embank.Adam(0.5, weight_decay=0.25)),
+        ("ftrl --l1 0.25 --l2 2", embank.Ftrl(0.5, l1=0.25, l2=2.0)),
+    ],
+)
+def test_an_import_takes_its_optimizers_penalties_and_refuses_anothers(
+    cluster: Cluster, client: embank.Client, tmp_path: Path, name: str, flags: str, expected: object
+) -> None:
+    save_file({"weights": torch.ones(3, 2)}, path := tmp_path / "rows.safetensors")
+    command = ["import", name, path, "--lr", 0.5, "--optimizer", *flags.split()]
+    with pytest.raises(AssertionError, match="FTRL"):
+        cluster.run(*command, "--weight-decay" if "ftrl" in flags else "--l1", 1)
+    cluster.run(*command)
+    assert client.table(name).optimizer == expected
+
+
 def test_a_bad_import_says_why_and_leaves_the_live_table(client: embank.Client, tmp_path: Path) -> None:
     train(client, 1)
     client.export("ads", tmp_path)

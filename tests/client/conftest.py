@@ -1,4 +1,3 @@
-import uuid
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import Any
@@ -22,12 +21,6 @@ def connect(client: embank.Client) -> Iterator[Callable[..., embank.Client]]:
         yield lambda **cache: stack.enter_context(
             embank.connect(client.address, cache=embank.CacheConfig(**cache))
         )
-
-
-@pytest.fixture
-def name() -> str:
-    """A name that no table has."""
-    return f"t{uuid.uuid4().hex}"
 
 
 @pytest.fixture

@@ -1,4 +1,3 @@
-import uuid
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import Any
@@ -8,19 +7,6 @@ from trainers import EXACT_WIRE, Trainer, declare_job
 
 import embank
 from harness import Cluster
-
-
-@pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """A replicated cluster that the tests share, and do no harm to."""
-    with Cluster(tmp_path_factory.mktemp("cluster"), servers=2, shards=4) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def name() -> str:
-    """For the test's table, and for its job."""
-    return f"t{uuid.uuid4().hex}"
 
 
 @pytest.fixture

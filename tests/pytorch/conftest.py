@@ -7,7 +7,6 @@ import pytest
 import torch
 
 import embank
-from harness import Cluster
 
 
 @pytest.fixture(scope="session")
@@ -33,19 +32,6 @@ def make_table(shared_client: embank.Client) -> Iterator[Callable[..., embank.Ta
     torch.manual_seed(0)
     with ExitStack() as stack:
         yield make
-
-
-@pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """A replicated cluster that the tests share, and do no harm to."""
-    with Cluster(tmp_path_factory.mktemp("cluster"), servers=2, shards=4) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def name() -> str:
-    """For the test's tables on that cluster."""
-    return f"t{uuid.uuid4().hex}"
 
 
 @pytest.fixture

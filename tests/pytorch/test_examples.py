@@ -48,6 +48,7 @@ def test_the_demo_outlives_a_server_and_leaves_nothing_running():
     mark = uuid.uuid4().hex
     done = run("demo.py", "--seconds", 10, "--workers", 2, MARK=mark)
     assert done.returncode == 0, done.stdout + done.stderr
+    assert "Warning" not in done.stdout + done.stderr
     assert "Killed server" in done.stdout
     assert "Exactly once        yes" in done.stdout
     assert not processes_with(f"MARK={mark}")

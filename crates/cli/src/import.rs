@@ -1,6 +1,6 @@
 //! `embank import`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use embank_admin::ImportOptions;
 use embank_rows::Optimizer;
 use indicatif::HumanCount;
@@ -27,6 +27,15 @@ pub(crate) struct Args {
     /// That optimizer's learning rate
     #[arg(long, value_name = "RATE", requires = "optimizer")]
     lr: Option<f32>,
+    /// That optimizer's decay of the rows in use, unless it is FTRL [default: 0]
+    #[arg(long, value_name = "FACTOR", requires = "optimizer")]
+    weight_decay: Option<f32>,
+    /// FTRL's L1 penalty, which makes values exactly zero [default: 0]
+    #[arg(long, value_name = "FACTOR", requires = "optimizer")]
+    l1: Option<f32>,
+    /// FTRL's L2 penalty [default: 0]
+    #[arg(long, value_name = "FACTOR", requires = "optimizer")]
+    l2: Option<f32>,
     /// Replace a live table of this name
     #[arg(long)]
     overwrite: bool,
@@ -46,10 +55,11 @@ enum OptimizerKind {
     Adagrad,
     RowwiseAdagrad,
     Adam,
+    Ftrl,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
-    let optimizer = args.optimizer.zip(args.lr).map(|(kind, lr)| kind.with_rate(lr));
+    let optimizer = args.optimizer.zip(args.lr).map(|(kind, lr)| args.optimizer(kind, lr)).transpose()?;
     let options = ImportOptions { optimizer, init: None, tensor: args.tensor, overwrite: args.overwrite };
     args.transfer.run(|transfers| {
         let imported = transfers.import(&args.table, &args.url, &options)?;
@@ -63,13 +73,27 @@ pub(crate) fn run(args: Args) -> Result<()> {
     })
 }
 
-impl OptimizerKind {
-    fn with_rate(self, lr: f32) -> Optimizer {
-        match self {
-            Self::Sgd => Optimizer::sgd(lr),
-            Self::Adagrad => Optimizer::adagrad(lr),
-            Self::RowwiseAdagrad => Optimizer::rowwise_adagrad(lr),
-            Self::Adam => Optimizer::adam(lr),
+impl Args {
+    /// The settings that have no flag are the defaults of Python's classes.
+    fn optimizer(&self, kind: OptimizerKind, lr: f32) -> Result<Optimizer> {
+        if matches!(kind, OptimizerKind::Ftrl) {
+            ensure!(self.weight_decay.is_none(), "FTRL has no --weight-decay: give it --l1 or --l2");
+        } else {
+            ensure!(self.l1.or(self.l2).is_none(), "--l1 and --l2 are for FTRL: use --weight-decay");
         }
+        let [weight_decay, l1, l2] = [self.weight_decay, self.l1, self.l2].map(Option::unwrap_or_default);
+        let (eps, initial_accumulator) = (Optimizer::ADAGRAD_EPS, Optimizer::INITIAL_ACCUMULATOR);
+        let [beta1, beta2] = Optimizer::ADAM_BETAS;
+        Ok(match kind {
+            OptimizerKind::Sgd => Optimizer::Sgd { lr, weight_decay },
+            OptimizerKind::Adagrad => Optimizer::Adagrad { lr, eps, initial_accumulator, weight_decay },
+            OptimizerKind::RowwiseAdagrad => {
+                Optimizer::RowwiseAdagrad { lr, eps, initial_accumulator, weight_decay }
+            }
+            OptimizerKind::Adam => {
+                Optimizer::Adam { lr, beta1, beta2, eps: Optimizer::ADAM_EPS, weight_decay }
+            }
+            OptimizerKind::Ftrl => Optimizer::Ftrl { lr, l1, l2, beta: eps, initial_accumulator },
+        })
     }
 }

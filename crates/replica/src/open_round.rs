@@ -85,7 +85,7 @@ impl OpenRound {
     }
 
     /// Says why `push`, which is its writer's next, can never be part of this round.
-    pub fn disagreement(&self, push: &Push) -> Option<String> {
+    pub fn disagreement(&self, push: &Push, shard: &Shard) -> Option<String> {
         let RoundTag { step, host, hosts, part, ref rates, .. } = *tag_of(push);
         let &other = self.members.keys().next()?;
         if (part == Part::Free) != self.step.is_none() {
@@ -119,6 +119,7 @@ impl OpenRound {
         }
         rates.iter().find_map(|&(table, rate)| {
             let &(named, other) = self.rates.get(&table).filter(|(named, _)| *named != rate)?;
+            let table = shard.catalog().table(table).map_or(table.to_string(), |it| format!("{:?}", it.name));
             Some(format!(
                 "in step {step}, host {host} trains table {table} at a learning rate of {rate}, but host {other} at {named}"
             ))

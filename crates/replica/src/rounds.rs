@@ -79,7 +79,7 @@ impl Rounds {
         }
         shard.check_push(&push)?;
         match self.open.get(&job) {
-            Some(round) => match round.disagreement(&push) {
+            Some(round) => match round.disagreement(&push, shard) {
                 Some(why) if primary.has_lease(core) => return Err(Refusal::Invalid(why)),
                 // The job may have gone on under another primary.
                 Some(_) => return Err(Refusal::Busy),

@@ -25,9 +25,8 @@ from torch import nn
 from embank import Table, prune_checkpoints
 from embank.torch import _fingerprint, _sharded
 from embank.torch._fingerprint import Fingerprint, RowsMismatch
-from embank.torch._job import between_jobs
 from embank.torch._ranks import Ranks
-from embank.torch._table_checkpoint import reopen, restore_tables, save_tables
+from embank.torch._table_checkpoint import between_jobs, reopen, restore_tables, save_tables
 from embank.torch._table_module import TableModule, table_modules
 
 _DENSE_FILE = "dense.pt"

@@ -87,7 +87,7 @@ class Converted(TableModule):
                 f"size mismatch for {key}: the state dict has {found}, and the model {self.weight.shape}."
             )
         elif _fingerprint.current_check():
-            load_rows(self, rows.detach())
+            load_rows(self.weight, rows.detach())
 
     def _register(self) -> None:
         super()._register()

@@ -9,9 +9,9 @@ from __future__ import annotations
 import uuid
 import warnings
 from collections import Counter
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
-from typing import TYPE_CHECKING, NamedTuple
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NamedTuple
 from weakref import WeakSet
 
 import embank
@@ -19,9 +19,6 @@ from embank import Job, Table
 from embank._launcher import cache_identity
 from embank._local import check_that_ranks_share
 from embank.torch._ranks import Ranks
-
-if TYPE_CHECKING:
-    from embank.torch._table_module import TableModule
 
 # A job that the user has declared with `Client.job` is theirs to close.
 _OF_OPTIMIZERS: WeakSet[Job] = WeakSet()
@@ -128,34 +125,7 @@ def end_earlier_jobs(tables: Sequence[Table], ranks: Ranks) -> int:
     """Ends the jobs of earlier optimizers over these tables, and returns the step that they had reached."""
     jobs = dict.fromkeys(job for table in tables if (job := table.job) and job in _OF_OPTIMIZERS)
     # The other ranks of such a job may be gone, so one that is now alone does not wait for them.
-    return _end_jobs(list(jobs), ranks, drain=ranks.size > 1)
-
-
-@contextmanager
-def between_jobs(modules: Sequence[TableModule], *, rolls_back: bool = False) -> Iterator[None]:
-    """Ends the modules' jobs for the length of a save or a restore. Every rank must do this.
-
-    The next jobs begin at the modules' ``first_step``, which the block may set. A job that has saved thus
-    goes on from the same state as one that resumes: the same step, and an empty cache.
-    """
-    everyone = dict.fromkeys(module._gradients.membership for module in modules)
-    members = [it for it in everyone if it and not it.job.closed]
-    reached = [_end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in members]
-    set_first_step(modules, max([first_step_of(modules), *reached]))
-    try:
-        yield
-    finally:
-        for member in members:
-            member.declare(first_step_of(modules))
-
-
-def first_step_of(modules: Sequence[TableModule]) -> int:
-    return max(module._gradients.first_step for module in modules)
-
-
-def set_first_step(modules: Sequence[TableModule], step: int) -> None:
-    for module in modules:
-        module._gradients.first_step = step
+    return end_jobs(list(jobs), ranks, drain=ranks.size > 1)
 
 
 def flush_before_read(tables: Sequence[Table]) -> None:
@@ -168,7 +138,7 @@ def flush_before_read(tables: Sequence[Table]) -> None:
         alone[0].client.flush(alone)
 
 
-def _end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool = False) -> int:
+def end_jobs(jobs: Sequence[Job], ranks: Ranks, *, drain: bool, may_lose: bool = False) -> int:
     """Closes jobs once every rank is done with them, and returns the step that they had reached."""
 
     def drain_all() -> None:

@@ -17,11 +17,12 @@ from embank.torch._converted import refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
 from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
-from embank.torch._job import Membership, end_earlier_jobs, first_step_of
+from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
 from embank.torch._lookup import to_host
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import gather, is_sharded, refuse_unsupported
+from embank.torch._table_checkpoint import first_step_of
 from embank.torch._table_module import identity, table_modules
 
 

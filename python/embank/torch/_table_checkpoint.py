@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch.distributed as dist
@@ -11,7 +12,7 @@ from torch import nn
 
 from embank import Checkpoint, Table, list_checkpoints
 from embank.torch._fingerprint import RowsMismatch
-from embank.torch._job import between_jobs, first_step_of, set_first_step
+from embank.torch._job import end_jobs
 from embank.torch._ranks import Ranks
 from embank.torch._table_module import TableModule, table_modules
 
@@ -100,3 +101,30 @@ def _details(checkpoint: Checkpoint) -> str:
     return (
         f"{checkpoint.created.isoformat()}, {sum(checkpoint.tables.values())} rows, {checkpoint.bytes} bytes"
     )
+
+
+@contextmanager
+def between_jobs(modules: Sequence[TableModule], *, rolls_back: bool = False) -> Iterator[None]:
+    """Ends the modules' jobs for the length of a save or a restore. Every rank must do this.
+
+    The next jobs begin at the modules' ``first_step``, which the block may set. A job that has saved thus
+    goes on from the same state as one that resumes: the same step, and an empty cache.
+    """
+    everyone = dict.fromkeys(module._gradients.membership for module in modules)
+    members = [it for it in everyone if it and not it.job.closed]
+    reached = [end_jobs([it.job], it.ranks, drain=not rolls_back, may_lose=rolls_back) for it in members]
+    set_first_step(modules, max([first_step_of(modules), *reached]))
+    try:
+        yield
+    finally:
+        for member in members:
+            member.declare(first_step_of(modules))
+
+
+def first_step_of(modules: Sequence[TableModule]) -> int:
+    return max(module._gradients.first_step for module in modules)
+
+
+def set_first_step(modules: Sequence[TableModule], step: int) -> None:
+    for module in modules:
+        module._gradients.first_step = step

@@ -269,7 +269,7 @@ fn hosts_that_disagree_are_told_who_and_about_what_and_the_round_goes_on() {
     let mut other_rate = first(b);
     other_rate.tag.as_mut().unwrap().rates[0].1 = 0.5;
     for (part, expected) in [
-        (other_rate, "host 1 trains table 1 at a learning rate of 0.5, but host 0 at 1"),
+        (other_rate, r#"host 1 trains table "table-1" at a learning rate of 0.5, but host 0 at 1"#),
         (first(Host { hosts: 3, ..b }), "host 1 says that its job has 3 hosts, but host 0 says 2"),
         (first(Host { number: 2, ..b }), "no host 2 in a job of 2 hosts"),
         (first(Host { number: 0, ..b }), "two hosts of one job have the number 0"),
