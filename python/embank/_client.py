@@ -90,6 +90,7 @@ class Client:
         self._closed = False
         self._jobs: dict[str, Job] = {}  # By the names of their tables.
         self._warned_tables: set[str] = set()
+        self._last_write = object()  # A new one after each write outside a job's steps.
 
     @property
     def address(self) -> str:
@@ -338,7 +339,10 @@ class Client:
         rates, prepared = [None] * len(updates) if lr is None else lr, []
         for (table, ids, gradients), rate in zip(updates, rates, strict=True):
             prepared.append(table._prepare_update(ids, gradients, rate))
-        _native.update(prepared)
+        try:
+            _native.update(prepared)
+        finally:
+            self._last_write = object()
 
     def prefetch_many(self, wanted: Sequence[tuple[Table, Ids]], steps_ahead: int = 1) -> None:
         """Do `table.prefetch(ids, steps_ahead)` for each pair, in one exchange with each server."""

@@ -176,7 +176,10 @@ class Table:
         batch = as_batch(ids)
         if not isinstance(ids, Batch) and len(batch) < math.prod(batch.shape):
             raise ValueError("the ids to overwrite must be distinct")
-        self._open().overwrite(batch._native, as_gradients(values, (*_shape(ids, batch), self.dim)))
+        try:
+            self._open().overwrite(batch._native, as_gradients(values, (*_shape(ids, batch), self.dim)))
+        finally:
+            self._client._last_write = object()
 
     def stats(self) -> Stats:
         """Return the counts of this client's caches for the table, since it was opened."""

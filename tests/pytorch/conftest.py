@@ -34,10 +34,12 @@ def make_table(shared_client: embank.Client) -> Iterator[Callable[..., embank.Ta
         yield make
 
 
-@pytest.fixture
-def device() -> torch.device:
-    """`make test-cuda` runs the same tests on a GPU."""
-    return torch.device(os.environ.get("TEST_DEVICE", "cpu"))
+@pytest.fixture(params=os.environ.get("TEST_DEVICE", "cpu,cpu-as-gpu").split(","))
+def device(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> torch.device:
+    """The CPU, with its native code and then with a GPU's kernels and copies. `make test-cuda` has a GPU."""
+    if request.param == "cpu-as-gpu":
+        monkeypatch.setattr("embank.torch._device.is_in_host_memory", lambda _: False)
+    return torch.device(request.param.removesuffix("-as-gpu"))
 
 
 @pytest.fixture

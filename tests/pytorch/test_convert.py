@@ -237,7 +237,7 @@ def test_a_wrong_guess_changes_no_result_and_is_corrected(client, monkeypatch):
     assert lookups == [1, 1, 1, 3, 1, 1] + [3] * 12
 
 
-def test_outputs_that_were_worked_out_ahead_are_dropped_if_a_call_differs(client):
+def test_outputs_that_were_worked_out_ahead_are_dropped_if_a_call_differs(client, device):
     class Moody(nn.Module):
         """Its bags get the same ids in every step, but not always one to a bag, and not always at all."""
 
@@ -254,7 +254,7 @@ def test_outputs_that_were_worked_out_ahead_are_dropped_if_a_call_differs(client
                 0
             )
 
-    plain, batches = Moody(), random_ids(16, 8)
+    plain, batches = Moody().to(device), random_ids(16, 8).to(device)
     model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.01))
     train(plain, torch.optim.SGD(plain.parameters(), 0.01), batches)
     train(model, Optimizer(model), batches)
@@ -270,11 +270,11 @@ class Towers(nn.Module):
         return self.left(ids[0]), self.right(ids[1])
 
 
-def test_tables_that_are_fetched_together_may_each_have_a_backward_pass_of_their_own(client):
-    plain = Towers()
+def test_tables_that_are_fetched_together_may_each_have_a_backward_pass_of_their_own(client, device):
+    plain = Towers().to(device)
     model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.1))
     pairs = (model, Optimizer(model)), (plain, torch.optim.SGD(plain.parameters(), lr=0.1))
-    for ids in random_ids(4, 2, 6):
+    for ids in random_ids(4, 2, 6).to(device):
         for it, optimizer in pairs:
             optimizer.zero_grad()
             for output in it(ids):

@@ -3,14 +3,18 @@
 `make test-cuda` runs these on one. On the CPU they check the same results, with nothing to race.
 """
 
+import copy
 import gc
 from contextlib import nullcontext
 
 import pytest
 import torch
-from twins import assert_close, plain_bag, random_ids, weight_of
+from torch import nn
+from torch.utils.checkpoint import checkpoint
+from twins import ROWS, assert_close, assert_same_weights, loss_of, plain_bag, random_ids, weight_of
 
-from embank.torch import Embedding, EmbeddingBag, Optimizer
+import embank
+from embank.torch import Embedding, EmbeddingBag, EmbeddingBagCollection, Optimizer, _device, convert
 
 
 def keep_busy(device):
@@ -93,3 +97,102 @@ def test_the_rows_of_finished_steps_are_not_kept(make_table, device):
         embedding(torch.arange(1024)).sum().backward()  # A mebibyte of rows.
         sparse.step()
     assert bytes_in_tensors(device) - before < 1 << 19
+
+
+class Fields(nn.Module):
+    """Tables of two widths, with padding and bags. `call` stands between it and each of them."""
+
+    def __init__(self, call=lambda table, ids: table(ids)):
+        super().__init__()
+        self.call = call
+        self.tables = nn.ModuleList(
+            [
+                nn.Embedding(ROWS, 3, padding_idx=1),
+                nn.Embedding(ROWS, 8),
+                nn.EmbeddingBag(ROWS, 3, mode="mean", padding_idx=2),
+                nn.Embedding(ROWS, 3),
+                nn.Embedding(ROWS, 8, padding_idx=3),
+            ]
+        )
+
+    def forward(self, ids):
+        return [self.call(table, its) for table, its in zip(self.tables, ids, strict=True)]
+
+
+def train_beside_the_original(client, device, call, steps=4):
+    plain = Fields(call).to(device)
+    model = convert(copy.deepcopy(plain), client, optimizer=embank.Sgd(0.5))
+    pairs = (model, Optimizer(model), "cpu"), (plain, torch.optim.SGD(plain.parameters(), 0.5), device)
+    for ids in random_ids(steps, 5, 33, 2):
+        for it, optimizer, place in pairs:
+            optimizer.zero_grad()
+            sum(map(loss_of, it(ids.to(place)))).backward()
+            optimizer.step()
+    assert_same_weights(model, plain)
+
+
+@pytest.fixture
+def copies(monkeypatch):
+    """The names of the copies that are made from now on."""
+    made = []
+    for name in "_send", "_receive":
+        original = getattr(_device, name)
+        monkeypatch.setattr(_device, name, lambda *args, it=original: made.append(it.__name__) or it(*args))
+    return made
+
+
+def has_copies(device):
+    return not _device.is_in_host_memory(torch.empty(0, device=device))
+
+
+def test_all_of_a_steps_tables_share_one_copy_each_way(client, device, copies):
+    train_beside_the_original(client, device, lambda table, ids: table(ids))
+    first_step = ["_send"] * 5 + ["_receive"]  # It shows where the batch keeps each table's ids.
+    assert copies == (first_step + ["_send", "_receive"] * 3 if has_copies(device) else [])
+
+
+def test_a_collections_tables_share_one_copy_each_way(make_table, device, copies):
+    bags = EmbeddingBagCollection({"one": make_table(), "many": make_table(dim=5)}, device=device)
+    bags({"one": random_ids(7), "many": random_ids(7, 3)}).values().sum().backward()
+    Optimizer(bags).step()
+    assert copies == (["_send", "_receive"] if has_copies(device) else [])
+
+
+def test_outputs_that_were_gathered_together_may_be_changed_in_place(client, device):
+    train_beside_the_original(client, device, lambda table, ids: table(ids).mul_(2).relu_())
+
+
+@pytest.mark.parametrize("reentrant", [False, True])
+def test_tables_that_were_gathered_together_may_be_checkpointed(client, device, reentrant):
+    def call(table, ids):
+        one = torch.ones((), device=device, requires_grad=True)
+        return checkpoint(lambda one: (table(ids) * one).sin(), one, use_reentrant=reentrant)
+
+    train_beside_the_original(client, device, call)
+
+
+def test_tables_that_were_fetched_together_may_be_called_on_streams_of_their_own(client, device):
+    def call(table, ids):
+        if device.type != "cuda" or not isinstance(table, Embedding | EmbeddingBag):
+            return table(ids)
+        with torch.cuda.stream(stream := torch.cuda.Stream()):
+            if table.embedding_dim == 3 and table.padding_idx == 1:
+                keep_busy(device)  # The first table's call gathers for all, behind this.
+            output = table(ids).clone()
+        torch.cuda.current_stream().wait_stream(stream)
+        output.record_stream(torch.cuda.current_stream())
+        return output
+
+    train_beside_the_original(client, device, call)
+
+
+def test_an_overflow_shows_only_in_the_table_that_has_it(client, device):
+    model, ids = convert(Fields().to(device), client), random_ids(5, 33, 2)
+    ids[4, 0, 0] = 3
+    for _ in range(3):
+        model.zero_grad()
+        outputs = model(ids)
+        gradients = [torch.ones_like(it) for it in outputs]
+        gradients[3][0, 0, 0] = gradients[4][0, 0, 0] = torch.inf  # The second is the padding's.
+        torch.autograd.backward(outputs, gradients)
+        assert [bool(it.grad.isfinite()) for it in model.parameters()] == [True, True, True, False, True]

@@ -12,7 +12,7 @@ from ranks import on_ranks
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
-from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, versions_of
+from twins import ROWS, assert_close, assert_same_weights, loss_of, random_ids, versions_of, weight_of
 
 import embank
 import embank.torch
@@ -64,6 +64,93 @@ def test_rows_that_are_in_every_batch_decay_as_in_pytorch_and_need_no_warning(cl
     train(plain, torch.optim.Adagrad(plain.parameters(), **settings))
     train(model, Optimizer(model, dense=torch.optim.Adagrad(model.parameters(), **settings)))
     assert_close(model(IDS), plain(IDS))
+
+
+ALL_ROWS = {
+    "adagrad": (embank.Adagrad(0.1, eps=1e-4, weight_decay=0.3), torch.optim.Adagrad),
+    "adam": (embank.Adam(0.01, eps=1e-12, weight_decay=0.3), torch.optim.Adam),
+}
+
+
+def train_on_a_few_rows(rule, client=None, device="cpu", rank=0, ranks=1):
+    """Returns every row, most of which no batch has. Without a client the model is the original."""
+    model, (ours, theirs) = new_model().to(device), ALL_ROWS[rule]
+    if client:
+        convert(model, client, optimizer=ours, step_all_rows=True)
+    optimizer = theirs(model.parameters(), lr=ours.lr, eps=ours.eps, weight_decay=ours.weight_decay)
+    optimizer = Optimizer(model, dense=optimizer) if client else optimizer
+    parallel = nn.parallel.DistributedDataParallel(model) if ranks > 1 else model
+    for ids in random_ids(6, 4).to(device):
+        optimizer.zero_grad()
+        parallel(ids.chunk(ranks)[rank]).square().mean().backward()
+        optimizer.step()
+    if client:
+        optimizer.drain()
+    return model[0].weight.detach().clone()
+
+
+@pytest.mark.parametrize("rule", ALL_ROWS)
+@pytest.mark.parametrize("cache_bytes", [0, "64MiB"])
+def test_with_step_all_rows_decay_and_adam_are_pytorchs(client, device, rule, cache_bytes):
+    with embank.connect(client.address, cache=embank.CacheConfig(cache_bytes)) as cached:
+        assert_close(train_on_a_few_rows(rule, cached, device), train_on_a_few_rows(rule))
+
+
+def step_all_rows_as_a_host(table, rank):
+    with embank.connect(table.client.address, cache=embank.CacheConfig(shared=False)) as client:
+        return train_on_a_few_rows("adagrad", client, rank=rank, ranks=2)
+
+
+def test_two_hosts_that_step_all_rows_decay_each_once(client, tmp_path):
+    for rows in on_ranks(2, step_all_rows_as_a_host, client.table("unused", 1), tmp_path):
+        assert_close(rows, train_on_a_few_rows("adagrad"))
+
+
+def test_a_large_table_cannot_step_all_its_rows(client):
+    with pytest.raises(ValueError, match="too large for step_all_rows"):
+        convert(new_model(), client, step_all_rows=True, small_table_bytes=100)
+    assert not client.tables()
+
+
+def test_an_evaluation_reads_the_weight_once_and_sees_each_write_of_its_client(client, monkeypatch):
+    with embank.connect(client.address, cache=embank.CacheConfig(max_read_delay=600)) as patient:
+        model, reads, read_many = convert(new_model(), patient, optimizer=SGD), [], patient.read_many
+        optimizer, table, best = Optimizer(model), patient.table("0"), copy.deepcopy(model.state_dict())
+        monkeypatch.setattr(patient, "read_many", lambda *it, **out: reads.append(1) or read_many(*it, **out))
+
+        def step_a_job():
+            with patient.job("job", [table]) as job:
+                table.update([1], torch.ones(1, 4))
+                model[0].weight.sum()
+                job.step()
+                assert_close(model[0].weight.detach(), weight_of(table))
+
+        for write in (
+            lambda: train(model, optimizer),
+            lambda: table.update([1], torch.ones(1, 4)),
+            lambda: table.overwrite([2], torch.ones(1, 4)),
+            lambda: model.load_state_dict(best),
+            step_a_job,
+        ):
+            write()
+            expected, reads[:] = weight_of(table), []
+            with torch.no_grad():
+                for user in range(3):
+                    assert_close(model[0].weight @ model[0](IDS[user]), expected @ expected[user])
+            assert len(reads) <= 2, "the first user's row, and all rows"
+        with torch.no_grad():
+            assert_close(model[0](torch.tensor([-1, ROWS])), torch.from_numpy(table.read([-1, ROWS])[0]))
+
+
+@pytest.mark.parametrize(("trains", "delay"), [(True, 0), (False, 600)])
+def test_a_weight_shows_a_strangers_write_after_the_delay_or_if_it_is_not_trained_here(client, trains, delay):
+    with embank.connect(client.address, cache=embank.CacheConfig(max_read_delay=delay)) as ours:
+        model = convert(new_model(), ours, optimizer=SGD)
+        if trains:
+            Optimizer(model)
+        model[0].weight.sum()
+        client.table("0").overwrite([2], torch.ones(1, 4))
+        assert model[0].weight[2].tolist() == [1] * 4
 
 
 @pytest.mark.parametrize("weight", ["weight", "anchor"])

@@ -28,7 +28,8 @@ NAME = "anchor_weight"
 LEAVE_IT_OUT = "To handle only the other weights, take them from embank.torch.dense_parameters(model)."
 MOVE_THE_PENALTY = (
     "In place of a penalty of c * weight.square().sum(), give the rows' optimizer a weight_decay of 2 * c, "
-    "as in embank.Adagrad(lr, weight_decay=...), which decays the rows in use."
+    "as in embank.Adagrad(lr, weight_decay=...), which decays the rows in use. To decay them all, as the "
+    "penalty did, also pass step_all_rows=True to convert."
 )
 
 # Zeroing, decaying, clamping to [-1, 1] and normalising all change this, and every dtype holds it exactly.
@@ -56,7 +57,7 @@ class AnchorValue:
 
     def advance(self, dtype: torch.dtype) -> None:
         """The rows have changed, so an earlier value that is copied back, or an average, must differ too."""
-        self.expected += _FIRST_VALUE * torch.finfo(dtype).eps  # The next number of this dtype.
+        self.expected += _spacing(dtype)
         if self.expected >= 2 * _FIRST_VALUE:
             self.expected = _FIRST_VALUE
 
@@ -68,18 +69,26 @@ class AnchorValue:
 
 def put_back(modules: Sequence[Any]) -> None:
     """Gives these modules' anchors the values that they should have."""
+    anchors, values = dict[int, Tensor](), dict[int, float]()
     with torch.no_grad():
         for module in modules:
-            module.anchor.fill_(module._value.expected)
+            if type(anchor := module.anchor) is nn.Parameter:
+                anchors[id(anchor)], values[id(anchor)] = anchor, module._value.expected
+            else:  # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
+                anchor.fill_(module._value.expected)
+        if anchors:
+            torch._foreach_zero_([*anchors.values()])
+            torch._foreach_add_([*anchors.values()], [*values.values()])
 
 
 def refuse_changes(module: Any, found: float | None = None) -> None:
     """Raises, once, if the anchor was written to. Unless its value was ``found``, this waits for a GPU."""
-    anchor, names = module.anchor, module._gradients.names
+    anchor = module.anchor
     if found is None and (anchor.is_meta or type(anchor) is not nn.Parameter):
         return
     if module._value.is_changed(anchor.item() if found is None else found, anchor.dtype):
         put_back([module])
+        names = module._gradients.names
         raise WeightError(
             f"something has written to the parameter that stands in for the rows of {names}, such as an "
             "initialiser, a decay or a saved copy of model.parameters(). The rows are on the cluster, and "
@@ -97,6 +106,12 @@ def anchor_gradient(of_rows: Tensor, dtype: torch.dtype) -> Tensor:
     return of_rows.sum().mul_(0).sub_(_next_to_nothing(dtype)).reshape(1, 1)
 
 
+def anchor_gradients(of_rows: list[Tensor], dtype: torch.dtype) -> Sequence[Tensor]:
+    """:func:`anchor_gradient` of each table, in a few kernels for all of them."""
+    sums = torch.stack(torch._foreach_norm(of_rows, 1))
+    return sums.mul_(0).sub_(_next_to_nothing(dtype)).view(-1, 1, 1).unbind()
+
+
 def finite_anchor_gradient(dtype: torch.dtype) -> Tensor:
     """:func:`anchor_gradient` on the CPU, if there was no overflow."""
     return torch.from_numpy(np.array([[-_next_to_nothing(dtype)]], np.float32))
@@ -105,6 +120,12 @@ def finite_anchor_gradient(dtype: torch.dtype) -> Tensor:
 def is_foreign(gradient: float, dtype: torch.dtype) -> bool:
     """Whether no number of lookups in this ``dtype`` add up to this gradient of an anchor."""
     return gradient > 0 or gradient < -_largest_sum(dtype)
+
+
+@cache
+def _spacing(dtype: torch.dtype) -> float:
+    """From one value that an anchor of this ``dtype`` can have to the next."""
+    return _FIRST_VALUE * torch.finfo(dtype).eps
 
 
 @cache
@@ -167,7 +188,7 @@ class AnchorGradient(Tensor):
     def watch(gradient: Tensor, rows: Rows) -> None:
         if not isinstance(gradient, AnchorGradient):
             gradient.__class__ = _watched_class(type(gradient))
-        vars(gradient).update(_rows=ref(rows), was_zeroed=False)
+        gradient._rows, gradient.was_zeroed = ref(rows), False  # type: ignore[attr-defined]
 
     @staticmethod
     def unwatch(anchor: Tensor) -> Tensor | None:

@@ -10,7 +10,8 @@ import torch
 from torch import Tensor
 
 from embank import Table
-from embank.torch._lookup import Ids, host_ids, to_device
+from embank.torch._device import to_device
+from embank.torch._lookup import Ids, host_ids
 from embank.torch._pooling import Rows, pool
 from embank.torch._table_module import TableModule, identity
 

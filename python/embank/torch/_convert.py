@@ -39,6 +39,7 @@ def convert(
     prefix: str = "",
     if_exists: Literal["warn", "keep", "replace"] = "warn",
     small_table_bytes: int = 256 << 20,
+    step_all_rows: bool = False,
     group: dist.ProcessGroup | None = None,
 ) -> M:
     """Moves every ``nn.Embedding`` and ``nn.EmbeddingBag`` of ``model`` to the cluster, with its weights.
@@ -70,6 +71,10 @@ def convert(
             a model that was converted to that table earlier, on this client, raises from then on.
         small_table_bytes: The ``weight`` of a table up to this size can be read, as for evaluation.
             ``state_dict()`` holds its rows, and ``load_state_dict()`` puts them back.
+        step_all_rows: Gives every row up to ``num_embeddings`` an optimizer step whenever its table has a
+            gradient, as PyTorch does unless the module has ``sparse=True``. Weight decay and Adam then
+            compute what PyTorch's do. A step costs as much as a batch of all the rows, so every table must
+            be small. ``staleness`` is then ``Staleness(slack=0)`` by default.
         group: The ranks that train together. By default, all of ``torch.distributed``.
 
     Returns:
@@ -87,8 +92,11 @@ def convert(
         raise ValueError(f"if_exists must be 'warn', 'keep' or 'replace', not {if_exists!r}")
     ranks, weights = Ranks(group), list[NewTable]()
     ranks.on_all(lambda: weights.extend(_find_weights(model, include, prefix)))
+    if step_all_rows:
+        ranks.on_all(lambda: _refuse_large(weights, small_table_bytes))
+        staleness = staleness or Staleness(slack=0)  # Or rare rows would seem popular, and earn leases.
     ours = _names_to_create(ranks, weights)
-    if isinstance(optimizer, embank.Adam):
+    if isinstance(optimizer, embank.Adam) and not step_all_rows:
         _warn_of_lazy_adam(weights)
     earlier = _earlier_users(client, weights, if_exists) if current_check() else []
     if if_exists == "replace":
@@ -105,7 +113,8 @@ def convert(
     for module in earlier:
         module._is_superseded = True
     for weight, table in zip(weights, tables, strict=True):
-        convert_in_place(weight.modules, table, device, is_small=weight.parameter.nbytes <= small_table_bytes)
+        is_small = weight.parameter.nbytes <= small_table_bytes
+        convert_in_place(weight.modules, table, device, is_small=is_small, steps_all_rows=step_all_rows)
     # Callers such as Lightning skip the model's own forward, so its parts get the hooks too.
     for parent in model.modules():
         inside = [it for it in parent.modules() if isinstance(it, TableModule)]
@@ -204,6 +213,14 @@ def _names_to_create(ranks: Ranks, weights: list[NewTable]) -> set[str]:
     return {name for name, (rank, _) in first.items() if rank == ranks.rank}
 
 
+def _refuse_large(weights: list[NewTable], small_table_bytes: int) -> None:
+    if large := [it.name for it in weights if it.parameter.nbytes > small_table_bytes]:
+        raise ValueError(
+            f"the tables {large} are too large for step_all_rows. Leave them out with `include`, and convert "
+            "them in a second call, or raise `small_table_bytes`."
+        )
+
+
 def _warn_of_lazy_adam(weights: list[NewTable]) -> None:
     """A module without ``sparse=True`` cannot have been trained by ``SparseAdam``."""
     dense = [it.name for it in weights if it.parameter.requires_grad and not it.modules[0].sparse]
@@ -211,8 +228,8 @@ def _warn_of_lazy_adam(weights: list[NewTable]) -> None:
         warnings.warn(
             "embank.Adam is lazy, like torch.optim.SparseAdam: it moves only the rows in the batch, so "
             f"{dense} will not train as under torch.optim.Adam. One model ended with 5% to 7% more log "
-            "loss. Compare the two, or use Adagrad, which matches PyTorch's. If lazy Adam is what you "
-            "want, make the embeddings with sparse=True.",
+            "loss. For small tables pass step_all_rows=True, which matches PyTorch, as Adagrad does at any "
+            "size. If lazy Adam is what you want, make the embeddings with sparse=True.",
             RuntimeWarning,
             stacklevel=3,
         )

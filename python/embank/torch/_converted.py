@@ -18,6 +18,7 @@ from embank.torch import _anchor, _fingerprint
 from embank.torch._anchor import WeightError
 from embank.torch._guess import FetchTogether
 from embank.torch._loading import load_rows
+from embank.torch._lookup import Call
 from embank.torch._modules import Embedding, EmbeddingBag
 from embank.torch._table_module import MODULES, TableModule, table_modules
 from embank.torch._weight import Weight, cannot_write
@@ -37,6 +38,7 @@ class Converted(TableModule):
     _is_superseded = False
     """Whether a later ``convert`` has given this module's table to another model."""
     _has_warned_of_size = False
+    _steps_all_rows: bool
 
     @property
     def weight(self) -> Weight:
@@ -93,7 +95,13 @@ class Converted(TableModule):
         super()._register()
         self._weight.owners.add(self)
 
+    def _fetch(self, call: Call, training: bool) -> None:
+        if training or not self._weight.snapshot.serve(call.lookups[0]):
+            super()._fetch(call, training)
+
     def _before_lookup(self, training: bool) -> None:
+        if training:
+            self._weight.snapshot.drop()  # It is about to be out of date, and takes memory.
         if self._is_superseded:
             raise WeightError(
                 f"a later convert has given the table {self.tables[0].name!r} to another model. To use both "
@@ -116,7 +124,9 @@ class ConvertedEmbeddingBag(Converted, EmbeddingBag, nn.EmbeddingBag):  # type: 
     pass
 
 
-def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.device, is_small: bool) -> None:
+def convert_in_place(
+    modules: Sequence[Plain], table: Table, device: torch.device, *, is_small: bool, steps_all_rows: bool
+) -> None:
     """Makes ``modules``, which share one weight, look ``table`` up. ``device`` replaces ``meta``."""
     parameter = modules[0].weight
     is_meta = parameter.is_meta
@@ -141,6 +151,7 @@ def convert_in_place(modules: Sequence[Plain], table: Table, device: torch.devic
             "_weight": weight,
             "_pads_with_zeros": pads,
             "_has_imported_rows": not is_meta,
+            "_steps_all_rows": steps_all_rows,
             "_options": _options_of(plain),
             "_plain_class": type(plain),
             "_plain_attributes": set(attributes),

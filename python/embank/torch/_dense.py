@@ -19,7 +19,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 
 from embank import Table
 from embank.torch._anchor import LEAVE_IT_OUT, AnchorGradient, WeightError, put_back
-from embank.torch._gradients import WAITING, check_anchors
+from embank.torch._gradients import check_anchors
 from embank.torch._table_module import MODULES, TableModule, live_modules
 
 Group = dict[str, Any]
@@ -66,7 +66,7 @@ class Settings:
                 first_rates[number] = float(group.get("initial_lr", group["lr"]))
         for number, group in enumerate(dense.param_groups):
             held = [table for it in group["params"] for table in tables.get(id(it), ())]
-            if held:
+            if held and (group.get("maximize") or group.get("weight_decay")):
                 self._check_options(group, [table["table"] for table in held])
             if not held or number not in first_rates:
                 continue
@@ -90,7 +90,8 @@ class Settings:
             self._has_warned = True
             warnings.warn(
                 f"the dense optimizer's weight_decay does not reach the rows of {names}. To decay the rows "
-                "in use, give their own optimizer one, as in embank.Adagrad(lr, weight_decay=...). "
+                "in use, give their own optimizer one, as in embank.Adagrad(lr, weight_decay=...). To "
+                "decay them all, also pass step_all_rows=True to convert. "
                 f"{LEAVE_IT_OUT}",
                 RuntimeWarning,
                 stacklevel=2,
@@ -98,9 +99,7 @@ class Settings:
 
 
 # For each optimizer that is taking a step: the modules whose anchors it holds, and their watched gradients.
-_STEPPING: WeakKeyDictionary[torch.optim.Optimizer, list[tuple[TableModule, Tensor | None]]] = (
-    WeakKeyDictionary()
-)
+_STEPPING: WeakKeyDictionary[torch.optim.Optimizer, dict[TableModule, Tensor | None]] = WeakKeyDictionary()
 
 
 _CHECKED: ContextVar[frozenset[TableModule]] = ContextVar("checked", default=frozenset())
@@ -138,31 +137,33 @@ def _before_any_step(optimizer: torch.optim.Optimizer, args: Any, kwargs: Any) -
 def _hand_over(optimizer: torch.optim.Optimizer) -> None:
     """Checks the anchors that ``optimizer`` holds, and makes their gradients plain tensors for its step."""
     pushed: Sequence[TableModule] = getattr(optimizer, "_table_modules", ())
-    held: list[TableModule] = []
-    if not pushed and (modules := live_modules()):
+    modules, held = live_modules(), list[TableModule]()
+    if not pushed and modules:
         parameters = {id(it) for group in optimizer.param_groups for it in group["params"]}
-        held = list({id(it.anchor): it for it in modules if id(it.anchor) in parameters}.values())
-        check_anchors([it for it in held if it not in _CHECKED.get()])
-    if WAITING:
+        held = list({key: it for it in modules if (key := id(it.anchor)) in parameters}.values())
+        checked = _CHECKED.get()
+        check_anchors([it for it in held if it not in checked])
+    if waiting := {it._gradients for it in modules if it._gradients.is_waiting}:
         ours, theirs = {it._gradients for it in pushed}, {it._gradients for it in held}
-        for gradients in [it for it in WAITING if it not in ours]:
+        for gradients in waiting - ours:
             gradients.note_step(holds_anchor=gradients in theirs)
     if not held:
         return
     unscale_as_asked(optimizer, held)
-    stepping = _STEPPING[optimizer] = []
+    stepping = _STEPPING[optimizer] = {}
+    holder, refuses_dense_gradients = ref(optimizer), isinstance(optimizer, torch.optim.SparseAdam)
     for module in held:
-        anchor, module._gradients.dense = module.anchor, ref(optimizer)
-        stepping.append((module, AnchorGradient.unwatch(anchor)))
-        if isinstance(optimizer, torch.optim.SparseAdam):  # It refuses a dense gradient.
+        anchor, module._gradients.dense = module.anchor, holder
+        stepping[module] = AnchorGradient.unwatch(anchor)
+        if refuses_dense_gradients:
             anchor.grad = None
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]
 def _take_back(optimizer: torch.optim.Optimizer, *_args: Any) -> None:
-    stepping = _STEPPING.pop(optimizer, [])
-    put_back([module for module, _ in stepping])
-    for module, watched in stepping:
+    stepping = _STEPPING.pop(optimizer, {})
+    put_back(list(stepping))
+    for module, watched in stepping.items():
         if watched is not None:
             module.anchor.grad = watched
             AnchorGradient.watch(watched, module._gradients)

@@ -9,8 +9,9 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Sequence
-from typing import Any
-from weakref import WeakSet, ref
+from itertools import compress
+from typing import Any, ClassVar
+from weakref import WeakValueDictionary, ref
 
 import numpy as np
 import torch
@@ -33,25 +34,65 @@ from embank.torch._sharded import is_sharded
 # Optimizers that do not hold a module's anchor may well step more often than its rows do.
 _UNRELATED_STEPS_BEFORE_WARNING = 32
 
-WAITING: WeakSet[PendingGradients] = WeakSet()
-"""The modules' gradients that no step has taken yet."""
-
 
 class RowGradient:
-    """One module's gradient for one table, with a vector for each of ``batch.distinct``."""
+    """One module's gradient for one table, if it has any: a vector of ``values`` for each of ``batch``."""
+
+    __slots__ = ("batch", "values")
+    batch: Batch
 
     def __init__(self) -> None:
-        self._parts: list[tuple[Batch, Tensor]] = []
+        self.values: Tensor | None = None
 
-    def get(self) -> list[tuple[Batch, Tensor]]:
-        """The gradient, as a list of one part or none."""
-        return self._parts
+    def add(self, batch: Batch, values: Tensor) -> None:
+        if self.values is not None:
+            batch, values = merge([(self.batch, self.values), (batch, values)])
+        self.batch, self.values = batch, values
 
-    def add(self, batch: Batch, gradient: Tensor) -> None:
-        self._parts = [merge([*self._parts, (batch, gradient)])]
 
-    def clear(self) -> None:
-        self._parts = []
+class BackwardPass:
+    """Hands one backward pass's gradients to their modules, and tells those when it is over."""
+
+    # Only the callback at its end keeps a pass alive, so one that fails leaves nothing here.
+    _running: ClassVar[WeakValueDictionary[int, BackwardPass]] = WeakValueDictionary()
+
+    def __init__(self, number: int) -> None:
+        self._number, self._modules = number, list[Any]()
+        # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
+        _after_backward(lambda: _after_backward(self._finish))
+
+    @classmethod
+    def current(cls) -> BackwardPass:
+        number = torch._C._current_graph_task_id()
+        if (found := cls._running.get(number)) is None:
+            found = cls._running[number] = cls(number)
+        return found
+
+    def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
+        """Adds to the gradient for ``module.tables[index]``."""
+        if module._gradients.enter_pass(self._number, module.anchor.dtype):
+            self._modules.append(module)
+        module._gradients.by_table[index].add(batch, gradient)
+
+    def _finish(self) -> None:
+        anchors = [module.anchor for module in self._modules]
+        gradients = [it.grad for it in anchors]  # There is none while FSDP accumulates without synchronising.
+        with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
+            is_known = [it is not None and not is_sharded(it) for it in gradients]
+            values = _joined(list(compress(gradients, is_known))) if any(is_known) else None
+            position = 0
+            for module, anchor, gradient, known in zip(
+                self._modules, anchors, gradients, is_known, strict=True
+            ):
+                left = (
+                    None
+                    if gradient is None
+                    else _AsLeft(anchor, gradient, values if known else None, position)
+                )
+                position += known
+                module._gradients.leave_pass(self._number, left)
+                if gradient is not None:
+                    AnchorGradient.watch(gradient, module._gradients)
 
 
 class PendingGradients:
@@ -62,6 +103,8 @@ class PendingGradients:
         self.by_table = [RowGradient() for _ in names]
         self.has_optimizer = False
         self.has_had_gradient = False
+        self.is_waiting = False
+        """Whether there are gradients that no step has taken yet."""
         self.membership: Membership | None = None
         """This rank's place in the job that takes these gradients, if there are several ranks."""
         self.first_step = 0
@@ -95,19 +138,26 @@ class PendingGradients:
         if self._running_passes and not is_in_backward():
             self._drop()
 
-    def accumulate(self, module: Any, index: int, batch: Batch, gradient: Tensor) -> None:
-        """Adds to the gradient for ``module.tables[index]``, during a backward pass."""
-        backward_pass = torch._C._current_graph_task_id()
-        if backward_pass not in self._running_passes:
+    def enter_pass(self, number: int, dtype: torch.dtype) -> bool:
+        """Hears that this backward pass is about to add a gradient, and says whether that is its first."""
+        is_first = number not in self._running_passes
+        if is_first:
             if self._anchor and self._anchor.was_cleared():
                 self._drop()
-            self._anchor, self.is_due, self._dtype = None, False, module.anchor.dtype
-            self._running_passes.add(backward_pass)
-            # Twice queued, it runs after the callbacks in which DDP and FSDP reduce the gradients.
-            _after_backward(lambda: _after_backward(lambda: self._finish(module, backward_pass)))
-        self.by_table[index].add(batch, gradient)
-        self._is_new = self.has_had_gradient = True
-        WAITING.add(self)
+            self._anchor, self.is_due, self._dtype = None, False, dtype
+            self._running_passes.add(number)
+        self._is_new = self.has_had_gradient = self.is_waiting = True
+        return is_first
+
+    def leave_pass(self, number: int, anchor: _AsLeft | None) -> None:
+        if number in self._running_passes:  # If not, its gradients have been pushed already.
+            self._running_passes.remove(number)
+            if not self._running_passes and anchor:
+                self._anchor = anchor
+
+    def values(self) -> list[Tensor]:
+        """The gradients of the tables that have any."""
+        return [it.values for it in self.by_table if it.values is not None]
 
     def before_use(self) -> None:
         """Drops the gradients if ``zero_grad()`` has cleared the anchor's.
@@ -133,7 +183,7 @@ class PendingGradients:
                 f"Lightning, call it from configure_gradient_clipping. {LEAVE_IT_OUT}"
             )
         self.before_use()
-        return [gradient for it in self.by_table for _, gradient in it.get()]
+        return self.values()
 
     def unscale(self, found_inf: Tensor, inverse_scale: Tensor) -> None:
         """Only once, though a ``GradScaler`` finds the anchor both in the dense optimizer and in ours."""
@@ -183,72 +233,58 @@ class PendingGradients:
 
     def _drop(self) -> None:
         for gradient in self.by_table:
-            gradient.clear()
+            gradient.values = None
         self._running_passes.clear()
         self._anchor = self.found_inf = None
-        self._is_new = self.is_due = self._is_unscaled = False
-        WAITING.discard(self)
-
-    def _finish(self, module: Any, backward_pass: int) -> None:
-        anchor = module.anchor
-        gradient = anchor.grad  # It has none while FSDP accumulates without synchronising.
-        if backward_pass in self._running_passes:  # If not, its gradients have been pushed already.
-            self._running_passes.remove(backward_pass)
-            if not self._running_passes and gradient is not None:
-                self._anchor = _AsLeft(anchor, gradient)
-        if gradient is not None:
-            AnchorGradient.watch(gradient, self)
+        self._is_new = self.is_due = self._is_unscaled = self.is_waiting = False
 
 
 class _AsLeft:
-    """The anchor's gradient as a backward pass left it.
+    """The anchor's gradient as a backward pass left it. Unless it is sharded, that was ``values[position]``.
 
-    On a GPU its value is read only if something has written to it since, because that has to wait.
+    The value is read only if something has written to the gradient since, because a GPU must be waited for.
     """
 
-    def __init__(self, parameter: Tensor, gradient: Tensor) -> None:
-        self._parameter, self._tensor, self._is_sharded = parameter, gradient, is_sharded(gradient)
-        with torch._C.DisableTorchFunctionSubclass():
-            self._version = gradient._version
-            if not self._is_sharded:
-                self._value = gradient.item() if gradient.is_cpu else gradient.detach().clone()
+    __slots__ = ("_parameter", "_position", "_tensor", "_values", "_version")
+
+    def __init__(self, parameter: Tensor, gradient: Tensor, values: Tensor | None, position: int) -> None:
+        self._parameter, self._tensor, self._version = parameter, gradient, gradient._version
+        self._values, self._position = values, position
 
     def was_cleared(self) -> bool:
         now = self._parameter.grad
         if now is None:
             return True
-        if self._is_sharded:  # Only one rank has its value, and the ranks must not disagree.
+        if self._values is None:  # Only one rank has a sharded value, and the ranks must not disagree.
             return isinstance(now, AnchorGradient) and now.was_zeroed
         with torch._C.DisableTorchFunctionSubclass():
             if now is self._tensor and now._version == self._version:
                 return False
-            return _is_plus_zero(now.item()) and not _is_plus_zero(float(self._value))
+            return _is_plus_zero(now.item()) and not _is_plus_zero(self._values[self._position].item())
 
     def was_replaced(self) -> bool:
-        return not self._is_sharded and self._parameter.grad is not self._tensor
+        return self._values is not None and self._parameter.grad is not self._tensor
 
 
 def check_anchors(modules: Sequence[Any]) -> None:
     """Before a step: drops the gradients that were cleared, and raises for what cannot reach the rows."""
-    checks: list[tuple[Any, Tensor, bool]] = []
+    checked, numbers, is_gradient = list[Any](), list[Tensor](), list[bool]()
     with torch._C.DisableTorchFunctionSubclass(), torch.no_grad():
         for module in modules:
             pending, anchor = module._gradients, module.anchor
             pending.before_use()
             gradient = None if pending.is_due else anchor.grad
-            if type(anchor) is not torch.nn.Parameter and is_sharded(anchor):  # One rank has its number.
+            if is_sharded(anchor):  # One rank has its number.
                 anchor = anchor.to_local()
                 gradient = None if gradient is None else gradient._local_tensor.sum().view(1, 1)
-            if anchor.numel() and not anchor.is_meta:
-                checks.append((module, anchor, False))
-            if gradient is not None:
-                checks.append((module, gradient, True))
-        if not checks:
-            return
-        device = checks[0][1].device  # All are read at once, so that a GPU is waited for only once.
-        values = torch.cat([it if it.device == device else it.to(device) for _, it, _ in checks]).tolist()
-    for (module, _, is_gradient), [value] in zip(checks, values, strict=True):
-        if is_gradient:
+            for number in anchor if anchor.numel() and not anchor.is_meta else None, gradient:
+                if number is not None:
+                    checked.append(module)
+                    numbers.append(number)
+                    is_gradient.append(number is gradient)
+        values = _joined(numbers).tolist() if numbers else []  # A GPU is waited for only once.
+    for module, value, of_gradient in zip(checked, values, is_gradient, strict=True):
+        if of_gradient:
             module._gradients.refuse_foreign_gradient(module.anchor, value)
         else:
             refuse_changes(module, value)
@@ -275,6 +311,12 @@ def will_accumulate(module: Any, anchor_node: Any) -> bool:
     except RuntimeError:  # This is how PyTorch answers for a leaf whose gradient is to be returned.
         module._gradients.was_returned = True
         return False
+
+
+def _joined(numbers: list[Any]) -> Tensor:
+    """Copies anchors, or their gradients, to one flat tensor."""
+    device = numbers[0].device
+    return torch.cat([it if it.device == device else it.to(device) for it in numbers]).view(-1)
 
 
 def _after_backward(callback: Any) -> None:

@@ -19,8 +19,8 @@ from torch import Tensor, nn
 
 from embank.torch._anchor import is_in_backward
 from embank.torch._lookup import ID_TYPES, Ids, fetch, ids_of, key_of
-from embank.torch._pooling import expand_ahead
-from embank.torch._table_module import Request, TableModule, begin_calls
+from embank.torch._pooling import prepare
+from embank.torch._table_module import WATCHERS, Request, TableModule, begin_calls
 
 Path = tuple[Any, ...]
 """The keys that lead from a batch to one of its parts."""
@@ -66,22 +66,19 @@ class Guesser:
 
     def start_watching(self) -> None:
         """Notes the calls that this thread makes from now on."""
-        seen: list[Request] = []
-        for module in self._modules:
-            module._calls.watchers[id(self)] = seen
+        WATCHERS.by_id[id(self)] = {it._key: it for it in self._modules}, []
 
     def stop_watching(self, batch: Any, guessed: list[Request]) -> None:
         """Learns from the calls that ``batch`` has led to, unless they were as ``guessed``."""
-        seen: list[Request] = []
-        for module in self._modules:
-            seen = module._calls.watchers.pop(id(self), seen)
-        if not seen or seen == guessed:
+        modules, seen = WATCHERS.by_id.pop(id(self), ({}, []))
+        if not seen or seen == [(module._key, key) for module, key in guessed]:
             return
         self._misses += 1
         # Ids that the model computes are never found, so search less and less often.
         if self._misses.bit_count() == 1:
             parts = _Parts(batch)
-            self._recipes = [found for it, key in seen if (found := self._search(parts, it, ids_of(key)))]
+            searches = (self._search(parts, modules[it], ids_of(key)) for it, key in seen)
+            self._recipes = [found for found in searches if found]
 
     def _search(self, parts: _Parts, module: TableModule, ids: list[Ids]) -> _Recipe | None:
         known = [recipe for recipe in self._recipes if recipe.module is module]
@@ -140,29 +137,27 @@ class FetchTogether:
         guessed = [(module, key_of(ids)) for module, ids in self._guesser.guess((args, kwargs))]
         self._guessed[get_ident()] = guessed
         self._guesser.start_watching()
-        served = {module for module in self._modules if module._calls.ready}
-        for training in True, False:
-            wanted = [it for it in guessed if it[0] not in served and it[0]._is_training_call() == training]
+        by_mode: dict[bool, list[Request]] = {True: [], False: []}
+        for request in guessed:
+            if not request[0]._calls.ready:
+                by_mode[request[0]._is_training_call()].append(request)
+        for training, wanted in by_mode.items():
             if wanted:
                 self._fetch(wanted, training)
 
     def _fetch(self, wanted: list[Request], training: bool) -> None:
-        calls, first = begin_calls(wanted), wanted[0][0]
-        lookups = [it for call in calls for it in call.lookups]
-        client, pairs = (
-            first.tables[0].client,
-            [(it[0], call) for it, call in zip(wanted, calls, strict=True)],
-        )
+        calls, modules = begin_calls(wanted), [module for module, _ in wanted]
+        client, lookups = modules[0].tables[0].client, [it for call in calls for it in call.lookups]
 
         def wait() -> None:
-            fetch(client, lookups, for_training=training, pinned=first.anchor.is_cuda)
+            fetch(client, lookups, for_training=training)
             for call in calls:
                 call.wait = None
-            expand_ahead(pairs)
+            prepare(modules, calls)
 
-        for module, call in pairs:
-            module._calls.ready.append((id(self), training, call))
-            call.wait = wait
+        for module, call in zip(modules, calls, strict=True):
+            call.fetched_by, call.is_for_training, call.wait = id(self), training, wait
+            module._calls.ready.append(call)
         if training and not all(call.was_prefetched for call in calls):
             # The rows then travel while the model computes whatever comes before its first table.
             client.prefetch_many([(it.table, it.batch) for it in lookups], steps_ahead=0)
@@ -172,11 +167,10 @@ class FetchTogether:
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _finish(self, args: Any, kwargs: Any) -> None:
         for module in self._modules:
-            if module._calls.ready:
-                for owner, _, call in module._calls.ready:
-                    if owner == id(self):
-                        call.output = call.wait = None  # Each of them refers back to the call.
-                module._calls.ready = [it for it in module._calls.ready if it[0] != id(self)]
+            if ready := module._calls.ready:
+                for call in [it for it in ready if it.fetched_by == id(self)]:
+                    call.forget_prepared()  # Its output and its `wait` refer back to it.
+                    ready.remove(call)
         guessed = self._guessed.pop(get_ident(), None)
         if guessed is not None:
             self._guesser.stop_watching((args, kwargs), guessed)

@@ -38,7 +38,7 @@ class EarlyPush:
             raise RuntimeError("in_backward=True pushes gradients before a GradScaler can unscale them")
         if error:
             raise error
-        late = [it.names for it in self._gradients if any(part.get() for part in it.by_table)]
+        late = [it.names for it in self._gradients if it.is_waiting]
         if has_pushed and late:
             raise RuntimeError(
                 f"the gradients of {late[0]} came after the push in the backward pass, probably because "

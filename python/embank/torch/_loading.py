@@ -14,7 +14,7 @@ def load_rows(weight: Weight, rows: Tensor) -> None:
     """Gives the weight's table these ``rows``. In a job every rank calls it, and the first rank's count."""
     table, membership = weight.table, weight.owner()._gradients.membership
     for owner in weight.owners:
-        owner._calls.ready = []  # Rows that were fetched ahead are about to be out of date.
+        owner._calls.ready.clear()  # Rows that were fetched ahead are about to be out of date.
         padding = owner.padding_idx if isinstance(owner, nn.Embedding) else None
         if padding is not None and rows[padding].any():  # PyTorch returns the padding's row as it is.
             owner._pads_with_zeros = False

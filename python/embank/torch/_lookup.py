@@ -1,4 +1,4 @@
-"""From a tensor of ids to their distinct rows, and the copies between host and device."""
+"""From a tensor of ids to their distinct rows, in host memory."""
 
 from __future__ import annotations
 
@@ -24,8 +24,8 @@ ID_TYPES = torch.int32, torch.int64, torch.uint64
 class Lookup:
     """What one call of a module needs from one table.
 
-    All of it is in host memory. Only ``forward`` copies anything to the device, on the stream that
-    will use it, so a prefetch cannot race with it and a remembered call takes no GPU memory.
+    Only ``forward`` copies anything to a GPU, and it keeps no copy here. So a prefetch cannot race with the
+    model's kernels, and a remembered call takes no GPU memory.
     """
 
     table: Table
@@ -38,18 +38,12 @@ class Lookup:
     has_padding: bool
     rows: Values = field(init=False)
     """Set by :func:`fetch`. The padding's row comes after the batch's, and is zero."""
-    _pinned: Tensor | None = None
+    uploaded: Sequence[Tensor] | None = None
+    """``rows`` and ``indices`` on a GPU, if they went there with other tables' and are yet to be used."""
 
-    def tensor(self) -> Tensor:
-        """``rows`` as a tensor."""
-        return torch.from_numpy(self.rows) if self._pinned is None else self._pinned
-
-    def allocate(self, pinned: bool) -> Values:
+    def allocate(self) -> Values:
         """Makes ``rows``, and returns the part that is to be fetched."""
-        shape = self.size + self.has_padding, self.table.dim
-        if pinned:
-            self._pinned = torch.empty(shape, dtype=torch.float32, device="cpu", pin_memory=True)
-        self.rows = np.empty(shape, np.float32) if self._pinned is None else self._pinned.numpy()
+        self.rows = np.empty((self.size + self.has_padding, self.table.dim), np.float32)
         if not self.has_padding:
             return self.rows
         self.rows[-1] = 0
@@ -59,15 +53,35 @@ class Lookup:
 class Call:
     """One call of a module: a lookup in each of its tables."""
 
-    __slots__ = ("__weakref__", "key", "lookups", "output", "wait", "was_prefetched")
+    __slots__ = (
+        "__weakref__",
+        "fetched_by",
+        "is_for_training",
+        "key",
+        "lookups",
+        "output",
+        "place",
+        "wait",
+        "was_prefetched",
+    )
 
     def __init__(self, key: Key, lookups: list[Lookup]) -> None:
         self.key, self.lookups = key, lookups
         self.was_prefetched = False
+        self.fetched_by, self.is_for_training = 0, False
+        """If its rows were fetched before its module was called: the ``id`` of who did that, and for what."""
         self.wait: Callable[[], None] | None = None
         """Fills in the rows, if they have only been asked for."""
         self.output: Tensor | None = None
         """What the module is expected to return, if that has been worked out together with other modules'."""
+        self.place: object = None
+        """The stream that has that output, or the lookups' uploaded rows."""
+
+    def forget_prepared(self) -> None:
+        """Drops what was made ready for the module's ``forward``."""
+        self.output = self.wait = self.place = None
+        for lookup in self.lookups:
+            lookup.uploaded = None
 
 
 def key_of(ids_by_table: Sequence[Ids]) -> Key:
@@ -80,26 +94,29 @@ def ids_of(key: Key) -> list[Ids]:
 
 def deduplicate(wanted: Sequence[tuple[Sequence[Table], Key, int | None]]) -> list[Call]:
     """Makes a call of each module's tables, its ids for them, and the id that it takes for padding."""
-    calls, parts = [], []
-    for tables, key, padding in wanted:
-        calls.append(call := Call(key, []))
-        for table, as_bytes in zip(tables, key, strict=True):
-            ids = np.frombuffer(as_bytes, np.int64)
-            real = None if padding is None else ids.view(np.uint64) != padding % 2**64
-            parts.append((ids if real is None else ids[real], call, table, real))
-    batches = _native.deduplicate([it[0] for it in parts], torch.get_num_threads())
-    for (ids, call, table, real), (batch, inverse) in zip(parts, batches, strict=True):
-        indices = inverse
-        if real is not None:
-            indices = np.full(len(real), len(batch), dtype=np.int64)
-            indices[real] = inverse
-        call.lookups.append(Lookup(table, Batch._of(batch, ids.shape), len(batch), indices, real is not None))
-    return calls
+    ids: list[Ids] = []
+    masks: list[NDArray[np.bool_] | None] = []
+    for _, key, padding in wanted:
+        for flat in ids_of(key):
+            masks.append(real := None if padding is None else flat.view(np.uint64) != padding % 2**64)
+            ids.append(flat if real is None else flat[real])
+    found = zip(masks, _native.deduplicate(ids, torch.get_num_threads()), strict=True)
+    return [Call(key, [_lookup_in(it, *next(found)) for it in tables]) for tables, key, _ in wanted]
 
 
-def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool, pinned: bool) -> None:
+def _lookup_in(table: Table, real: NDArray[np.bool_] | None, found: tuple[_native.Batch, Ids]) -> Lookup:
+    """``real`` says which ids are not padding, and the batch that was ``found`` has only those."""
+    batch, inverse = found
+    indices = inverse
+    if real is not None:
+        indices = np.full(len(real), len(batch), dtype=np.int64)
+        indices[real] = inverse
+    return Lookup(table, Batch._of(batch, inverse.shape), len(batch), indices, real is not None)
+
+
+def fetch(client: Client, lookups: Sequence[Lookup], *, for_training: bool) -> None:
     """Fills in the rows of all the lookups, in one exchange with each server."""
-    wanted, out = [(it.table, it.batch) for it in lookups], [it.allocate(pinned) for it in lookups]
+    wanted, out = [(it.table, it.batch) for it in lookups], [it.allocate() for it in lookups]
     if for_training:
         client.lookup_many(wanted, out=out)
     else:
@@ -113,21 +130,3 @@ def host_ids(input: Tensor) -> Ids:
         given = input.dtype if isinstance(input, Tensor) else type(input).__name__
         raise TypeError(f"ids must be a tensor of int32, int64 or uint64, not {given}")
     return input.numpy(force=True).reshape(-1).astype(np.int64, copy=False)
-
-
-def to_device(tensor: Tensor, device: torch.device) -> Tensor:
-    """Copies without waiting for the GPU. The caller may overwrite ``tensor`` as soon as this returns."""
-    if device.type == "cuda" and tensor.is_cpu and not torch.compiler.is_compiling():
-        # A copy from pageable memory would wait for all that the GPU has queued. One straight from the
-        # caller's pinned memory would read it later, when it may hold the next batch.
-        staged = torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu", pin_memory=True)
-        return staged.copy_(tensor).to(device, non_blocking=True)
-    return tensor.to(device)
-
-
-def to_host(tensors: Sequence[Tensor]) -> list[Tensor]:
-    """Copies all the tensors, and then waits once for each GPU."""
-    copies = [it.to("cpu", non_blocking=it.is_cuda) for it in tensors]  # Into pinned memory.
-    for device in {it.device for it in tensors if it.is_cuda}:
-        torch.cuda.current_stream(device).synchronize()
-    return copies

@@ -9,7 +9,8 @@ from torch import Tensor
 from torch.nn import functional
 
 from embank import Table
-from embank.torch._lookup import Ids, host_ids, to_device
+from embank.torch._device import to_device
+from embank.torch._lookup import Ids, host_ids
 from embank.torch._operator import traceable_lookup
 from embank.torch._pooling import bag_lengths, expand, pool
 from embank.torch._table_module import TableModule

@@ -13,9 +13,10 @@ import torch
 from torch import Tensor
 
 from embank.torch._anchor import anchor_gradient
-from embank.torch._gradients import will_accumulate
-from embank.torch._lookup import host_ids, key_of, to_device
-from embank.torch._pooling import bag_lengths
+from embank.torch._device import to_device
+from embank.torch._gradients import BackwardPass, will_accumulate
+from embank.torch._lookup import host_ids, key_of
+from embank.torch._pooling import bag_lengths, on_device
 from embank.torch._table_module import MODULES, TableModule, new_calls
 
 # A CUDA graph would replay the kernels without asking the cluster. Older versions lack the tag.
@@ -54,9 +55,9 @@ def _lookup(
     if include_last_offset is not None:
         bag_lengths(ids, offsets, include_last_offset)
     flat = host_ids(ids)
-    [lookup] = MODULES[key]._call_for(key_of([flat]), training, has_graph=False).lookups
-    rows = lookup.tensor().to(anchor.device, non_blocking=anchor.is_cuda)
-    indices = to_device(torch.from_numpy(lookup.indices), anchor.device)
+    call = MODULES[key]._call_for(key_of([flat]), training, has_graph=False)
+    [lookup] = call.lookups
+    rows, indices = on_device(call, lookup, anchor)
     # The backward pass gets a copy of the ids, since a loader may fill the same buffer again.
     return rows.index_select(0, indices), indices == len(lookup.batch), torch.from_numpy(flat.copy())
 
@@ -87,7 +88,7 @@ def _lookup_backward(gradient: Tensor, ids: Tensor, key: int, dtype: torch.dtype
         of_rows = gradient.new_zeros(len(lookup.batch) + 1, gradient.shape[1]).index_add_(
             0, indices, gradient
         )
-        module._gradients.accumulate(module, 0, lookup.batch, of_rows[:-1])
+        BackwardPass.current().accumulate(module, 0, lookup.batch, of_rows[:-1])
     return anchor_gradient(gradient, dtype).to(dtype)
 
 

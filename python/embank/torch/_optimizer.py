@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
@@ -13,13 +14,13 @@ from torch.distributed.algorithms.join import Join, Joinable, JoinHook
 
 from embank import Batch, Client, Job, Table
 from embank.torch._anchor import WeightError, put_back
-from embank.torch._converted import refuse_dead_copies, replace_old_weights
+from embank.torch._converted import Converted, refuse_dead_copies, replace_old_weights
 from embank.torch._dense import Settings, dense_parameters, step_dense, unscale_as_asked
-from embank.torch._gradients import WAITING, RowGradient, check_anchors, merge
+from embank.torch._device import download
+from embank.torch._gradients import RowGradient, check_anchors, merge
 from embank.torch._in_backward import EarlyPush
 from embank.torch._job import Membership, end_earlier_jobs
 from embank.torch._join import EmptySteps
-from embank.torch._lookup import to_host
 from embank.torch._ranks import Ranks
 from embank.torch._sharded import gather, is_sharded, refuse_unsupported
 from embank.torch._table_checkpoint import first_step_of
@@ -90,6 +91,8 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 module._gradients.early_push = None
             for table, gradient in zip(module.tables, module._gradients.by_table, strict=True):
                 by_identity.setdefault(identity(table), _TableGradients(table)).parts.append(gradient)
+            if isinstance(module, Converted) and module._steps_all_rows:
+                by_identity[identity(module.tables[0])].all_rows = Batch(np.arange(len(module.weight)))
             if id(module.anchor) not in held:
                 by_identity[identity(module.tables[0])].anchors.append(module.anchor)
         self._by_table = list(by_identity.values())
@@ -255,7 +258,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 self._steered.add(group["table"])
         tables, others = {}, {self.dense}
         for module, numbers in zip(self._owners, self._numbers, strict=True):
-            if module._gradients in WAITING or (has_pushed and module.anchor.requires_grad):
+            if module._gradients.is_waiting or (has_pushed and module.anchor.requires_grad):
                 tables[id(module.anchor)] = [groups[number] for number in numbers]
                 others.add(module._gradients.dense() if module._gradients.dense else None)
         for dense in filter(None, others):
@@ -280,15 +283,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
     def _push_early(self) -> None:
         self._pushed_rates = self._rates()
         # The host's other ranks are waiting, and nobody else has seen these tensors, so they are not copied.
-        gradients = [gradient for it in self._by_table for part in it.parts for _, gradient in part.get()]
-        divisor = self._divisor
-        for gradient in gradients:
-            gradient.div_(divisor)
+        gradients = [it for module in self._owners for it in module._gradients.values()]
+        if not gradients or self._divisor == 1:
+            return self._push(1)
+        torch._foreach_div_(gradients, self._divisor)
         try:
             self._push(1)
         except BaseException:
-            for gradient in gradients:
-                gradient.mul_(divisor)
+            torch._foreach_mul_(gradients, self._divisor)
             raise
 
     def _push(self, divisor: float) -> None:
@@ -298,7 +300,7 @@ class Optimizer(torch.optim.Optimizer, Joinable):
                 "Make it afterwards."
             )
         for module in self._table_modules:
-            module._calls.ready = []  # Rows that were fetched ahead would lack this step.
+            module._calls.ready.clear()  # Rows that were fetched ahead would lack this step.
         for client in self._clients:
             self._push_to(client, divisor)
 
@@ -308,16 +310,14 @@ class Optimizer(torch.optim.Optimizer, Joinable):
         return next((table.job for table in self.tables if table.client is client and table.job), None)
 
     def _push_to(self, client: Client, divisor: float) -> None:
-        due = [
-            (it.table, *merged, float(group["lr"]))
-            for it, group in zip(self._by_table, self._table_groups(), strict=True)
-            if it.table.client is client and (merged := it.merged())
-        ]
-        gradients = to_host([gradient if divisor == 1 else gradient / divisor for _, _, gradient, _ in due])
-        updates = [
-            (table, batch, it.numpy()) for (table, batch, _, _), it in zip(due, gradients, strict=True)
-        ]
-        rates = [lr for *_, lr in due]
+        tables, batches, gradients, rates = list[Table](), list[Batch](), list[Tensor](), list[float]()
+        for it, rate in zip(self._by_table, self._rates(), strict=True):
+            if it.table.client is client and (merged := it.merged()):
+                tables.append(it.table)
+                batches.append(merged[0])
+                gradients.append(merged[1])
+                rates.append(rate)
+        updates = list(zip(tables, batches, download(gradients, divisor), strict=True))
         if job := self._job_on(client):
             job.step(updates, lr=rates)
         elif updates:
@@ -334,6 +334,8 @@ class _TableGradients:
     table: Table
     parts: list[RowGradient] = field(default_factory=list)
     anchors: list[Tensor] = field(default_factory=list)
+    all_rows: Batch | None = None
+    """The rows that take a step whenever any does, if the table was converted with ``step_all_rows``."""
 
     def parameter_group(self, lr: float | None) -> dict[str, Any]:
         return {
@@ -343,7 +345,9 @@ class _TableGradients:
         }
 
     def merged(self) -> tuple[Batch, Tensor] | None:
-        parts = [gradient for part in self.parts for gradient in part.get()]
+        parts = [(it.batch, it.values) for it in self.parts if it.values is not None]
+        if parts and self.all_rows:
+            parts.append((self.all_rows, parts[0][1].new_zeros(len(self.all_rows), self.table.dim)))
         return merge(parts) if parts else None
 
 
@@ -379,6 +383,6 @@ def clip_grad_norm_(model: nn.Module, sparse: Optimizer, max_norm: float) -> Ten
     for group in sharded, plain:
         nn.utils.clip_grads_with_norm_(group, max_norm, norm)
     factor = (max_norm / (norm + 1e-6)).clamp(max=1.0)  # As PyTorch computes it.
-    for _, gradient in (found for it in sparse._by_table for part in it.parts for found in part.get()):
+    for gradient in (it for module in sparse._owners for it in module._gradients.values()):
         gradient.mul_(factor.to(gradient.device))
     return norm

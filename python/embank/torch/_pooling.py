@@ -1,14 +1,16 @@
 """From a batch's distinct rows to a module's output, and from its gradient back to the rows.
 
-On the CPU that is one autograd node in native code, which modules that are fetched together share. A model
-may have hundreds of tables, and each operation on each of them would cost more than their arithmetic (see
-`journal/pytorch-step.md`). All is computed in float32, since a popular row's gradient has thousands of terms.
+That is one autograd node, which modules that are fetched together share. A model may have hundreds of tables,
+and each operation on each of them would cost more than their arithmetic (see `journal/pytorch-step.md`). On
+the CPU the node runs native code, and on a GPU a few kernels for all the tables of one width. All is computed
+in float32, since a popular row's gradient has thousands of terms.
 """
 
 from __future__ import annotations
 
 import math
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,9 +19,11 @@ from torch import Tensor
 from torch.nn import functional
 
 from embank import _native
-from embank.torch._anchor import anchor_gradient, finite_anchor_gradient
-from embank.torch._gradients import will_accumulate
-from embank.torch._lookup import Call, Ids, Lookup, host_ids, to_device
+from embank.torch import _device
+from embank.torch._anchor import anchor_gradient, anchor_gradients, finite_anchor_gradient
+from embank.torch._device import to_device
+from embank.torch._gradients import BackwardPass, will_accumulate
+from embank.torch._lookup import Call, Ids, Lookup, host_ids
 
 
 class Rows(NamedTuple):
@@ -38,33 +42,60 @@ class Rows(NamedTuple):
         return self.call.lookups[self.number]
 
 
+_Expansion = tuple[Rows, tuple[int, ...]]
+"""Rows that are wanted once for each id, and the shape of those ids."""
+
+
 def expand(rows: Rows, shape: tuple[int, ...]) -> Tensor:
     """``functional.embedding`` of the call's ids, which have this ``shape``."""
-    if not rows.anchor.is_cpu:
-        values, indices = _on_device(rows)
-        return values.index_select(0, indices).view(*shape, values.shape[1])
-    output, rows.call.output = rows.call.output, None
-    if len(rows.call.lookups) == 1:
-        rows.module._calls.expanded_to = shape
-    needs_graph = rows.anchor.requires_grad and torch.is_grad_enabled()
-    if output is None or output.shape[:-1] != shape or output.requires_grad != needs_graph:
-        [output] = _expand_on_cpu([(rows, shape)])
-    return output
+    module, anchor, call, _ = rows
+    is_native = _device.is_in_host_memory(anchor)
+    output = call.output if is_native or call.place == _device.place_of(anchor) else None
+    call.output = None
+    if len(call.lookups) == 1:
+        module._calls.expanded_to = shape
+    needs_graph = anchor.requires_grad and torch.is_grad_enabled()
+    if output is not None and output.shape[:-1] == shape and output.requires_grad == needs_graph:
+        return output
+    if is_native:
+        return _expand_on_cpu([(rows, shape)])[0]
+    return _expand_on_device([(rows, shape)], *on_device(call, rows.lookup, anchor))[0]
 
 
-def expand_ahead(calls: Sequence[tuple[Any, Call]]) -> None:
-    """Works out together what these modules' calls will return, if that is a row for each id again."""
-    wanted = []
-    for module, call in calls:
-        shape, module._calls.expanded_to = module._calls.expanded_to, None
-        if shape and math.prod(shape) == len(call.lookups[0].indices):
-            anchor = module.anchor
-            # FSDP replaces a sharded anchor when its module is called.
-            if type(anchor) is torch.nn.Parameter and anchor.requires_grad and anchor.is_cpu:
-                wanted.append((Rows(module, anchor, call, 0), shape))
-    if len(wanted) > 1:
-        for (rows, _), output in zip(wanted, _expand_on_cpu(wanted), strict=True):
-            rows.call.output = output
+def prepare(modules: Sequence[Any], calls: Sequence[Call]) -> None:
+    """Does together what these modules, whose rows have been fetched, would each do in its ``forward``.
+
+    That is to copy the rows to a GPU, and to work out the output if it will be a row for each id again.
+    """
+    native: list[_Expansion] = []
+    by_device: dict[torch.device, _Shipment] = {}
+    for module, call in zip(modules, calls, strict=True):
+        shape, anchor, module._calls.expanded_to = module._calls.expanded_to, module.anchor, None
+        # FSDP replaces a sharded anchor when its module is called.
+        is_trained = type(anchor) is torch.nn.Parameter and anchor.requires_grad
+        expansion = None
+        if shape and is_trained and math.prod(shape) == len(call.lookups[0].indices):
+            expansion = Rows(module, anchor, call, 0), shape
+        if not _device.is_in_host_memory(anchor):
+            if anchor.device not in by_device:
+                by_device[anchor.device] = _Shipment(anchor)
+            by_device[anchor.device].add(call, expansion)
+        elif expansion:
+            native.append(expansion)
+    if len(native) > 1:
+        _keep(native, _expand_on_cpu(native))
+    for shipment in by_device.values():
+        shipment.send()
+
+
+def on_device(call: Call, lookup: Lookup, anchor: Tensor) -> Sequence[Tensor]:
+    """The rows of one of the call's lookups, and each id's index in them, on the anchor's device."""
+    if _device.is_in_host_memory(anchor):
+        return torch.from_numpy(lookup.rows), torch.from_numpy(lookup.indices)
+    uploaded, lookup.uploaded = lookup.uploaded, None
+    if uploaded is None or call.place != _device.place_of(anchor):
+        return _device.upload([[lookup.rows], [lookup.indices]], anchor.device)
+    return uploaded
 
 
 def bag_lengths(input: Tensor, offsets: Tensor | None, include_last_offset: bool) -> Ids | None:
@@ -105,8 +136,10 @@ def pool(rows: Rows, lengths: Ids | None, *, mode: str, weights: Tensor | None) 
             indices, values, offsets, mode=mode, per_sample_weights=weights, padding_idx=padding
         )
 
-    if not rows.anchor.is_cpu or mode == "max" or (weights is not None and weights.requires_grad):
-        return bags(*_on_device(rows))
+    values, indices = on_device(rows.call, lookup, rows.anchor)
+    is_native = _device.is_in_host_memory(rows.anchor)
+    if not is_native or mode == "max" or (weights is not None and weights.requires_grad):
+        return bags(_Values.apply(rows.anchor, (rows, values)), indices)
     scales = weights
     if mode == "mean":
         bag_of_id = np.repeat(np.arange(len(lengths)), lengths)
@@ -114,12 +147,12 @@ def pool(rows: Rows, lengths: Ids | None, *, mode: str, weights: Tensor | None) 
         sizes = np.bincount(real, minlength=len(lengths))
         scales = torch.from_numpy((1 / np.maximum(sizes, 1)).astype(np.float32)[bag_of_id])
     with torch.no_grad():
-        pooled = bags(lookup.tensor(), torch.from_numpy(lookup.indices))
+        pooled = bags(values, indices)
     output: Tensor = _Sums.apply(_Parts([rows], [pooled], lengths, scales), rows.anchor)[0]
     return output
 
 
-def _expand_on_cpu(wanted: Sequence[tuple[Rows, tuple[int, ...]]]) -> Sequence[Tensor]:
+def _expand_on_cpu(wanted: Sequence[_Expansion]) -> Sequence[Tensor]:
     lookups = [rows.lookup for rows, _ in wanted]
     copies = [
         (it.rows, it.indices, np.empty((*shape, it.rows.shape[1]), np.float32))
@@ -131,11 +164,46 @@ def _expand_on_cpu(wanted: Sequence[tuple[Rows, tuple[int, ...]]]) -> Sequence[T
     return outputs
 
 
-def _on_device(rows: Rows) -> tuple[Tensor, Tensor]:
-    """The rows as a tensor whose gradient reaches their module, and each id's index in it."""
-    return _Values.apply(rows.anchor, rows), to_device(
-        torch.from_numpy(rows.lookup.indices), rows.anchor.device
-    )
+def _expand_on_device(wanted: Sequence[_Expansion], values: Tensor, indices: Tensor) -> Sequence[Tensor]:
+    """``values`` has all the tables' rows in turn, and ``indices`` has each id's place there."""
+    outputs: Sequence[Tensor] = _Gather.apply((wanted, values, indices), *[it.anchor for it, _ in wanted])
+    return outputs
+
+
+def _keep(wanted: Sequence[_Expansion], outputs: Sequence[Tensor]) -> None:
+    for (rows, _), output in zip(wanted, outputs, strict=True):
+        rows.call.output = output
+
+
+class _Shipment:
+    """The rows and indices that go in one copy to the device of an ``anchor``."""
+
+    def __init__(self, anchor: Tensor) -> None:
+        self._device, self._place = anchor.device, _device.place_of(anchor)
+        self._joint: dict[tuple[int, torch.dtype], list[_Expansion]] = {}
+        self._others: list[Lookup] = []
+
+    def add(self, call: Call, expansion: _Expansion | None) -> None:
+        call.place = self._place
+        if expansion:
+            kind = call.lookups[0].rows.shape[1], expansion[0].anchor.dtype
+            self._joint.setdefault(kind, []).append(expansion)
+        else:
+            self._others += call.lookups
+
+    def send(self) -> None:
+        arrays: list[list[Any]] = []
+        for group in self._joint.values():
+            lookups = [rows.lookup for rows, _ in group]
+            firsts = accumulate((len(it.rows) for it in lookups), initial=0)
+            arrays.append([it.rows for it in lookups])
+            arrays.append([it.indices + first for it, first in zip(lookups, firsts, strict=False)])
+        arrays += [[array] for it in self._others for array in (it.rows, it.indices)]
+        sent = iter(_device.upload(arrays, self._device))
+        for group in self._joint.values():
+            _keep(group, _expand_on_device(group, next(sent), next(sent)))
+        for lookup in self._others:
+            lookup.uploaded = next(sent), next(sent)
 
 
 class _Parts(NamedTuple):
@@ -169,28 +237,77 @@ class _Sums(torch.autograd.Function):
                 wanted.append((lookup.size, of_bags, lookup.indices, ctx.lengths, scales))
         results: list[Tensor | None] = [None] * len(gradients)
         nodes, sums = ctx.next_functions, _native.sum_by_row(wanted, torch.get_num_threads())
+        backward = BackwardPass.current()
         for position, (array, is_finite) in zip(used, sums, strict=True):
-            (module, anchor, call, number), of_rows = ctx.rows[position], torch.from_numpy(array)
-            if will_accumulate(module, nodes[position][0]):
-                module._gradients.accumulate(module, number, call.lookups[number].batch, of_rows)
-            dtype = anchor.dtype
+            rows, of_rows = ctx.rows[position], torch.from_numpy(array)
+            _hand_in(backward, rows, nodes[position][0], of_rows)
+            dtype = rows.anchor.dtype
             results[position] = (
                 finite_anchor_gradient(dtype) if is_finite else anchor_gradient(of_rows, dtype)
             )
         return None, *results
 
 
-class _Values(torch.autograd.Function):
+class _Gather(torch.autograd.Function):
+    """A row for each id of some tables that are alike in width and dtype, with PyTorch's own kernels."""
+
     @staticmethod
-    def forward(ctx: Any, anchor: Tensor, rows: Rows) -> Tensor:
-        ctx.rows = rows
-        return rows.lookup.tensor().to(anchor.device, non_blocking=anchor.is_cuda).detach()
+    def forward(
+        ctx: Any, given: tuple[Sequence[_Expansion], Tensor, Tensor], *_anchors: Tensor
+    ) -> tuple[Tensor, ...]:
+        # A saved tensor would be freed by the first of the modules' backward passes.
+        wanted, values, ctx.indices = given
+        ctx.rows, ctx.shape = [rows for rows, _ in wanted], values.shape
+        ctx.set_materialize_grads(False)
+        parts = values.index_select(0, ctx.indices).split_with_sizes(
+            [len(it.lookup.indices) for it in ctx.rows]
+        )
+        # `data` makes each a tensor of its own, which its model may change in place.
+        return tuple(
+            it.view(*shape, values.shape[1]).data for it, (_, shape) in zip(parts, wanted, strict=True)
+        )
+
+    @staticmethod
+    def backward(ctx: Any, *gradients: Tensor | None) -> tuple[Tensor | None, ...]:
+        lookups, dim = [it.lookup for it in ctx.rows], ctx.shape[1]
+        given = {position: it.detach() for position, it in enumerate(gradients) if it is not None}
+        results: list[Tensor | None] = [None] * len(gradients)
+        if not given:
+            return None, *results
+        indices = ctx.indices
+        if len(given) < len(lookups):
+            by_table = indices.split_with_sizes([len(it.indices) for it in lookups])
+            indices = torch.cat([by_table[position] for position in given])
+        flat = [it if it.dim() == 2 else it.reshape(-1, dim) for it in given.values()]
+        of_ids = flat[0] if len(flat) == 1 else torch.cat(flat)
+        sums = of_ids.new_zeros(ctx.shape).index_add_(0, indices, of_ids)
+        # Each table's rows are followed by its padding's, if it has any.
+        parts = sums.split_with_sizes([size for it in lookups for size in (it.size, int(it.has_padding))])
+        of_rows = [parts[2 * position] for position in given]
+        of_anchors = anchor_gradients(of_rows, ctx.rows[0].anchor.dtype)
+        nodes, backward = ctx.next_functions, BackwardPass.current()
+        for position, gradient, of_anchor in zip(given, of_rows, of_anchors, strict=True):
+            _hand_in(backward, ctx.rows[position], nodes[position][0], gradient)
+            results[position] = of_anchor
+        return None, *results
+
+
+class _Values(torch.autograd.Function):
+    """One table's distinct rows, for PyTorch to pool."""
+
+    @staticmethod
+    def forward(ctx: Any, _anchor: Tensor, given: tuple[Rows, Tensor]) -> Tensor:
+        ctx.rows, values = given
+        return values.detach()
 
     @staticmethod
     def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor, None]:
-        module, anchor, call, number = ctx.rows
-        batch = call.lookups[number].batch
-        of_rows = gradient.detach()[: len(batch)].contiguous()
-        if will_accumulate(module, ctx.next_functions[0][0]):
-            module._gradients.accumulate(module, number, batch, of_rows)
-        return anchor_gradient(of_rows, anchor.dtype), None
+        of_rows = gradient.detach()[: ctx.rows.lookup.size].contiguous()
+        _hand_in(BackwardPass.current(), ctx.rows, ctx.next_functions[0][0], of_rows)
+        return anchor_gradient(of_rows, ctx.rows.anchor.dtype), None
+
+
+def _hand_in(backward: BackwardPass, rows: Rows, anchor_node: Any, gradient: Tensor) -> None:
+    module, _, call, number = rows
+    if will_accumulate(module, anchor_node):
+        backward.accumulate(module, number, call.lookups[number].batch, gradient)

@@ -11,6 +11,8 @@ from torch.utils._pytree import tree_map
 
 
 def is_sharded(value: object) -> bool:
+    if type(value) is Tensor or type(value) is nn.Parameter:  # It is asked of every table in every step.
+        return False
     return _is_instance(value, "torch.distributed.tensor", "DTensor")
 
 

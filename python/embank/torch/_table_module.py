@@ -15,11 +15,11 @@ import torch
 from torch import Tensor, nn
 
 from embank import Batch, Table
-from embank.torch import _anchor, _fingerprint
+from embank.torch import _anchor, _device, _fingerprint
 from embank.torch._anchor import AnchorGradient, WeightError, is_in_backward
 from embank.torch._gradients import PendingGradients
 from embank.torch._lookup import Call, Ids, Key, deduplicate, fetch, key_of
-from embank.torch._pooling import Rows
+from embank.torch._pooling import Rows, prepare
 from embank.torch._weight import cannot_write
 
 MAX_BATCHES_AHEAD = 32
@@ -194,13 +194,19 @@ class TableModule(nn.Module):
             call = calls.take_ready(key, training)
             if call is None:
                 [call] = begin_calls([(self, key)])
-                fetch(self.tables[0].client, call.lookups, for_training=training, pinned=self.anchor.is_cuda)
+                self._fetch(call, training)
             elif call.wait:
                 call.wait()
             calls.remember(call, self.training, has_graph)
-            for seen in list(calls.watchers.values()):
-                seen.append((self, call.key))
+            for modules, seen in list(WATCHERS.by_id.values()):
+                if self._key in modules:
+                    seen.append((self._key, call.key))
         return call
+
+    def _fetch(self, call: Call, training: bool) -> None:
+        fetch(self.tables[0].client, call.lookups, for_training=training)
+        if len(call.lookups) > 1:
+            prepare([self], [call])
 
     def _before_lookup(self, training: bool) -> None:
         """Raises if something was done to the anchor that was meant for the rows."""
@@ -212,7 +218,7 @@ class TableModule(nn.Module):
                 f"the parameter that stands in for the rows of {names} was replaced by a tensor, as by "
                 f"functional_call, but a lookup always gives the rows on the cluster. {_anchor.LEAVE_IT_OUT}"
             )
-        if anchor.is_cpu or not training:  # A GPU is waited for only before a step.
+        if _device.is_in_host_memory(anchor) or not training:  # A GPU is waited for only before a step.
             _anchor.refuse_changes(self)
         if training and len(anchor._backward_hooks or ()) > bool(self._gradients.early_push):
             raise WeightError(
@@ -243,6 +249,17 @@ class TableModule(nn.Module):
                 )
 
 
+class _Watchers(threading.local):
+    """Those who are learning to guess this thread's calls."""
+
+    def __init__(self) -> None:
+        self.by_id: dict[int, tuple[dict[int, TableModule], list[tuple[int, Key]]]] = {}
+        """For each of them: its modules by their ``_key``, and the key and ids of each of their calls."""
+
+
+WATCHERS = _Watchers()
+
+
 class _Calls(threading.local):
     """The calls of one module that have been guessed, and those that a backward pass may repeat.
 
@@ -252,10 +269,8 @@ class _Calls(threading.local):
     __slots__ = ("_earlier", "_expected", "_lock", "_without_graph", "recent")
 
     def __init__(self, tables: int) -> None:
-        self.ready: list[tuple[int, bool, Call]] = []
-        """Calls whose rows are fetched already: who fetched them, whether for training, and the call."""
-        self.watchers: dict[int, list[Any]] = {}
-        """Lists that each call is added to, for those who are learning to guess them."""
+        self.ready: list[Call] = []
+        """Calls whose rows were asked for at the start of the model's ``forward``."""
         self.expanded_to: tuple[int, ...] | None = None
         """If the latest call gave a row for each id, on the CPU: the shape of those ids."""
         if hasattr(self, "_lock"):  # `threading.local` calls this again in each thread.
@@ -282,16 +297,17 @@ class _Calls(threading.local):
         return None
 
     def take_ready(self, key: Key, for_training: bool) -> Call | None:
-        for position, (_, training, call) in enumerate(self.ready):
-            if training == for_training and call.key == key:
-                del self.ready[position]
+        for call in self.ready:
+            if call.is_for_training == for_training and call.key == key:
+                self.ready.remove(call)
                 return call
         return None
 
     def remember(self, call: Call, is_training: bool, has_graph: bool) -> None:
         """A call is remembered for as long as its autograd graph lives."""
         with self._lock:
-            self._earlier = [*(it for it in self._earlier if it()), ref(call)]
+            self._earlier[:] = [it for it in self._earlier if it()]
+            self._earlier.append(ref(call))
         if is_training and not has_graph:
             self._without_graph.append(call)
         for index, lookup in enumerate(call.lookups):
@@ -299,7 +315,8 @@ class _Calls(threading.local):
                 self.recent[index] = lookup.batch
 
     def find_earlier(self, key: Key) -> Call | None:
-        return next((call for it in reversed(self._earlier) if (call := it()) and call.key == key), None)
+        with self._lock:
+            return next((call for it in reversed(self._earlier) if (call := it()) and call.key == key), None)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _Calls, (len(self.recent),)

@@ -17,7 +17,7 @@ from torch.utils._pytree import tree_leaves, tree_map
 
 from embank import Table
 from embank.torch._anchor import MOVE_THE_PENALTY, WeightError, is_about_layout, name_of
-from embank.torch._job import flush_before_read
+from embank.torch._snapshot import Snapshot
 
 _LEAVE_DENSE = "leave the table dense: convert(..., include=lambda name, module: name != ...)"
 _OF_THE_ANCHOR = {"dtype", "device", "is_cpu", "is_cuda", "is_meta", "element_size", "get_device"}
@@ -35,6 +35,7 @@ class Weight(nn.Parameter):
     """The modules that look this table up. They share one anchor."""
     old_memory: tuple[ref[torch.UntypedStorage], int]
     """The storage that held the rows, which lives on if another tensor shares it, and their address."""
+    snapshot: Snapshot
 
     @staticmethod
     def take_over(parameter: Tensor, table: Table, is_small: bool) -> Weight:
@@ -45,7 +46,7 @@ class Weight(nn.Parameter):
         parameter.__class__ = Weight
         assert isinstance(parameter, Weight)
         parameter.table, parameter.is_small, parameter.owners = table, is_small, WeakSet()
-        parameter.old_memory = old_memory
+        parameter.old_memory, parameter.snapshot = old_memory, Snapshot(table, len(parameter))
         parameter.recipe = _Recipe(table, tuple(parameter.shape), is_small)
         return parameter
 
@@ -53,7 +54,7 @@ class Weight(nn.Parameter):
         """Makes this a plain parameter again. One that was on the ``meta`` device has to be replaced."""
         requires_grad, parameter = self.requires_grad, self
         parameter.__class__ = nn.Parameter  # type: ignore[assignment]
-        del self.table, self.is_small, self.owners, self.recipe, self.old_memory
+        del self.table, self.is_small, self.owners, self.recipe, self.old_memory, self.snapshot
         if parameter.is_meta:
             return nn.Parameter(rows, requires_grad)
         parameter._backward_hooks.clear()  # type: ignore[union-attr]
@@ -61,12 +62,13 @@ class Weight(nn.Parameter):
         parameter.requires_grad_(requires_grad)
         return parameter
 
-    def read(self) -> Tensor:
+    def read(self, *, may_reuse: bool = False) -> Tensor:
         """The rows as evaluation would see them, on the module's device and in its dtype."""
         owner = self.owner()
         owner._before_lookup(training=False)
-        flush_before_read([self.table])
-        rows = torch.from_numpy(self.table.read(np.arange(len(self)))[0])
+        # A model that is not trained here may well be watching another process's training.
+        is_reused = may_reuse and owner._gradients.has_optimizer
+        rows = torch.from_numpy(self.snapshot.take().copy() if is_reused else self.snapshot.read())
         if owner._pads_with_zeros and owner.padding_idx is not None and isinstance(owner, nn.Embedding):
             rows[owner.padding_idx] = 0
         return rows.to(owner.anchor.device, owner.anchor.dtype)
@@ -123,7 +125,7 @@ class Weight(nn.Parameter):
                 f"{_LEAVE_DENSE}."
             )
         with torch.inference_mode(False):  # Such a tensor would have no version to show a write.
-            rows = self.read()
+            rows = self.read(may_reuse=True)
             if self.requires_grad:
                 rows.requires_grad_().register_hook(_refuse_training(self.table.name))  # type: ignore[no-untyped-call]
         return rows
