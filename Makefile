@@ -133,9 +133,13 @@ lint-workflows: .venv/hooks.installed ## Check GitHub's workflows against their 
 hooks: .venv/test.installed .venv/hooks.installed ## Have git run the quick checks before each commit
 	$(PY) -m pre_commit install
 
-.PHONY: test-cuda
+.PHONY: test-cuda bench-cuda
 test-cuda: setup .venv/test.installed ## Run the PyTorch modules' tests on a GPU
 	TEST_DEVICE=cuda $(PY) -m pytest $(addprefix tests/pytorch/test_,$(addsuffix .py,modules collection training gradients devices convert one_optimizer weight))
+
+bench-cuda: setup ## Time a converted DLRM on a GPU, against tables in its memory
+	for dim in 16 64; do for batch in 2048 8192; do \
+		$(PY) benchmarks convert --device cuda --prefetch 2 --dim $$dim --batch $$batch || exit; done; done
 
 # FBGEMM's binaries suit one version of PyTorch, which is why this is not part of `make test`.
 FBGEMM ?= fbgemm-gpu-nightly-cpu

@@ -375,7 +375,8 @@ def convert():
     """How much longer is a converted model's step than the original's? It is DLRM, with a bag a field.
 
     The original keeps its tables in the memory of `--device`. Both train on the same batches under SGD, in
-    alternating rounds, and both losses are printed, since a time means nothing without them.
+    alternating rounds, and both losses are printed, since a time means nothing without them. On a GPU,
+    one more round is profiled, for the share of a step in which the GPU runs no kernel and no copy.
     """
     parser = Options(convert)
     parser.add("--tables", FIELDS, f"at least {FIELDS}")
@@ -386,6 +387,7 @@ def convert():
     options, rounds, lr = parser.parse(), 7, 0.1
     torch.set_num_threads(options.threads)
     torch.manual_seed(0)
+    torch.set_float32_matmul_precision("high")
     device, random = torch.device(options.device), np.random.default_rng(0)
     rows = np.geomspace(4, 500_000 * FIELDS // options.tables, options.tables).astype(int).tolist()
     plain = Dlrm(rows, options.dim).to(device)
@@ -395,16 +397,34 @@ def convert():
         ours = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.parameters(), lr))
         batches, results = [], []
         loader = embank.torch.prefetch(batches, model, depth=options.prefetch)
+        contenders = (plain, theirs, batches, device, True), (model, ours, loader, device, False)
         for _ in range(1 + rounds):
-            batches[:] = [draw(rows, options.batch, random) for _ in range(options.steps)]
-            results.append(
-                (timed(plain, theirs, batches, device, True), timed(model, ours, loader, device, False))
-            )
-    for name, runs in zip(("original", "converted"), zip(*results[1:], strict=True), strict=True):
+            batches[:] = [draw(rows, options.batch, random, device) for _ in range(options.steps)]
+            results.append([timed(*it) for it in contenders])
+        busy = [gpu_seconds(*it) if device.type == "cuda" else None for it in contenders]
+    print(
+        f"{options.tables} tables of {options.dim} floats, batch {options.batch}, prefetch {options.prefetch}"
+    )
+    for name, runs, on_gpu in zip(
+        ("original", "converted"), zip(*results[1:], strict=True), busy, strict=True
+    ):
         times = [1e3 * seconds for seconds, _ in runs]
-        span = f"{min(times):.2f} to {max(times):.2f}"
-        print(f"{name:10} {statistics.median(times):7.2f} ms ({span}), loss {runs[-1][1]:.6f}")
+        middle, span = statistics.median(times), f"{min(times):.2f} to {max(times):.2f}"
+        waits = (
+            f", the GPU works {1e3 * on_gpu:.2f} ms and waits {1 - 1e3 * on_gpu / middle:.0%}"
+            if on_gpu
+            else ""
+        )
+        print(f"{name:10} {middle:7.2f} ms ({span}), loss {runs[-1][1]:.6f}{waits}")
     print(f"ratio      {statistics.median(b[0] / a[0] for a, b in results[1:]):7.2f}")
+
+
+def gpu_seconds(model: nn.Module, optimizer, batches, *options) -> float:
+    """The time of a step's kernels and copies. Profiling slows the host, so the step is timed apart."""
+    with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CUDA]) as profile:
+        timed(model, optimizer, batches, *options)
+    on_gpu = [it for it in profile.events() if it.device_type == torch.profiler.DeviceType.CUDA]
+    return sum(it.time_range.elapsed_us() for it in on_gpu if not it.is_user_annotation) / 1e6 / len(batches)
 
 
 class Dlrm(nn.Module):
@@ -431,10 +451,12 @@ class Dlrm(nn.Module):
         return self.top(torch.cat([bottom, dots], dim=1)).squeeze(1)
 
 
-def draw(rows: list[int], batch: int, random: np.random.Generator) -> tuple[Tensor, Tensor, Tensor]:
+def draw(rows: list[int], batch: int, random: np.random.Generator, device: torch.device) -> list[Tensor]:
+    """For a GPU the batch is in pinned memory, as a `DataLoader` would leave it."""
     ids = torch.from_numpy(np.stack([(random.zipf(1.1, batch) - 1) % count for count in rows]))
     numbers = torch.from_numpy(random.random((batch, NUMBERS), np.float32))
-    return numbers, ids.unsqueeze(2), (numbers[:, 0] + (ids[0] % 2) > 1.2).float()
+    parts = numbers, ids.unsqueeze(2), (numbers[:, 0] + (ids[0] % 2) > 1.2).float()
+    return [it.pin_memory() if device.type == "cuda" else it for it in parts]
 
 
 def timed(model: nn.Module, optimizer, batches, device: torch.device, move_ids: bool) -> tuple[float, float]:

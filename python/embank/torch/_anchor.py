@@ -69,16 +69,18 @@ class AnchorValue:
 
 def put_back(modules: Sequence[Any]) -> None:
     """Gives these modules' anchors the values that they should have."""
-    anchors, values = dict[int, Tensor](), dict[int, float]()
+    groups: dict[tuple[float, torch.dtype, torch.device], list[Tensor]] = {}
     with torch.no_grad():
         for module in modules:
-            if type(anchor := module.anchor) is nn.Parameter:
-                anchors[id(anchor)], values[id(anchor)] = anchor, module._value.expected
-            else:  # PyTorch's operations on lists of tensors refuse a mix of sharded and plain ones.
-                anchor.fill_(module._value.expected)
-        if anchors:
-            torch._foreach_zero_([*anchors.values()])
-            torch._foreach_add_([*anchors.values()], [*values.values()])
+            anchor, value = module.anchor, module._value.expected
+            if type(anchor) is nn.Parameter:
+                groups.setdefault((value, anchor.dtype, anchor.device), []).append(anchor)
+            else:  # A sharded one.
+                anchor.fill_(value)
+        for (value, _, _), (first, *others) in groups.items():
+            first.fill_(value)
+            if others:  # One kernel on a GPU.
+                torch._foreach_copy_(others, [first] * len(others))
 
 
 def refuse_changes(module: Any, found: float | None = None) -> None:

@@ -29,7 +29,7 @@ def is_in_host_memory(tensor: Tensor) -> bool:
 
 def place_of(tensor: Tensor) -> object:
     """Where a kernel on ``tensor`` would run now. What was made for one place must not be used in another."""
-    return torch.cuda.current_stream(tensor.device) if tensor.is_cuda else tensor.device
+    return tensor.device, torch.cuda.current_stream(tensor.device).cuda_stream if tensor.is_cuda else None
 
 
 def upload(wanted: Sequence[Sequence[NDArray[Any]]], device: torch.device) -> list[Tensor]:
