@@ -38,10 +38,10 @@ Figures and commands are of the commits that they name; today's are in [performa
 **Using it and running it**
 
 - [pytorch](pytorch.md): making a remote table behave like a parameter.
-- [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step.
+- [pytorch-step](pytorch-step.md): what embank adds to a PyTorch step, why the garbage collector was most of it, and the copies to a GPU.
 - [silent-errors-pytorch](silent-errors-pytorch.md): loading without rows, gradients that outlived their model, and races on a GPU.
 - [converted-weight](converted-weight.md): why penalties, clipping and writes missed the rows in silence, and how a stand-in passes them on or raises.
-- [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, and how far public trainers end from their originals.
+- [weight-decay](weight-decay.md): decay of the rows in use, who counts a lease's steps, FTRL, why public trainers ended apart from their originals, and stepping all rows.
 - [best-model](best-model.md): a small table's rows in the state dict, and a push that overwrites them.
 - [declared-jobs](declared-jobs.md): counting steps in place of guessing them, why the tests missed four silent errors, and the same bits after a resume.
 - [ending-a-job](ending-a-job.md): who decides how long a leaving trainer waits, updates that were never stepped, and what `bytes` counts.

@@ -89,3 +89,38 @@ socket's thread and the server each work through them in turn. Asking at the sta
 
 The first column is from [an overloaded machine](convert.md), where the original's step was two to three times as long, so it flatters. At batch 128 the
 original's whole step is 4.9 ms, so the round trip alone breaks the aim. Use `prefetch` there. Python's garbage collector still takes a tenth of a step with 400 tables.
+
+## Winning back what watching the weights cost
+
+With 400 tables the step had grown from 1.15 of the original's to between 1.2 and 1.5, once [every use of a weight was watched](converted-weight.md). We expected to find those checks in
+the profile. The largest item was Python's garbage collector, at about 40 ms a step. An object that lives through a step is promoted, and each promotion brings the next full collection, of all that PyTorch
+has loaded, nearer. The backward pass alone made two closures, a weak reference and two lists for each table.
+
+Now a backward pass has one callback for all modules, and copies their anchors' gradients in one operation. Lists are reused, one registry notes the calls for those who guess them, and one copy resets all anchors.
+We did not freeze or tune the collector, since it is the user's.
+
+The figures are the CPU time of the trainer's thread over the original's, for the model of `make bench CASE=convert` on one thread, as means of 100 steps. The three versions ran side by side. **The machine was
+overloaded** (a load of about 50 on 32 cores), so there is no wall time here, and waiting for the cache's threads is not counted.
+
+| | `9f143e4` | `97fc4ba` | Now |
+|---|--:|--:|--:|
+| 400 tables, batch 2,048, no prefetch | 1.17 | 1.26 | **1.10** |
+| The same with prefetch | 1.13 | 1.30 | **1.09** |
+| The collector's time in those, in ms | 30, 31 | 39, 44 | 23, 21 |
+| 26 tables, batch 2,048, no prefetch | 1.08 | 1.06 | 1.13 |
+| 26 tables, batch 256, no prefetch, two runs | 1.28, 1.29 | 1.25, 1.32 | 1.27, 1.32 |
+| The same with prefetch | 1.31, 1.43 | 1.43, 1.39 | 1.15, 1.35 |
+
+With 26 tables the differences are within the noise. Resetting the anchors with `_foreach_zero_` and `_foreach_add_` was no quicker than a loop on the CPU, and lost to `_foreach_copy_`.
+
+**The scoreboard's job has little Python to cut.** With its one table, on two hosts of two ranks and the same overloaded machine, a rank's thread used 31 ms of CPU a step, against 25 with free rows. Of embank's 5 ms, 3 were
+native: deduplicating 0.7, gathering 0.6, summing 0.65, and 0.9 in the three calls to the agent. Those calls waited for 19 ms, of which the lookup took 13 and the hand-over and the prefetch 3 each. We changed nothing for it.
+
+## One copy each way on a GPU
+
+Each table had three copies and six operators of its own. Now the tables that are fetched together are packed into one pinned buffer, and those of one width share an `index_select` and an
+`index_add_`. Their gradients come back in one copy. Fetching straight into the pinned buffer would save a pass over the rows, but the layout would have to be known before the fetch, and a remembered call would hold pinned memory.
+
+**It has not run on a GPU.** We had one request for a machine, and none could be started. So there is no figure for the aim, a GPU that waits under 20% of the time at a batch of 2,048. We expect a miss, since
+DLRM's kernels should take a millisecond or two and the cache needs more than that for 53,000 ids. `make test-cuda` and `make bench-cuda` are ready. Until then every test that takes a device runs twice on the CPU,
+the second time through the GPU's code. That leaves about 15 lines that need CUDA, all in [one file](../python/embank/torch/_device.py).

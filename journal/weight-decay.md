@@ -59,6 +59,51 @@ slower training steps explain under 10. We blame evaluation, which uses `.weight
 Steps took 12 to 15 ms against 5 to 11 in torch-rechub, 12 to 18 against 6 to 18 in FuxiCTR, and 12 against 7 in RecBole, without `prefetch`. **The machine was
 overloaded** (a load of about 60 on 32 cores) and the build was `PROFILE=dev`, so take the times as rough.
 
+## Why runs missed, and the cure
+
+Two seeds could not tell noise from the rule, so we ran ten, with the same libraries and settings. A cell is the mean rise in held-out log loss over the original with the same
+seed, in percent, and its standard error. The first four lines are plain PyTorch, with the rule written by hand. The last column counts the runs that were over 0.5%.
+
+| | torch-rechub, 1e-5 | 1e-4 | 1e-3 | FuxiCTR, 1e-5 | 1e-4 | 1e-3 | Of 60 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The original, with its first weights changed by 1e-7 of themselves | +0.15 ± 0.19 | +0.03 ± 0.26 | +0.18 ± 0.09 | +0.13 ± 0.40 | +0.19 ± 0.36 | -0.02 ± 0.20 | 12 |
+| Decay of the rows in use | +0.22 ± 0.18 | +0.27 ± 0.21 | **+1.06** ± 0.16 | -0.51 ± 0.42 | -0.20 ± 0.25 | **+0.63** ± 0.23 | 26 |
+| Catching up: the decay times the steps since the row's last use | +0.31 ± 0.10 | +0.01 ± 0.20 | +0.15 ± 0.14 | -0.55 ± 0.41 | +0.15 ± 0.30 | -0.02 ± 0.21 | 12 |
+| Catching up: shrinking the row as if Adagrad's sums had stood still | +0.08 ± 0.14 | +0.30 ± 0.29 | +0.35 ± 0.17 | -0.58 ± 0.41 | -0.43 ± 0.29 | -1.45 ± 0.16 | 13 |
+| embank, rows in use | +0.20 ± 0.20 | +0.19 ± 0.22 | **+1.05** ± 0.21 | -0.47 ± 0.40 | -0.20 ± 0.22 | +0.43 ± 0.19 | 22 |
+| **embank with `step_all_rows`** | +0.16 ± 0.19 | -0.20 ± 0.16 | +0.10 ± 0.12 | +0.01 ± 0.31 | +0.22 ± 0.29 | -0.14 ± 0.14 | 8 |
+
+There were two causes, and we had blamed the rule for all of it.
+
+- **Noise.** The original misses the mark against itself in 12 runs of 60, by up to 2.6%, after a change the size of one rounding. No converted model can be held to 0.5% in
+  every run. We tried to quieten it with an `eps` of 1e-5, on five seeds, and it still missed in 4 of 30.
+- **The rule,** at a decay of 1e-3. It costs 1% and 0.003 of AUC, and the same in plain PyTorch, so embank's arithmetic is not at fault.
+
+`step_all_rows` adds a gradient of zeros for every row of a small table. All rows are then in use, and the shards compute what PyTorch does, as the tests check to 1e-5. It makes Adam PyTorch's too.
+All six means are within 0.25%. That is one more argument on the line that calls `convert`. Steps took 22 ms against 21 without it and 9 for the original in torch-rechub, and 28
+against 23 and 10 in FuxiCTR, without `prefetch`, on an overloaded machine. It is not the default, because a table's rule should not depend on its size.
+
+**We were wrong that a row cannot catch up.** It cannot do so exactly, but multiplying the decay by the steps since the row's last use closed the gap here. That is the way for large tables,
+and it is not built: each row would have to store the step of its last use, and a solo job's pushes carry no step. Shrinking the row also closed it, but ended 1.45% from the original in one cell.
+
+## RecBole's evaluation
+
+The guess above was half right. BPR scores two users at a time, so each epoch's evaluation made 472 reads of all items, and also 472 reads of two users, each after a flush.
+Now [a small table's rows are kept](../python/embank/torch/_snapshot.py) for as long as a cache could serve them: until this client writes or steps, and for `max_read_delay` at most.
+
+Keeping only what `.weight` had read (`23de17c`) left 9,524 reads, since the users' table is only ever called. So a table is also read whole once its lookups have cost as much as that would.
+
+| The whole fit | Reads | Rows read | The process's CPU | Wall time |
+|---|--:|--:|--:|--:|
+| The original, four runs | | | 9 to 10 s | 13 to 19 s |
+| Before | 18,898 | 15.9 million | 34 s | 47 s |
+| **Now** | 114 | 87,000 | 18 s | 29 s |
+
+They ran side by side **on an overloaded machine** (a load of 80 on 32 cores), and ended with the same score after the same 20 epochs. The fit still takes about twice the original's time.
+We take the rest to be Python's work for each of the 9,440 uses of `.weight`, and have not cut it.
+
+A model with no optimizer keeps nothing, since it may be watching another process train. Nor does a job of several hosts, whose rows change between its own steps. `state_dict()` always reads afresh.
+
 ## What it costs a table without decay
 
 In three alternating runs of the shard's `hot_path` benchmark on that machine, a round's row took 192 to 215 ns before and 133 to 190 after, which is noise. A held row's note in the cache grew by 8 bytes.

@@ -4,6 +4,7 @@ import copy
 import io
 import pickle
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 import torch
@@ -140,6 +141,18 @@ def test_an_evaluation_reads_the_weight_once_and_sees_each_write_of_its_client(c
             assert len(reads) <= 2, "the first user's row, and all rows"
         with torch.no_grad():
             assert_close(model[0](torch.tensor([-1, ROWS])), torch.from_numpy(table.read([-1, ROWS])[0]))
+
+
+def test_many_small_lookups_in_an_evaluation_come_to_share_one_read(client):
+    with embank.connect(client.address, cache=embank.CacheConfig(max_read_delay=600)) as patient:
+        model = convert(new_model(), patient, optimizer=SGD)
+        optimizer, table = Optimizer(model), model[0].table
+        for _ in range(2):
+            train(model, optimizer)
+            expected = weight_of(table)
+            with torch.no_grad(), mock.patch.object(patient, "read_many", wraps=patient.read_many) as read:
+                assert_close(torch.stack([model[0](id) for id in IDS]), expected)
+            assert read.call_count == 3, "two rows, and then all"
 
 
 @pytest.mark.parametrize(("trains", "delay"), [(True, 0), (False, 600)])

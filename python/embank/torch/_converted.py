@@ -96,7 +96,7 @@ class Converted(TableModule):
         self._weight.owners.add(self)
 
     def _fetch(self, call: Call, training: bool) -> None:
-        if training or not self._weight.snapshot.serve(call.lookups[0]):
+        if training or not (self._weight.may_keep_rows() and self._weight.snapshot.serve(call.lookups[0])):
             super()._fetch(call, training)
 
     def _before_lookup(self, training: bool) -> None:

@@ -1,8 +1,9 @@
-"""A small table's rows, kept through an evaluation that uses its ``weight`` again for every few users."""
+"""A small table's rows, kept through an evaluation that asks for them again for every few users."""
 
 from __future__ import annotations
 
 import time
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -10,6 +11,9 @@ from embank import Table
 from embank._batch import Values
 from embank.torch._job import flush_before_read
 from embank.torch._lookup import Lookup
+
+# A request costs about as much as so many more rows in it would.
+_ROWS_A_REQUEST = 1000
 
 
 class Snapshot:
@@ -21,8 +25,7 @@ class Snapshot:
 
     def __init__(self, table: Table, size: int) -> None:
         self._table, self._size = table, size
-        self._kept: tuple[Values, object, float] | None = None
-        """The rows, the client's state before they were read, and the time at which they expire."""
+        self._period = _Period(None, 0.0)
 
     def read(self) -> Values:
         """Reads the rows afresh."""
@@ -31,26 +34,53 @@ class Snapshot:
 
     def take(self) -> Values:
         """The rows that are kept, or else new ones. They must not be changed."""
-        if (rows := self._current()) is None:
-            state, rows, job = self._state(), self.read(), self._table.job
-            if job is None or job.hosts == 1:
-                self._kept = rows, state, time.monotonic() + self._table.client.cache.max_read_delay
+        if (rows := (period := self._current()).rows) is None:
+            rows = self.read()
+            if self._may_keep():
+                self._period = _Period(period.state, self._expiry(), rows)
         return rows
 
     def serve(self, lookup: Lookup) -> bool:
-        """Fills in the lookup's rows if all of them are kept, and says whether they were."""
-        if (rows := self._current()) is None or (ids := lookup.batch.distinct).max(initial=0) >= self._size:
+        """Fills in the lookup's rows, unless it had better read them itself, and says whether it did.
+
+        All rows are read once the lookups before this one have cost as much as that does.
+        """
+        period, ids = self._current(), lookup.batch.distinct
+        if ids.max(initial=0) >= self._size or not self._may_keep():
             return False
-        lookup.allocate()[:] = rows[ids]
+        if period.rows is None and period.rows_spent < self._size + _ROWS_A_REQUEST:
+            period.rows_spent += len(ids) + _ROWS_A_REQUEST
+            return False
+        lookup.allocate()[:] = self.take()[ids]
         return True
 
     def drop(self) -> None:
-        self._kept = None
+        self._period.rows = None
 
-    def _current(self) -> Values | None:
-        kept = self._kept
-        return kept[0] if kept and kept[1] == self._state() and time.monotonic() < kept[2] else None
+    def _current(self) -> _Period:
+        period, state = self._period, self._state()
+        if period.state != state or time.monotonic() >= period.expiry:
+            period = self._period = _Period(state, self._expiry())
+        return period
+
+    def _may_keep(self) -> bool:
+        job = self._table.job
+        return (job is None or job.hosts == 1) and self._table.client.cache.max_read_delay > 0
+
+    def _expiry(self) -> float:
+        return time.monotonic() + self._table.client.cache.max_read_delay
 
     def _state(self) -> object:
         table, job = self._table, self._table.job
         return table._opened, table.client._last_write, table.client.closed, job, job and job.next_step
+
+
+@dataclass
+class _Period:
+    """The rows count as unchanged while the client is in this ``state``, until ``expiry``."""
+
+    state: object
+    expiry: float
+    rows: Values | None = None
+    rows_spent: int = 0
+    """What the lookups so far have cost, in rows."""

@@ -62,12 +62,15 @@ class Weight(nn.Parameter):
         parameter.requires_grad_(requires_grad)
         return parameter
 
+    def may_keep_rows(self) -> bool:
+        """A model that is not trained here may well be watching another process's training."""
+        return self.is_small and bool(self.owner()._gradients.has_optimizer)
+
     def read(self, *, may_reuse: bool = False) -> Tensor:
         """The rows as evaluation would see them, on the module's device and in its dtype."""
         owner = self.owner()
         owner._before_lookup(training=False)
-        # A model that is not trained here may well be watching another process's training.
-        is_reused = may_reuse and owner._gradients.has_optimizer
+        is_reused = may_reuse and self.may_keep_rows()
         rows = torch.from_numpy(self.snapshot.take().copy() if is_reused else self.snapshot.read())
         if owner._pads_with_zeros and owner.padding_idx is not None and isinstance(owner, nn.Embedding):
             rows[owner.padding_idx] = 0
