@@ -100,7 +100,7 @@ Now a backward pass has one callback for all modules, and copies their anchors' 
 We did not freeze or tune the collector, since it is the user's.
 
 The figures are the CPU time of the trainer's thread over the original's, for the model of `make bench CASE=convert` on one thread, as means of 100 steps. The three versions ran side by side. **The machine was
-overloaded** (a load of about 50 on 32 cores), so there is no wall time here, and waiting for the cache's threads is not counted.
+overloaded** (a load of about 50 on 32 cores), so this leaves out waiting for the cache's threads.
 
 | | `9f143e4` | `97fc4ba` | Now |
 |---|--:|--:|--:|
@@ -111,7 +111,10 @@ overloaded** (a load of about 50 on 32 cores), so there is no wall time here, an
 | 26 tables, batch 256, no prefetch, two runs | 1.28, 1.29 | 1.25, 1.32 | 1.27, 1.32 |
 | The same with prefetch | 1.31, 1.43 | 1.43, 1.39 | 1.15, 1.35 |
 
-With 26 tables the differences are within the noise. Resetting the anchors with `_foreach_zero_` and `_foreach_add_` was no quicker than a loop on the CPU, and lost to `_foreach_copy_`.
+The benchmark's own ratio of wall times, on one thread at a load of 70, was 1.55 against the old design's 1.39 with 400 tables and no prefetch, and 1.53 against 1.68 with it. With 26 tables
+it was 1.05 against 1.23, and 0.96 against 1.14. Those are single runs whose rounds varied by a third, so **whether 400 tables without prefetch are back to the old speed is still open.**
+
+With 26 tables the differences in CPU time are within the noise. Resetting the anchors with `_foreach_zero_` and `_foreach_add_` was no quicker than a loop on the CPU, and lost to `_foreach_copy_`.
 
 **The scoreboard's job has little Python to cut.** With its one table, on two hosts of two ranks and the same overloaded machine, a rank's thread used 31 ms of CPU a step, against 25 with free rows. Of embank's 5 ms, 3 were
 native: deduplicating 0.7, gathering 0.6, summing 0.65, and 0.9 in the three calls to the agent. Those calls waited for 19 ms, of which the lookup took 13 and the hand-over and the prefetch 3 each. We changed nothing for it.
