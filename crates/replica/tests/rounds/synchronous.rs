@@ -272,7 +272,7 @@ fn hosts_that_disagree_are_told_who_and_about_what_and_the_round_goes_on() {
     other_drain.tag.as_mut().unwrap().steps_to_drain = 8;
     for (part, expected) in [
         (other_drain, "host 1 drains in 8 steps, but host 0 in 0"),
-        (other_rate, "host 1 trains table 1 at a learning rate of 0.5, but host 0 at 1"),
+        (other_rate, r#"host 1 trains table "table-1" at a learning rate of 0.5, but host 0 at 1"#),
         (first(Host { hosts: 3, ..b }), "host 1 says that its job has 3 hosts, but host 0 says 2"),
         (first(Host { number: 2, ..b }), "no host 2 in a job of 2 hosts"),
         (first(Host { number: 0, ..b }), "two hosts of one job have the number 0"),
