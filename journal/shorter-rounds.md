@@ -39,7 +39,8 @@ server's shards, so that one task summed and answered for all of them, while the
 
 **A host waited for its slowest shard.** It accepted a step only when every shard's round was acknowledged. But the rule that makes reads repeatable is a rule for one shard: send a part
 only when *that* shard has answered. Now a step is accepted while the last round is still being replicated, if the write bound allows it, and waits in each shard's queue. The shards drift apart,
-so that one's parts arrive while another's answers leave. A trainer now notices a dead host one `step()` later, if it makes no lookup in between. The first three rows have the same digest.
+so that one's parts arrive while another's answers leave. The first three rows have the same digest.
+At first a trainer then noticed a missing host one `step()` later, which nine tests of failures objected to. So a step is queued only behind a round whose peek was answered, which shows that every host has taken it.
 
 ## Forecasts: most urgent rows need no peek
 
@@ -65,9 +66,10 @@ On other wires they cost 16 bytes a row, less the 8 of each peek that is saved. 
 If any host has announced no batch for the next step, it makes no forecast, and all urgent rows are peeked at as before. A host that announces some of a step's batches and not others
 pushes the others' urgent rows first all the same, but other hosts may then see those gradients a step late.
 
-## Mistakes that the simulator caught
+## Mistakes that the tests caught
 
 - I first kept a host's two bits with its *writer*. A writer can expire between the round and a repeated read, and seed 2 of `repeatable` then gave other bits. They are now kept by job and host.
+- The Bloom filter hashed a row with its table's id, so two runs on one cluster had different false positives, and different rounding. The simulator gives every run the same ids and missed it. The tests on a real cluster did not.
 - With a step queued behind the round, a host whose part was lost went on to the next round before it had heard that its job was over, and the others were told that they had stepped unequally. It now leaves at once.
 
 ## What is left
@@ -76,5 +78,7 @@ pushes the others' urgent rows first all the same, but other hosts may then see 
   but a repeated peek could then find the round applied. Replicating first parts while they are staged would too, and was not tried.
 - **Without a cap, the job is bound by processors, and no one thing is to blame.** Of embank's time in a job of 4 hosts, the codec has a quarter, the short names of ids 6%, and nothing else over 5%.
   A peek costs a server about 1 µs a row on a busy machine, of which decoding and adding up the first parts is a fifth. So decoding them as they arrive would gain little, and using those sums again when the round is applied 4% of a server's time. I built neither.
-- **Reading gradients where they lie in shared memory** would save a host about 0.5 ms a step. I did not build it: a trainer could then change them after their check, and a push that its shard refuses ends the job on every host.
+- **Reading gradients where they lie in shared memory** (`40b6402`) should have saved one host 0.6 of its 4 ms. A trainer could change them after their check, so the partitions checked each as they used it.
+  The wait *rose*, from 5.6–6.2 to 6.0–8.3 ms in six pairs of runs on a busy machine, and so did the CPU. The copy is one sequential pass, and the partitions then find the rows in the agent's own memory. In place they are scattered reads
+  from small pages that another core has just written. Asking for huge pages (`MADV_COLLAPSE`) failed for most mappings, which were not aligned, and with it the wait was 5.4 to 6.4 ms. I kept the copy.
 - **One host's wait is unchanged.** [planned-host](planned-host.md#rows-are-copied-through-the-agent) has its stages. The cure is still to put the next batch's cold rows where its trainer can see them while the model computes, and to patch only the hot ones after the step.
