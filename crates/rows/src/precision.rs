@@ -10,11 +10,11 @@ use crate::simd::mean_square;
 use crate::table::TableSpec;
 
 /// A gradient's error, as a share of a typical one-sample gradient. With 0.15, 64 hosts missed the quality gate.
-const PUSH_ERROR: f32 = 0.1;
+static PUSH_ERROR: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TRY_PUSH_ERROR").map_or(0.1, |it| it.parse().unwrap()));
 /// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
-const MAX_PUSH_ERROR: f32 = 0.1;
+static MAX_PUSH_ERROR: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TRY_MAX_PUSH_ERROR").map_or(0.1, |it| it.parse().unwrap()));
 /// The error of a row that is pulled for one sample, as a share of its own size.
-const PULL_ERROR: f32 = 0.09;
+static PULL_ERROR: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TRY_PULL_ERROR").map_or(0.09, |it| it.parse().unwrap()));
 /// The error of a row that a solo cache keeps, and never reads again while it has room.
 const KEPT_ERROR: f32 = 0.03;
 /// A row counts as ordinary if its gradients' mean square has been at least this share of the typical one.
@@ -39,7 +39,7 @@ impl PullPrecision {
     pub fn new(spec: &TableSpec) -> Self {
         // SGD's steps never shrink, and with coarse rows its loss wandered.
         let is_coarse = spec.dim >= MIN_COARSE_DIM && !spec.optimizer.is_linear();
-        Self { error: if is_coarse { PULL_ERROR } else { 0.0 } }
+        Self { error: if is_coarse { *PULL_ERROR } else { 0.0 } }
     }
 
     /// For a copy that will serve about so many `samples`. Its error harms each of them, so the best use of the
@@ -97,8 +97,8 @@ impl TypicalGradient {
             Optimizer::Sgd { .. } if steps == 1 => f32::INFINITY,
             // It scales a row's small gradients up again, but cannot make up for those that never came.
             Optimizer::RowwiseAdagrad { .. } if steps == 1 && is_ordinary() => f32::INFINITY,
-            _ => MAX_PUSH_ERROR,
+            _ => *MAX_PUSH_ERROR,
         };
-        Precision { absolute: PUSH_ERROR * self.size, relative }
+        Precision { absolute: *PUSH_ERROR * self.size, relative }
     }
 }

@@ -22,7 +22,15 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 /// they cost up to 0.7% of log loss.
 const LEAST_STEP: f32 = 0.16;
 /// A row is urgent if one step brings it this share of its batch.
-const URGENT_SHARE: f32 = 0.08;
+static URGENT_SHARE: Knob = Knob::new(|| knob("TRY_URGENT", 0.08));
+static DAMPING: Knob = Knob::new(|| knob("TRY_DAMP", 0.0));
+static FADE: Knob = Knob::new(|| knob("TRY_FADE", 1e9));
+static USUAL: Knob = Knob::new(|| knob("TRY_USUAL", 0.0));
+static NEW: Knob = Knob::new(|| knob("TRY_NEW", -1.0));
+type Knob = std::sync::LazyLock<f32>;
+fn knob(name: &str, default: f32) -> f32 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
 /// Makes a row's due steps independent of its shard.
 const PHASE_SALT: u64 = 0x1ea5e;
 
@@ -87,6 +95,8 @@ pub(crate) struct Calendar {
     longest: u32,
     is_adaptive: bool,
     hosts: f32,
+    rounds: f32,
+    root_of_dim: f32,
     /// A mature row's batch, over the root of its past.
     batch_scale: f32,
 }
@@ -99,6 +109,8 @@ impl Calendar {
             longest: staleness.longest_lease(&spec.optimizer),
             is_adaptive: staleness.adaptive,
             hosts,
+            rounds: history.rounds.max(1) as f32,
+            root_of_dim: (spec.dim as f32).sqrt(),
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
     }
@@ -109,20 +121,30 @@ impl Calendar {
         self.period(usage).min(usage.steps_since_move(step).unwrap_or(u32::MAX))
     }
 
+    #[inline]
+    pub fn damped(&self, rate: f32, usage: RowUsage, steps: u32, occurrences: u32) -> f32 {
+        if steps == 1 || !self.is_adaptive {
+            return rate;
+        }
+        let occurrences = occurrences.max(1) as f32;
+        let late = occurrences - occurrences / steps as f32;
+        rate / (1.0 + *DAMPING * late * rate * self.root_of_dim / (usage.past + occurrences).sqrt())
+    }
+
     /// A row's usage once the round of `step` has brought it so many `occurrences`.
     #[inline]
     pub fn after_round(&self, usage: RowUsage, step: Step, occurrences: u32) -> RowUsage {
         let occurrences = occurrences.max(1) as f32;
         let steps = usage.steps_since_move(step).unwrap_or(self.period(usage));
         let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
-        let earned = (((self.batch(past) - self.hosts) / pace) as u32).max(1).ilog2();
+        let earned = (((self.batch(past) - self.hosts).min(*FADE * past) / pace.max(*USUAL * past / self.rounds)) as u32).max(1).ilog2();
         let period_log2 = earned.min(usage.period_log2() + 1).min(self.longest.next_power_of_two().ilog2());
         RowUsage { past, pace, moved_at_and_period: (step.0 as u32) << PERIOD_BITS | period_log2 }
     }
 
     /// The lease of a copy that is for `step`, and lacks the rounds of so many `steps_lacked` before it.
     #[inline]
-    pub fn lease(&self, id: RowId, usage: RowUsage, step: Step, steps_lacked: u32) -> RowLease {
+    pub fn lease(&self, id: RowId, usage: RowUsage, step: Step, steps_lacked: u32, is_held: bool) -> RowLease {
         if self.longest == 0 {
             return RowLease::default();
         }
@@ -134,7 +156,7 @@ impl Calendar {
         RowLease {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
-            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= URGENT_SHARE * batch),
+            is_urgent: self.is_adaptive && if usage.past <= *NEW { is_held } else { usage.pace == 0.0 || usage.pace >= *URGENT_SHARE * batch },
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }

@@ -84,6 +84,7 @@ pub(crate) struct Stepper {
     optimizer: Optimizer,
     step: Step,
     rates: MeanRates,
+    is_exact: bool,
     /// As it is after the round.
     pub calendar: Calendar,
     scratch: Vec<f32>,
@@ -106,6 +107,7 @@ impl Stepper {
             optimizer,
             step,
             rates,
+            is_exact: terms.is_exact,
             calendar: Calendar::new(spec, staleness, history),
             scratch: Vec::new(),
         }
@@ -114,7 +116,8 @@ impl Stepper {
     /// Changes a row's `floats`, and returns its new usage.
     #[inline]
     pub fn step(&mut self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
-        let rate = self.rates.over(self.calendar.steps_held(usage, self.step));
+        let steps = if self.is_exact { 1 } else { self.calendar.steps_held(usage, self.step) };
+        let rate = self.calendar.damped(self.rates.over(steps), usage, steps, sum.occurrences);
         planted!(Bug::RoundIgnoresSchedule, let rate = self.optimizer.lr());
         let gradient = self.optimizer.decayed(sum.gradient, floats, sum.uses, &mut self.scratch);
         self.optimizer.step(floats, gradient, rate);
