@@ -16,14 +16,14 @@ from pathlib import Path
 
 import numpy as np
 from runner import ROOT, Options, bench, load, print_table, save, spread
-from traces import news, rides, search
+from traces import news, rides, search, tutor
 
 import embank
 
 MAX_MEAN, MAX_UPPER_LIMIT = 0.0005, 0.001
 # Student's t for a one-sided 95% limit, by the number of pairs. One in between gets the larger value.
 T_95 = {2: 6.314, 3: 2.920, 4: 2.353, 5: 2.132, 6: 2.015, 8: 1.895, 12: 1.796, 24: 1.714, 48: 1.678}
-GENERATORS = {"news": news, "rides": rides, "search": search}
+GENERATORS = {"news": news, "rides": rides, "search": search, "tutor": tutor}
 REAL_DATA = "movielens", "movielens-plain", "frappe"
 # The best rate is sought on other seeds than those that are judged, in steps of this factor.
 RATE_SEEDS, RATE_FACTOR = range(1000, 1002), 2**0.5
@@ -75,7 +75,8 @@ def plain_lines():
         yield Line("clicks", "clicks", hosts, batch, 0.04, "--samples 32M --warmup 75%", min_saving=saving)
     yield Line("Frappe", "frappe", 8, 64, 0.28, seeds=96, epochs=2)
     yield replace(movielens, name="MovieLens, fields repeated", lr=0.01, min_saving=None, repeats=4)
-    yield Line("rides", "rides", 8, 512, 0.05)
+    yield Line("rides", "rides", 8, 512, 0.05, seeds=16)
+    yield Line("tutor", "tutor", 8, 512, 0.05, seeds=16)
 
 
 def all_lines():

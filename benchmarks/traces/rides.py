@@ -1,4 +1,4 @@
-"""`rides`: a generated trace that was written once the rule for leases was final, to try it on new data.
+"""`rides`: a generated trace that broke the first rule for leases, and so helped to shape the present one.
 
 A sample is an offer of a ride to a driver, who may accept it. Unlike the other data, it is periodic: the busy
 part of town circles once a day, so rows fall quiet and come back hot, and drivers work in shifts. The hour

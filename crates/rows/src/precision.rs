@@ -9,12 +9,13 @@ use crate::optimizer::Optimizer;
 use crate::simd::mean_square;
 use crate::table::TableSpec;
 
-/// A gradient's error, as a share of a typical one-sample gradient. With 0.15, 64 hosts missed the quality gate.
-static PUSH_ERROR: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TRY_PUSH_ERROR").map_or(0.1, |it| it.parse().unwrap()));
-/// A gradient that the optimizer may scale up gets an error of at most this share of its own size.
-static MAX_PUSH_ERROR: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TRY_MAX_PUSH_ERROR").map_or(0.1, |it| it.parse().unwrap()));
+/// A gradient's error, as a share of a typical one-sample gradient. One that the optimizer may scale up also gets no
+/// more than this share of its own size.
+const PUSH_ERROR: f32 = 0.1;
 /// The error of a row that is pulled for one sample, as a share of its own size.
-static PULL_ERROR: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var("TRY_PULL_ERROR").map_or(0.09, |it| it.parse().unwrap()));
+const PULL_ERROR: f32 = 0.09;
+/// Those two are for rows of at least this many floats. See [`narrowing`].
+const WIDE_DIM: usize = 64;
 /// The error of a row that a solo cache keeps, and never reads again while it has room.
 const KEPT_ERROR: f32 = 0.03;
 /// A row counts as ordinary if its gradients' mean square has been at least this share of the typical one.
@@ -39,7 +40,7 @@ impl PullPrecision {
     pub fn new(spec: &TableSpec) -> Self {
         // SGD's steps never shrink, and with coarse rows its loss wandered.
         let is_coarse = spec.dim >= MIN_COARSE_DIM && !spec.optimizer.is_linear();
-        Self { error: if is_coarse { *PULL_ERROR } else { 0.0 } }
+        Self { error: if is_coarse { PULL_ERROR * narrowing(spec.dim) } else { 0.0 } }
     }
 
     /// For a copy that will serve about so many `samples`. Its error harms each of them, so the best use of the
@@ -90,6 +91,7 @@ impl TypicalGradient {
             let least = ORDINARY_SHARE * self.size * self.size * (version.age() as f32 + 1.0);
             state.first().is_some_and(|&squares| squares >= least)
         };
+        let error = PUSH_ERROR * narrowing(spec.dim);
         let relative = match spec.optimizer {
             _ if spec.dim < MIN_COARSE_DIM => 0.0,
             // Its held steps travel as a move, which is not in a gradient's units.
@@ -97,8 +99,15 @@ impl TypicalGradient {
             Optimizer::Sgd { .. } if steps == 1 => f32::INFINITY,
             // It scales a row's small gradients up again, but cannot make up for those that never came.
             Optimizer::RowwiseAdagrad { .. } if steps == 1 && is_ordinary() => f32::INFINITY,
-            _ => *MAX_PUSH_ERROR,
+            _ => error,
         };
-        Precision { absolute: *PUSH_ERROR * self.size, relative }
+        Precision { absolute: error * self.size, relative }
     }
+}
+
+/// What the errors of a narrower row are multiplied by. A model adds up a row's floats, so their errors cancel the
+/// better the more there are. With a wide row's errors, DeepFM on 16 floats missed the quality gate.
+#[inline]
+fn narrowing(dim: usize) -> f32 {
+    (dim.min(WIDE_DIM) as f32 / WIDE_DIM as f32).sqrt()
 }

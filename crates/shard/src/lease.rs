@@ -5,12 +5,13 @@
 //! ```text
 //! batch  = min(past, slack x sqrt(hosts x past) / max(peak rate x sqrt(dim), LEAST_STEP))
 //! pace   = the occurrences just applied / the steps since it last moved
-//! period = the largest power of two up to (batch - hosts) / pace, from 1 to twice the old period
+//! period = the largest power of two up to (batch - hosts) / max(pace, past / rounds), from 1 to twice the old period
 //! ```
 //!
-//! `past` counts all of the row's occurrences, and no period is longer than [`Staleness::longest_lease`]. The row is
-//! due when `(step + hash(id)) % period == 0`. All of this follows from the log and the step's number: a read changes
-//! nothing, so a failover loses nothing.
+//! `past` counts all of the row's occurrences, and `rounds` all of the table's rounds. So a row that has fallen quiet
+//! earns no longer a lease than it has had on average, because it may come back. No period is longer than
+//! [`Staleness::longest_lease`]. The row is due when `(step + hash(id)) % period == 0`. All of this follows from the
+//! log and the step's number: a read changes nothing, so a failover loses nothing.
 
 use embank_rows::{RowId, TableSpec};
 use embank_store::RowHeader;
@@ -22,15 +23,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 /// they cost up to 0.7% of log loss.
 const LEAST_STEP: f32 = 0.16;
 /// A row is urgent if one step brings it this share of its batch.
-static URGENT_SHARE: Knob = Knob::new(|| knob("TRY_URGENT", 0.08));
-static DAMPING: Knob = Knob::new(|| knob("TRY_DAMP", 0.0));
-static FADE: Knob = Knob::new(|| knob("TRY_FADE", 1e9));
-static USUAL: Knob = Knob::new(|| knob("TRY_USUAL", 0.0));
-static NEW: Knob = Knob::new(|| knob("TRY_NEW", -1.0));
-type Knob = std::sync::LazyLock<f32>;
-fn knob(name: &str, default: f32) -> f32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
+const URGENT_SHARE: f32 = 0.25;
+/// How much a step on held gradients is shortened. See [`Calendar::damped`].
+const DAMPING: f32 = 1.5;
 /// Makes a row's due steps independent of its shard.
 const PHASE_SALT: u64 = 0x1ea5e;
 
@@ -103,14 +98,14 @@ pub(crate) struct Calendar {
 
 impl Calendar {
     pub fn new(spec: &TableSpec, staleness: &Staleness, history: &RoundHistory) -> Self {
-        let hosts = history.hosts.max(1) as f32;
-        let first_step = (history.peak_rate * (spec.dim as f32).sqrt()).max(LEAST_STEP);
+        let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
+        let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
         Self {
             longest: staleness.longest_lease(&spec.optimizer),
             is_adaptive: staleness.adaptive,
             hosts,
             rounds: history.rounds.max(1) as f32,
-            root_of_dim: (spec.dim as f32).sqrt(),
+            root_of_dim,
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
     }
@@ -121,14 +116,19 @@ impl Calendar {
         self.period(usage).min(usage.steps_since_move(step).unwrap_or(u32::MAX))
     }
 
+    /// The rate for a row's step on `occurrences` that hosts have held for so many `steps`.
+    ///
+    /// Had the row moved in each of those steps, its later gradients would have been smaller, since it would have been
+    /// nearer to where they lead. Their plain sum overshoots, and the more so the further it moves the row. Under
+    /// Adagrad one occurrence moves it by about `rate x sqrt(dim / past)`.
     #[inline]
     pub fn damped(&self, rate: f32, usage: RowUsage, steps: u32, occurrences: u32) -> f32 {
         if steps == 1 || !self.is_adaptive {
             return rate;
         }
         let occurrences = occurrences.max(1) as f32;
-        let late = occurrences - occurrences / steps as f32;
-        rate / (1.0 + *DAMPING * late * rate * self.root_of_dim / (usage.past + occurrences).sqrt())
+        let (late, past) = (occurrences - occurrences / steps as f32, usage.past + occurrences);
+        rate / (1.0 + DAMPING * late * rate * self.root_of_dim / past.sqrt())
     }
 
     /// A row's usage once the round of `step` has brought it so many `occurrences`.
@@ -137,14 +137,15 @@ impl Calendar {
         let occurrences = occurrences.max(1) as f32;
         let steps = usage.steps_since_move(step).unwrap_or(self.period(usage));
         let (past, pace) = (usage.past + occurrences, occurrences / steps as f32);
-        let earned = (((self.batch(past) - self.hosts).min(*FADE * past) / pace.max(*USUAL * past / self.rounds)) as u32).max(1).ilog2();
+        let expected_pace = pace.max(past / self.rounds);
+        let earned = (((self.batch(past) - self.hosts) / expected_pace) as u32).max(1).ilog2();
         let period_log2 = earned.min(usage.period_log2() + 1).min(self.longest.next_power_of_two().ilog2());
         RowUsage { past, pace, moved_at_and_period: (step.0 as u32) << PERIOD_BITS | period_log2 }
     }
 
     /// The lease of a copy that is for `step`, and lacks the rounds of so many `steps_lacked` before it.
     #[inline]
-    pub fn lease(&self, id: RowId, usage: RowUsage, step: Step, steps_lacked: u32, is_held: bool) -> RowLease {
+    pub fn lease(&self, id: RowId, usage: RowUsage, step: Step, steps_lacked: u32) -> RowLease {
         if self.longest == 0 {
             return RowLease::default();
         }
@@ -156,7 +157,7 @@ impl Calendar {
         RowLease {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
-            is_urgent: self.is_adaptive && if usage.past <= *NEW { is_held } else { usage.pace == 0.0 || usage.pace >= *URGENT_SHARE * batch },
+            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= URGENT_SHARE * batch),
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }

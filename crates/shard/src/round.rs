@@ -102,7 +102,7 @@ impl Stepper {
         let longest_lease = staleness.longest_lease(&optimizer);
         let rate = terms.rate.or(history.rates.is_empty().then_some(optimizer.lr()));
         rates::record(history, step, terms.hosts, rate, longest_lease);
-        let rates = MeanRates::new(history, step, if terms.is_exact { 1 } else { longest_lease });
+        let rates = MeanRates::new(history, step, longest_lease);
         Self {
             optimizer,
             step,

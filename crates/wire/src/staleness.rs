@@ -26,7 +26,7 @@ impl Default for Staleness {
 
 impl Staleness {
     /// The default slack under both kinds of Adagrad. `journal/leases.md` has the runs behind it.
-    pub const ADAGRAD_SLACK: f32 = 0.025;
+    pub const ADAGRAD_SLACK: f32 = 0.045;
     /// No row lease covers more steps than this, whatever the bounds are.
     pub const MAX_LEASE_STEPS: u32 = 1024;
 

@@ -225,8 +225,7 @@ impl Plan {
     }
 
     fn add_push(&mut self, row: Row, entry: &Entry, mode: Mode) {
-        static PINS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRY_PINS").is_ok());
-        if (entry.is(Flags::URGENT) || (*PINS && entry.version.age() <= 1 && entry.pins > 1)) && mode == Mode::Synchronous { &mut self.first } else { &mut self.last }
+        if entry.is(Flags::URGENT) && mode == Mode::Synchronous { &mut self.first } else { &mut self.last }
             .push(row);
     }
 }

@@ -51,7 +51,7 @@ impl ShardTable {
                 }
             }
             let lease = leased_for
-                .map_or(RowLease::default(), |(step, lacked)| calendar.lease(id, usage, step, lacked, held.is_some()));
+                .map_or(RowLease::default(), |(step, lacked)| calendar.lease(id, usage, step, lacked));
             match floats {
                 _ if is_early && lease.is_urgent && !lease.is_lasting => found.deferred(),
                 None => found.unwritten(lease),

@@ -1,5 +1,7 @@
 //! The calendar, as readers see it.
 
+use std::ops::Range;
+
 use embank_rows::{Format, Init, RowId};
 use embank_shard::{LogEntry, Round};
 use embank_wire::{
@@ -22,10 +24,16 @@ fn period(logged: &Logged, id: u64) -> u64 {
     (0..200).map(|step| u64::from(lease(logged, id, step).due_in) + 1).max().unwrap()
 }
 
+/// The rounds of `steps` in which row 7 is not due.
+fn pass(logged: &mut Logged, writer: WriterId, steps: Range<u64>, rate: Option<f32>) {
+    steps.for_each(|step| logged.round(writer, (step, HOSTS), rate, block(TABLE, 1, &[])));
+}
+
 /// Trains row 7 at so many occurrences a step, as hosts would: it is pushed when it is due. Returns the next step.
 fn train(logged: &mut Logged, writer: WriterId, mut step: u64, pushes: usize, pace: u32) -> u64 {
     for _ in 0..pushes {
         let due_in = lease(logged, 7, step).due_in;
+        pass(logged, writer, step..step + u64::from(due_in), RATE);
         step += u64::from(due_in);
         logged.round(writer, (step, HOSTS), RATE, block(TABLE, pace * (u32::from(due_in) + 1), &[(7, 1.0)]));
         step += 1;
@@ -48,8 +56,9 @@ fn a_rows_lease_follows_the_formula_through_its_life() {
         let (writer, mut step, mut past, mut expected) = (logged.open(), 0, 0.0, 1.0f64);
         for push in 0..2000 {
             let steps = u32::from(lease(&logged, 7, step).due_in) + 1;
-            step += u64::from(steps);
             let rate = Some(rates[usize::from(push > 10)]);
+            pass(&mut logged, writer, step..step + u64::from(steps) - 1, rate);
+            step += u64::from(steps);
             logged.round(writer, (step - 1, HOSTS), rate, block(TABLE, pace * steps, &[(7, 1.0)]));
 
             let (hosts, pace) = (f64::from(HOSTS), f64::from(pace));
@@ -60,7 +69,7 @@ fn a_rows_lease_follows_the_formula_through_its_life() {
             let due = (step..).find(|&step| lease(&logged, 7, step).due_in == 0).unwrap();
             let fresh = lease(&logged, 7, due + 1);
             assert_eq!(f64::from(fresh.due_in + 1), expected.min(62.0), "at {past} occurrences");
-            assert_eq!(fresh.is_urgent, pace >= 0.08 * batch, "at {past} occurrences");
+            assert_eq!(fresh.is_urgent, pace >= 0.25 * batch, "at {past} occurrences");
             assert!(fresh.due_in == 0 || (f64::from(fresh.max_occurrences) - batch).abs() <= 1.0);
         }
         assert!(expected > 1.0, "it has earned a lease");
@@ -78,6 +87,36 @@ fn a_period_at_most_doubles_and_a_burst_ends_it_at_once() {
         step = train(&mut logged, writer, step, 1, 1);
         assert_eq!(period(&logged, 7), expected);
     }
+}
+
+#[test]
+fn a_row_that_falls_quiet_earns_its_lease_by_its_average_pace() {
+    let mut logged = Logged::new(config(), ADAGRAD, SLACK);
+    let writer = logged.open();
+    let busy = train(&mut logged, writer, 0, 1000, 100);
+    assert_eq!((busy, period(&logged, 7)), (1000, 1));
+    // Its batch stays near 160, which at one occurrence a step would soon earn it the longest lease.
+    let mut step = busy;
+    for (until, expected) in [(2000, 2), (4000, 4), (8000, 8), (64_000, 62)] {
+        while step < until {
+            step = train(&mut logged, writer, step, 1, 1);
+        }
+        assert_eq!(period(&logged, 7), expected, "after {until} steps");
+    }
+}
+
+#[test]
+fn a_step_on_held_gradients_is_shortened_by_how_far_they_move_the_row() {
+    let mut logged = Logged::new(config(), SGD, Staleness { slack: Some(5.0), ..SLACK });
+    let (writer, mut step, mut past) = (logged.open(), 0, 0.0);
+    for _ in 0..30 {
+        let (before, steps) = (logged.row(7).1, f32::from(lease(&logged, 7, step).due_in) + 1.0);
+        step = train(&mut logged, writer, step, 1, 3);
+        past += 3.0 * steps;
+        let expected = 0.2 / (1.0 + 1.5 * 3.0 * (steps - 1.0) * 0.2 * (2.0 / past).sqrt());
+        assert!((before - logged.row(7).1 - expected).abs() < 1e-5, "after {steps} steps");
+    }
+    assert!(period(&logged, 7) > 4);
 }
 
 #[test]
@@ -178,7 +217,8 @@ fn plain_pushes_make_a_row_older_but_earn_it_no_lease() {
     let writer = logged.open();
     (1..=2000).for_each(|sequence| logged.apply(push(TABLE, writer, sequence, &[(7, 1.0)])));
     assert_eq!(lease(&logged, 7, 0), lease(&logged, 8, 0));
-    logged.round(writer, (0, HOSTS), RATE, block(TABLE, 1, &[(7, 1.0), (8, 1.0)]));
+    pass(&mut logged, writer, 0..2000, RATE);
+    logged.round(writer, (2000, HOSTS), RATE, block(TABLE, 1, &[(7, 1.0), (8, 1.0)]));
     assert_eq!([7, 8].map(|id| period(&logged, id)), [2, 1]);
 }
 
