@@ -25,7 +25,7 @@ const LEAST_STEP: f32 = 0.16;
 /// A row is urgent if one step brings it this share of its batch.
 const URGENT_SHARE: f32 = 0.25;
 /// How much a step on held gradients is shortened. See [`Calendar::damped`].
-const DAMPING: f32 = 1.5;
+const DAMPING: f32 = 4.25;
 /// Makes a row's due steps independent of its shard.
 const PHASE_SALT: u64 = 0x1ea5e;
 
@@ -91,7 +91,8 @@ pub(crate) struct Calendar {
     is_adaptive: bool,
     hosts: f32,
     rounds: f32,
-    root_of_dim: f32,
+    /// What [`Self::damped`] multiplies by, besides what depends on the row and the rate.
+    damping: f32,
     /// A mature row's batch, over the root of its past.
     batch_scale: f32,
 }
@@ -105,7 +106,7 @@ impl Calendar {
             is_adaptive: staleness.adaptive,
             hosts,
             rounds: history.rounds.max(1) as f32,
-            root_of_dim,
+            damping: DAMPING * root_of_dim / hosts.sqrt(),
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
     }
@@ -120,7 +121,8 @@ impl Calendar {
     ///
     /// Had the row moved in each of those steps, its later gradients would have been smaller, since it would have been
     /// nearer to where they lead. Their plain sum overshoots, and the more so the further it moves the row. Under
-    /// Adagrad one occurrence moves it by about `rate x sqrt(dim / past)`.
+    /// Adagrad one occurrence moves it by about `rate x sqrt(dim / past)`. A batch grows with the root of the hosts,
+    /// and dividing by that keeps a large job's rows from learning more slowly than a small one's.
     #[inline]
     pub fn damped(&self, rate: f32, usage: RowUsage, steps: u32, occurrences: u32) -> f32 {
         if steps == 1 || !self.is_adaptive {
@@ -128,7 +130,7 @@ impl Calendar {
         }
         let occurrences = occurrences.max(1) as f32;
         let (late, past) = (occurrences - occurrences / steps as f32, usage.past + occurrences);
-        rate / (1.0 + DAMPING * late * rate * self.root_of_dim / past.sqrt())
+        rate / (1.0 + self.damping * late * rate / past.sqrt())
     }
 
     /// A row's usage once the round of `step` has brought it so many `occurrences`.

@@ -113,7 +113,7 @@ fn a_step_on_held_gradients_is_shortened_by_how_far_they_move_the_row() {
         let (before, steps) = (logged.row(7).1, f32::from(lease(&logged, 7, step).due_in) + 1.0);
         step = train(&mut logged, writer, step, 1, 3);
         past += 3.0 * steps;
-        let expected = 0.2 / (1.0 + 1.5 * 3.0 * (steps - 1.0) * 0.2 * (2.0 / past).sqrt());
+        let expected = 0.2 / (1.0 + 4.25 * 3.0 * (steps - 1.0) * 0.2 * (2.0 / past / HOSTS as f32).sqrt());
         assert!((before - logged.row(7).1 - expected).abs() < 1e-5, "after {steps} steps");
     }
     assert!(period(&logged, 7) > 4);
