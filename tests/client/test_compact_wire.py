@@ -60,7 +60,7 @@ def test_the_rows_of_a_bag_share_one_gradient_and_a_push_names_them_by_their_pla
 
 def test_tiny_gradients_are_mostly_skipped_yet_are_counted_and_add_up(connect, new_table):
     table = new_table(connect(wire="compact", bytes=0), dim=16)
-    gradients = np.where(IDS[:, None] < 50, 1, 0.01) * np.random.default_rng(0).choice(
+    gradients = np.where(IDS[:, None] < 50, 1, 0.0025) * np.random.default_rng(0).choice(
         [-1, 1], (len(IDS), 16)
     )
     table.update(IDS, gradients)

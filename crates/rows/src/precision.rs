@@ -106,8 +106,8 @@ impl TypicalGradient {
 }
 
 /// What the errors of a narrower row are multiplied by. A model adds up a row's floats, so their errors cancel the
-/// better the more there are. With a wide row's errors, DeepFM on 16 floats missed the quality gate.
+/// better the more there are. DeepFM on 16 floats missed the quality gate even with half of a wide row's errors.
 #[inline]
 fn narrowing(dim: usize) -> f32 {
-    (dim.min(WIDE_DIM) as f32 / WIDE_DIM as f32).sqrt()
+    dim.min(WIDE_DIM) as f32 / WIDE_DIM as f32
 }

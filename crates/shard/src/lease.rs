@@ -22,8 +22,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 /// A table whose first steps are shorter than this gets no longer leases for it. On data whose best rate is low,
 /// they cost up to 0.7% of log loss.
 const LEAST_STEP: f32 = 0.16;
-/// A row is urgent if one step brings it this share of its batch.
-const URGENT_SHARE: f32 = 0.25;
+/// A row is urgent if one step brings it this share of its batch, over the root of the hosts. More hosts make a batch
+/// larger only because it saves more, and the harm of serving a row late stays the same.
+const URGENT_SHARE: f32 = 0.7;
 /// How much a step on held gradients is shortened. See [`Calendar::damped`].
 const DAMPING: f32 = 4.25;
 /// Makes a row's due steps independent of its shard.
@@ -91,6 +92,7 @@ pub(crate) struct Calendar {
     is_adaptive: bool,
     hosts: f32,
     rounds: f32,
+    urgent_share: f32,
     /// What [`Self::damped`] multiplies by, besides what depends on the row and the rate.
     damping: f32,
     /// A mature row's batch, over the root of its past.
@@ -106,6 +108,7 @@ impl Calendar {
             is_adaptive: staleness.adaptive,
             hosts,
             rounds: history.rounds.max(1) as f32,
+            urgent_share: URGENT_SHARE / hosts.sqrt(),
             damping: DAMPING * root_of_dim / hosts.sqrt(),
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
@@ -159,7 +162,7 @@ impl Calendar {
         RowLease {
             due_in: due_in as u16,
             is_lasting: since_earlier_due > steps_lacked,
-            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= URGENT_SHARE * batch),
+            is_urgent: self.is_adaptive && (usage.pace == 0.0 || usage.pace >= self.urgent_share * batch),
             max_occurrences: if due_in == 0 { 0 } else { batch as u32 },
         }
     }

@@ -69,7 +69,7 @@ fn a_rows_lease_follows_the_formula_through_its_life() {
             let due = (step..).find(|&step| lease(&logged, 7, step).due_in == 0).unwrap();
             let fresh = lease(&logged, 7, due + 1);
             assert_eq!(f64::from(fresh.due_in + 1), expected.min(62.0), "at {past} occurrences");
-            assert_eq!(fresh.is_urgent, pace >= 0.25 * batch, "at {past} occurrences");
+            assert_eq!(fresh.is_urgent, pace >= 0.7 * batch / hosts.sqrt(), "at {past} occurrences");
             assert!(fresh.due_in == 0 || (f64::from(fresh.max_occurrences) - batch).abs() <= 1.0);
         }
         assert!(expected > 1.0, "it has earned a lease");
