@@ -103,13 +103,14 @@ impl Calendar {
     pub fn new(spec: &TableSpec, staleness: &Staleness, history: &RoundHistory) -> Self {
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
+        let is_damped = staleness.adaptive && spec.optimizer.is_adagrad();
         Self {
             longest: staleness.longest_lease(&spec.optimizer),
             is_adaptive: staleness.adaptive,
             hosts,
             rounds: history.rounds.max(1) as f32,
             urgent_share: URGENT_SHARE / hosts.sqrt(),
-            damping: DAMPING * root_of_dim / hosts.sqrt(),
+            damping: if is_damped { DAMPING * root_of_dim / hosts.sqrt() } else { 0.0 },
             batch_scale: staleness.slack_under(&spec.optimizer) * hosts.sqrt() / first_step,
         }
     }
@@ -125,10 +126,11 @@ impl Calendar {
     /// Had the row moved in each of those steps, its later gradients would have been smaller, since it would have been
     /// nearer to where they lead. Their plain sum overshoots, and the more so the further it moves the row. Under
     /// Adagrad one occurrence moves it by about `rate x sqrt(dim / past)`. A batch grows with the root of the hosts,
-    /// and dividing by that keeps a large job's rows from learning more slowly than a small one's.
+    /// and dividing by that keeps a large job's rows from learning more slowly than a small one's. Other
+    /// optimizers are not damped, because counts do not tell how far their rows move.
     #[inline]
     pub fn damped(&self, rate: f32, usage: RowUsage, steps: u32, occurrences: u32) -> f32 {
-        if steps == 1 || !self.is_adaptive {
+        if steps == 1 {
             return rate;
         }
         let occurrences = occurrences.max(1) as f32;

@@ -106,17 +106,22 @@ fn a_row_that_falls_quiet_earns_its_lease_by_its_average_pace() {
 }
 
 #[test]
-fn a_step_on_held_gradients_is_shortened_by_how_far_they_move_the_row() {
-    let mut logged = Logged::new(config(), SGD, Staleness { slack: Some(5.0), ..SLACK });
-    let (writer, mut step, mut past) = (logged.open(), 0, 0.0);
-    for _ in 0..30 {
-        let (before, steps) = (logged.row(7).1, f32::from(lease(&logged, 7, step).due_in) + 1.0);
-        step = train(&mut logged, writer, step, 1, 3);
-        past += 3.0 * steps;
-        let expected = 0.2 / (1.0 + 4.25 * 3.0 * (steps - 1.0) * 0.2 * (2.0 / past / HOSTS as f32).sqrt());
-        assert!((before - logged.row(7).1 - expected).abs() < 1e-5, "after {steps} steps");
+fn an_adagrad_step_on_held_gradients_is_shortened_by_how_far_they_move_the_row_and_no_other_is() {
+    for optimizer in [ADAGRAD, SGD] {
+        let mut logged = Logged::new(config(), optimizer, Staleness { slack: Some(5.0), ..SLACK });
+        let (writer, mut step, mut past) = (logged.open(), 0, 0.0);
+        let mut expected = vec![0.0; 2 + optimizer.state_floats(2)];
+        for _ in 0..30 {
+            let steps = f32::from(lease(&logged, 7, step).due_in) + 1.0;
+            step = train(&mut logged, writer, step, 1, 3);
+            past += 3.0 * steps;
+            let late_move = 3.0 * (steps - 1.0) * 0.2 * (2.0 / past).sqrt();
+            let damping = if optimizer == SGD { 0.0 } else { 4.25 / (HOSTS as f32).sqrt() };
+            optimizer.step(&mut expected, &[1.0; 2], 0.2 / (1.0 + damping * late_move));
+            assert!((logged.row(7).1 - expected[0]).abs() < 1e-5, "{optimizer:?} after {steps} steps");
+        }
+        assert!(period(&logged, 7) > 4);
     }
-    assert!(period(&logged, 7) > 4);
 }
 
 #[test]
