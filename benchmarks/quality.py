@@ -57,12 +57,11 @@ class Line:
 
 
 def plain_lines():
-    movielens = Line("MovieLens", "movielens", 8, 128, 0.05, seeds=12, min_saving=1.1)
-    yield movielens
-    # Two runs of DeepFM that differ only in rounding end 0.07% apart, so it needs many pairs.
+    yield Line("MovieLens", "movielens", 8, 128, 0.05, seeds=12, min_saving=1.1)
+    # Two runs of DeepFM that differ only in rounding end up to 0.15% apart, so it needs many pairs.
     for optimizer, lr in {"adagrad": 0.05, "rowwise-adagrad": 0.1, "adam": 0.01, "sgd": 6}.items():
         name, flags = f"MovieLens, DeepFM, {optimizer}", f"--optimizer {optimizer}"
-        yield Line(name, "movielens-plain", 8, 128, lr, flags, seeds=48, is_deepfm=True)
+        yield Line(name, "movielens-plain", 8, 128, lr, flags, seeds=80, is_deepfm=True)
     for name, batch, lr, saving, flags in [
         ("shop", 512, 0.04, 1.2, "--samples 4M"),
         ("search", 1024, 0.05, 1.2, ""),
@@ -73,8 +72,9 @@ def plain_lines():
     # Rows are counted over the last quarter.
     for hosts, batch, saving in (8, 1024, 1.9), (64, 128, 1.8), (500, 128, None):
         yield Line("clicks", "clicks", hosts, batch, 0.04, "--samples 32M --warmup 75%", min_saving=saving)
-    yield Line("Frappe", "frappe", 8, 64, 0.28, seeds=96, epochs=2)
-    yield replace(movielens, name="MovieLens, fields repeated", lr=0.01, min_saving=None, repeats=4)
+    # Two runs on Frappe can end 1% apart, but each takes only seconds.
+    yield Line("Frappe", "frappe", 8, 64, 0.28, seeds=768, epochs=2)
+    yield Line("MovieLens, fields repeated", "movielens", 8, 128, 0.01, seeds=32, repeats=4)
     yield Line("rides", "rides", 8, 512, 0.05, seeds=16)
     yield Line("tutor", "tutor", 8, 512, 0.05, seeds=16)
 

@@ -6,7 +6,8 @@ Figures and commands are of the commits that they name; today's are in [performa
 
 **The idea: a cache on every host**
 
-- [leases](leases.md): the quality gate on real servers, why the default slack is small, and a wire that cost more than the leases.
+- [leases](leases.md): the quality gate on real servers, the first default slack, and a wire that cost more than the leases.
+- [passing-the-gate](passing-the-gate.md): three causes of loss and their cures, fewer urgent rows, and three ways to fewer bytes that did not pay.
 - [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
 - [host-step-measured](host-step-measured.md): rounds and the planned host against the design before them, and the aims that they missed.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.

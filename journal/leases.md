@@ -1,11 +1,12 @@
 # Leases on real servers: the gate, and the default slack
 
 The rule for [row leases](../docs/training.md) came from a simulator, which had no network, no lossy wire and one shard. This entry is about its first
-4,000 runs through real servers, references included. They chose the default slack, and led to two changes outside the rule. The rule itself did not change.
+4,000 runs through real servers, references included. They chose the default slack, and led to two changes outside the rule. The rule itself did not change then.
+[A later entry](passing-the-gate.md) changes it, raises the default, and runs what is listed here as not run.
 
 A *cost* is the rise in held-out log loss over synchronous training from the same seed, with its standard error over the seeds. A *saving* is over each host's distinct rows. The *gate* is a mean of at
 most 0.05%, with an upper 95% limit under 0.1%. Runs had one server with two shards, and rows of 16 floats. The best rate was sought in steps of 1.41, on two seeds that were not judged.
-[Tuning](../docs/tuning.md#the-evidence) has every line of the gate. `benchmarks/results/gate.csv` has the runs behind it, and `gate_trials.csv` those on the way there.
+At `97fc4ba`, `docs/tuning.md` has every line of the gate, `benchmarks/results/gate.csv` the runs behind it, and `gate_trials.csv` those on the way there.
 
 ## The savings are the simulator's
 

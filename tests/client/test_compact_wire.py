@@ -141,3 +141,11 @@ def test_pushes_that_name_rows_by_their_place_are_applied_once_through_a_failove
         values, versions = table.read(ids)
         assert (versions == 1).all() and relative_error(values, -gradients) < 0.2
         assert table.stats().retries > 0
+
+
+@pytest.mark.parametrize(("dim", "error"), [(16, 0.025), (32, 0.05), (64, 0.1), (128, 0.1)])
+def test_a_narrow_rows_gradient_has_a_smaller_error_in_proportion(connect, new_table, dim, error):
+    table = new_table(connect(wire="compact", bytes=0), dim=dim)
+    gradients = np.random.default_rng(0).normal(size=(len(IDS), dim))
+    table.update(IDS, gradients)
+    assert (flushed_rows(table) + gradients).std() == pytest.approx(error, rel=0.15)
