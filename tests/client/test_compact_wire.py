@@ -60,7 +60,7 @@ def test_the_rows_of_a_bag_share_one_gradient_and_a_push_names_them_by_their_pla
 
 def test_tiny_gradients_are_mostly_skipped_yet_are_counted_and_add_up(connect, new_table):
     table = new_table(connect(wire="compact", bytes=0), dim=16)
-    gradients = np.where(IDS[:, None] < 50, 1, 0.01) * np.random.default_rng(0).choice(
+    gradients = np.where(IDS[:, None] < 50, 1, 0.0025) * np.random.default_rng(0).choice(
         [-1, 1], (len(IDS), 16)
     )
     table.update(IDS, gradients)
@@ -141,3 +141,11 @@ def test_pushes_that_name_rows_by_their_place_are_applied_once_through_a_failove
         values, versions = table.read(ids)
         assert (versions == 1).all() and relative_error(values, -gradients) < 0.2
         assert table.stats().retries > 0
+
+
+@pytest.mark.parametrize(("dim", "error"), [(16, 0.025), (32, 0.05), (64, 0.1), (128, 0.1)])
+def test_a_narrow_rows_gradient_has_a_smaller_error_in_proportion(connect, new_table, dim, error):
+    table = new_table(connect(wire="compact", bytes=0), dim=dim)
+    gradients = np.random.default_rng(0).normal(size=(len(IDS), dim))
+    table.update(IDS, gradients)
+    assert (flushed_rows(table) + gradients).std() == pytest.approx(error, rel=0.15)

@@ -96,6 +96,7 @@ pub(crate) struct Stepper {
     optimizer: Optimizer,
     step: Step,
     rates: MeanRates,
+    is_exact: bool,
     /// As it is after the round.
     pub calendar: Calendar,
     scratch: Vec<f32>,
@@ -113,11 +114,12 @@ impl Stepper {
         let longest_lease = staleness.longest_lease(&optimizer);
         let rate = terms.rate.or(history.rates.is_empty().then_some(optimizer.lr()));
         rates::record(history, step, terms.hosts, rate, longest_lease);
-        let rates = MeanRates::new(history, step, if terms.is_exact { 1 } else { longest_lease });
+        let rates = MeanRates::new(history, step, longest_lease);
         Self {
             optimizer,
             step,
             rates,
+            is_exact: terms.is_exact,
             calendar: Calendar::new(spec, staleness, history),
             scratch: Vec::new(),
         }
@@ -126,7 +128,8 @@ impl Stepper {
     /// Changes a row's `floats`, and returns its new usage.
     #[inline]
     pub fn step(&mut self, floats: &mut [f32], usage: RowUsage, sum: RowSum<'_>) -> RowUsage {
-        let rate = self.rates.over(self.calendar.steps_held(usage, self.step));
+        let steps = if self.is_exact { 1 } else { self.calendar.steps_held(usage, self.step) };
+        let rate = self.calendar.damped(self.rates.over(steps), usage, steps, sum.occurrences);
         planted!(Bug::RoundIgnoresSchedule, let rate = self.optimizer.lr());
         let gradient = self.optimizer.decayed(sum.gradient, floats, sum.uses, &mut self.scratch);
         self.optimizer.step(floats, gradient, rate);
