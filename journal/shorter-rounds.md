@@ -72,6 +72,12 @@ pushes the others' urgent rows first all the same, but other hosts may then see 
 - The Bloom filter hashed a row with its table's id, so two runs on one cluster had different false positives, and different rounding. The simulator gives every run the same ids and missed it. The tests on a real cluster did not.
 - With a step queued behind the round, a host whose part was lost went on to the next round before it had heard that its job was over, and the others were told that they had stepped unequally. It now leaves at once.
 
+## More threads for a lone trainer
+
+A converted model of 400 tables was slower than under the earlier design, which had a pool of threads. A lone trainer's cache took one thread for each server, and at most two, so that each server got one frame.
+With `embank.local()` that was one thread, and it was busy for 175 ms of a step. With four, the step fell from 1.55 and 1.57 times plain PyTorch's to 1.13 and 1.14. Native workers at batches of 16 and 128 became 2% to 20% quicker,
+for 3% to 19% more CPU. So a cache now takes at least four threads, if the machine has eight cores.
+
 ## What is left
 
 - **The links are 80% to 87% used.** A shard's cycle is four hops in a row: first parts, peeks, last parts with their replication, and the reads. Sending the last part before the peek is answered would save one,

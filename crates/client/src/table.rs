@@ -124,17 +124,17 @@ pub fn prefetch_many(wanted: &[(&Table, &Arc<Batch>)], steps_ahead: u32) -> Resu
     Ok(())
 }
 
-/// Looks up in several tables, with one frame to each server.
+/// Looks up in several tables, in as few frames as one table would take.
 pub fn lookup_many(lookups: &mut [Lookup<'_>]) -> Result<()> {
     fetch(&Operation::Lookup, lookups)
 }
 
-/// Reads from several tables exactly, with one frame to each server.
+/// Reads from several tables exactly, in as few frames as one table would take.
 pub fn read_many(reads: &mut [Lookup<'_>]) -> Result<()> {
     fetch(&Operation::Read, reads)
 }
 
-/// Flushes several tables, with one frame to each server.
+/// Flushes several tables, in as few frames as one table would take.
 pub fn flush_many(tables: &[&Table]) -> Result<()> {
     for (first, session, parts) in by_cache(tables.iter().map(|&table| (table, ())))? {
         let handles = parts.into_iter().map(|(handle, ())| handle).collect();

@@ -36,6 +36,8 @@ const CLOSE_WRITERS_TIMEOUT: Duration = Duration::from_millis(500);
 const FULL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most threads that a cache takes unless told otherwise. The trainers need the other cores.
 const MAX_PARTITIONS: usize = 8;
+/// Even one trainer can have enough rows for so many. With one thread, a model of 400 tables took a third longer.
+const MIN_PARTITIONS: usize = 4;
 
 /// One cache with its connections. It runs until it is stopped or dropped.
 pub(crate) struct RunningHost {
@@ -57,10 +59,7 @@ impl RunningHost {
         let shards = routes.primaries.len() as u32;
         let config = HostConfig { cache, job, shards, leave_timeout, full_timeout, seed: rand::random() };
         let trainers = config.job.as_ref().map_or(1, |job| job.trainers);
-        let owned = deal_shards(
-            &routes,
-            options.cache_threads.unwrap_or_else(|| usual_partitions(&routes, trainers)),
-        );
+        let owned = deal_shards(&routes, options.cache_threads.unwrap_or_else(|| usual_partitions(trainers)));
 
         let (senders, inboxes): (Vec<_>, Vec<_>) = owned.iter().map(|_| mpsc::channel()).unzip();
         let (group, partitions) = (Group::new(config.clone()), Partitions::new(senders, &owned));
@@ -123,11 +122,10 @@ impl Drop for RunningHost {
     }
 }
 
-/// A lone trainer's partitions each get whole servers, so that it sends each server one frame.
-fn usual_partitions(routes: &Routes, trainers: u32) -> usize {
+/// One for each trainer, as far as there are cores to spare.
+fn usual_partitions(trainers: u32) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let useful = if trainers == 1 { routes.addresses.len().min(2) } else { trainers as usize };
-    useful.min(cores / 2).clamp(1, MAX_PARTITIONS)
+    (trainers as usize).clamp(MIN_PARTITIONS, MAX_PARTITIONS).min(cores / 2).max(1)
 }
 
 /// Shards that have the same primary now stay together where they can.
