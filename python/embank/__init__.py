@@ -7,7 +7,8 @@
 ...     table.lookup([7, 8]).tolist()
 [[-1.0, -2.0], [0.0, 0.0]]
 
-The PyTorch modules are in `embank.torch`, which is imported when it is first used.
+The PyTorch modules are in `embank.torch`, and the reader of exports is in `embank.serving`. Each is imported
+when it is first used.
 """
 
 import importlib
@@ -36,6 +37,8 @@ from embank._errors import (
     CheckpointNotFound,
     ClusterReplaced,
     Conflict,
+    CursorExpired,
+    DeltaMismatch,
     Denied,
     Error,
     FileDamaged,
@@ -75,6 +78,8 @@ __all__ = [
     "Client",
     "ClusterReplaced",
     "Conflict",
+    "CursorExpired",
+    "DeltaMismatch",
     "Denied",
     "Error",
     "FileDamaged",
@@ -115,6 +120,6 @@ __all__ = [
 
 
 def __getattr__(name: str) -> ModuleType:
-    if name == "torch":
-        return importlib.import_module("embank.torch")
+    if name in ("serving", "torch"):
+        return importlib.import_module(f"embank.{name}")
     raise AttributeError(f"module 'embank' has no attribute {name!r}")

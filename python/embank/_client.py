@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
-from typing import Any
+from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
@@ -274,10 +274,31 @@ class Client:
             self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite)
         )
 
-    def export(self, name: str, url: Url, *, progress: bool = True) -> int:
-        """Flush this client, write a table's ids and weights as safetensors, and return how many rows."""
+    def export(
+        self,
+        name: str,
+        url: Url,
+        *,
+        since: Url | None = None,
+        dtype: Literal["f32", "f16", "int8"] | None = None,
+        progress: bool = True,
+    ) -> int:
+        """Flush this client, write a table's ids and weights as safetensors, and return how many rows.
+
+        Args:
+            name: The table's name.
+            url: A folder, or `s3://bucket/prefix`. For a full export it must hold none yet.
+            since: Write a delta, with only the rows that changed after an earlier export and the ids
+                that were removed. Give that export's index, or a folder for the latest one in it.
+            dtype: How the weights are stored. A delta has the type of the export that it follows, and
+                the default is `f32`.
+
+        Raises:
+            CursorExpired: No delta can follow `since` any more. Take a full export.
+        """
         self.flush()
-        return self._transfers(progress).export(name, os.fspath(url))
+        cursor = None if since is None else os.fspath(since)
+        return self._transfers(progress).export(name, os.fspath(url), cursor, dtype)
 
     def import_table(
         self,

@@ -132,6 +132,22 @@ class CheckpointLocked(Refused):
     """That process's host and id, and a random number."""
 
 
+class CursorExpired(Refused):
+    """No delta can follow this export. Take a full one into an empty folder, and open the readers on that.
+
+    The cursor is too old, or is from another cluster, history or table.
+    """
+
+
+class DeltaMismatch(Refused):
+    """A delta is sound, but does not fit this reader. The reader is as it was, and goes on serving."""
+
+    path: str
+    """The path or URL of the delta's index."""
+    reason: Literal["gap", "repeated", "foreign"]
+    """An earlier delta is missing; it has nothing new; or it is of another history, table or dtype."""
+
+
 class FileError(Refused):
     """A file of a checkpoint or an export cannot be read or written."""
 

@@ -1,155 +1,233 @@
-//! Writes a live table as safetensors.
+//! Writes a live table as safetensors: all of it, or what has changed since an earlier export.
 
-use embank_checkpoint::export_index::{ExportIndex, ExportPart, IDS, INDEX, WEIGHTS, row_checksum};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use embank_checkpoint::Location;
+use embank_checkpoint::export::{
+    Cursor, Dtype, ExportIndex, ExportPart, INDEX, PartWriter, Since, delta_index, delta_numbers,
+    split_index_url,
+};
 use embank_checkpoint::row_file::OnProgress;
-use embank_checkpoint::safetensors;
-use embank_checkpoint::{Location, Upload};
 use embank_rows::ShardId;
-use embank_shard::{BlockRow, RowBlock};
+use embank_shard::RowBlock;
 use embank_wire::transfer::Progress;
-use embank_wire::{Cause, LogIndex, TableInfo};
+use embank_wire::{Cause, LogIndex};
 
-use crate::Result;
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
+use crate::{Error, Result};
 
-/// A part's ids wait in memory while its weights stream out, so its rows are bounded as well as its size.
-const MAX_PART_ROWS: u64 = 1 << 22;
-const MAX_PART_BYTES: u64 = 1 << 30;
-const WRITE_BYTES: usize = 1 << 20;
+/// How often a follower that waits for its next turn looks for an interrupt.
+const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What to export.
+#[derive(Clone, Debug, Default)]
+pub struct ExportOptions {
+    /// Write a delta that follows this export: the URL of its index, or of a folder for the latest one there.
+    pub since: Option<String>,
+    /// The type of the weights. A delta has that of the export which it follows, and the default is `f32`.
+    pub dtype: Option<Dtype>,
+}
 
 impl Transfers {
-    /// Writes the ids and weights of the table called `name` to an empty `location`, while training goes on.
+    /// Writes the ids and weights of the table called `name` to `location`, while training goes on.
     ///
-    /// As in a checkpoint, each shard's rows are those of one log position.
-    pub fn export(&self, name: &str, location: &Location) -> Result<ExportIndex> {
+    /// As in a checkpoint, each shard's rows are those of one log position. A failure leaves no file behind.
+    pub fn export(&self, name: &str, location: &Location, options: &ExportOptions) -> Result<ExportIndex> {
+        self.export_after(name, location, options.dtype, options.previous()?.as_ref())
+    }
+
+    /// Adds a delta to `location` at every `interval`, and shows each to `on_export` with the time that it took.
+    ///
+    /// Unless told otherwise it carries on from the latest export there, or starts with a full one. It waits out an
+    /// outage of the cluster, and ends with any other error, such as [`Error::Interrupted`].
+    pub fn follow(
+        &self,
+        name: &str,
+        location: &Location,
+        options: &ExportOptions,
+        interval: Duration,
+        mut on_export: impl FnMut(&ExportIndex, Duration),
+    ) -> Result<std::convert::Infallible> {
+        let mut previous = options.previous()?;
+        if previous.is_none() && (location.exists(INDEX)? || !delta_numbers(location)?.is_empty()) {
+            previous = Some(ExportIndex::latest(location)?);
+        }
+        loop {
+            let began = Instant::now();
+            match self.export_after(name, location, options.dtype, previous.as_ref()) {
+                Ok(exported) => on_export(previous.insert(exported), began.elapsed()),
+                Err(Error::Unavailable(why)) => {
+                    tracing::warn!(%why, "the next delta will make up for this one")
+                }
+                Err(error) => return Err(error),
+            }
+            while let Some(left) = interval.checked_sub(began.elapsed()) {
+                if (self.pool.interrupted)() {
+                    return Err(Error::Interrupted);
+                }
+                std::thread::sleep(left.min(INTERRUPT_CHECK_INTERVAL));
+            }
+        }
+    }
+
+    fn export_after(
+        &self,
+        name: &str,
+        location: &Location,
+        dtype: Option<Dtype>,
+        previous: Option<&ExportIndex>,
+    ) -> Result<ExportIndex> {
+        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
         let catalog = self.catalog()?;
         let table = catalog.named(name).ok_or_else(|| Cause::TableNotFound { table: name.into() })?;
-        let is_ours =
-            |name: &str| name == INDEX || name.starts_with("part-") && name.ends_with(".safetensors");
-        if let Some(file) = location.list("")?.iter().find(|file| is_ours(&file.name)) {
-            return Err(Cause::Other(format!(
-                "{location} already has {}: export to an empty folder",
-                file.name
-            ))
-            .into());
-        }
-        let run: u32 = rand::random();
-        let discard = |prefix: &str| {
-            let files = location.list("").unwrap_or_default();
-            files
-                .iter()
-                .filter(|file| file.name.starts_with(prefix))
-                .for_each(|file| drop(location.remove(&file.name)));
+        let positions = vec![LogIndex(0); self.shards as usize];
+        let mut index = ExportIndex {
+            table: name.into(),
+            spec: table.spec,
+            staleness: table.staleness,
+            dtype: dtype.or(previous.map(|it| it.dtype)).unwrap_or_default(),
+            created,
+            since: None,
+            cursor: Cursor { cluster: self.id, history: catalog.history, table: table.id, positions },
+            rows: 0,
+            removed: 0,
+            parts: Vec::new(),
+        };
+        index.since = previous.map(|previous| continuation(previous, &index)).transpose()?;
+        check_vacant(location, &index)?;
+
+        let folder = index.since.as_ref().map(|_| index.name().replace(".json", "/")).unwrap_or_default();
+        let export = Export {
+            location,
+            index: &index,
+            prefix: format!("{folder}part-{:08x}-", rand::random::<u32>()),
         };
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
-            self.with_snapshot(shard, catalog.history, &[(table.id, LogIndex(0))], |job, snapshot_info| {
-                let shard = ShardExport {
-                    location,
-                    table,
-                    prefix: prefix(run, Some(shard)),
-                    rows: snapshot_info.tables[0].rows,
-                };
-                shard.write(job, on_progress).inspect_err(|_| discard(&shard.prefix))
-            })
+            export.write_shard(self, shard, on_progress)
         });
-        let parts = shards.inspect_err(|_| discard(&prefix(run, None)))?.concat();
-        let rows = parts.iter().map(|part| part.rows).sum();
-        let exported =
-            ExportIndex { table: name.into(), spec: table.spec, staleness: table.staleness, rows, parts };
-        if !location
-            .publish(INDEX, serde_json::to_vec_pretty(&exported).expect("an index is plain data").into())?
-        {
-            discard(&prefix(run, None));
+        let Export { prefix, .. } = export;
+        let (positions, parts): (_, Vec<_>) =
+            shards.inspect_err(|_| discard(location, &prefix))?.into_iter().unzip();
+        (index.cursor.positions, index.parts) = (positions, parts.concat());
+        index.rows = index.parts.iter().map(|part| part.rows).sum();
+        index.removed = index.parts.iter().map(|part| part.removed).sum();
+        if !location.publish(&index.name(), index.text().into())? {
+            discard(location, &prefix);
             return Err(Cause::Conflict(format!("another export to {location} finished first")).into());
         }
-        Ok(exported)
+        Ok(index)
     }
 }
 
-fn prefix(run: u32, shard: Option<ShardId>) -> String {
-    format!("part-{run:08x}-{}", shard.map(|shard| format!("{:05}-", shard.0)).unwrap_or_default())
+impl ExportOptions {
+    fn previous(&self) -> Result<Option<ExportIndex>> {
+        let read = |url| match split_index_url(url)? {
+            (location, Some(name)) => ExportIndex::read(&location, name),
+            (location, None) => ExportIndex::latest(&location),
+        };
+        self.since.as_deref().map(read).transpose()
+    }
 }
 
-struct ShardExport<'a> {
+/// Where `next` starts, if it can follow `previous`.
+fn continuation(previous: &ExportIndex, next: &ExportIndex) -> Result<Since> {
+    if let Some(why) = previous.cursor.mismatch(&next.cursor) {
+        return Err(Cause::CursorExpired(why.into()).into());
+    }
+    if previous.dtype != next.dtype {
+        return Err(Error::Invalid(format!(
+            "a delta has the dtype of the export that it follows, which is {}, and not {}",
+            previous.dtype, next.dtype
+        )));
+    }
+    let number = previous.since.as_ref().map_or(0, |since| since.number) + 1;
+    Ok(Since { number, positions: previous.cursor.positions.clone() })
+}
+
+/// A folder holds one sequence of exports, so a new one must come after all that are there.
+fn check_vacant(location: &Location, index: &ExportIndex) -> Result<()> {
+    let (taken, advice) = match &index.since {
+        Some(since) => (
+            delta_numbers(location)?.pop().filter(|&last| last >= since.number).map(delta_index),
+            "make the folder itself the cursor to carry on there, or write to another",
+        ),
+        None => {
+            let is_ours = |name: &String| {
+                name == INDEX
+                    || name.starts_with("delta-")
+                    || name.starts_with("part-") && name.ends_with(".safetensors")
+            };
+            (location.list("")?.into_iter().map(|file| file.name).find(is_ours), "export to an empty folder")
+        }
+    };
+    taken.map_or(Ok(()), |name| Err(Cause::Other(format!("{location} already has {name}: {advice}")).into()))
+}
+
+/// Removes the files whose paths start with `prefix`, as far as it can.
+fn discard(location: &Location, prefix: &str) {
+    let folder = prefix.rsplit_once('/').map_or("", |(folder, _)| folder);
+    for file in location.list(folder).unwrap_or_default().iter().filter(|file| file.name.starts_with(prefix))
+    {
+        let _ = location.remove(&file.name);
+    }
+}
+
+struct Export<'a> {
     location: &'a Location,
-    table: &'a TableInfo,
+    /// It has no parts or positions yet.
+    index: &'a ExportIndex,
+    /// How the paths of its parts start.
     prefix: String,
-    rows: u64,
 }
 
-impl ShardExport<'_> {
-    /// The snapshot says beforehand how many rows it has, so each part's header can go out first.
-    fn write(&self, job: &mut RemoteJob<'_>, on_progress: OnProgress<'_>) -> Result<Vec<ExportPart>> {
-        let dim = self.table.spec.dim as u64;
-        let row_bytes = 8 + 4 * dim;
-        let part_rows = MAX_PART_ROWS.min(MAX_PART_BYTES / row_bytes);
-        let (mut parts, mut open, mut written) = (Vec::new(), None::<PartWriter>, 0);
+impl Export<'_> {
+    /// Returns the position at which the shard was cut, and its parts.
+    fn write_shard(
+        &self,
+        transfers: &Transfers,
+        shard: ShardId,
+        on_progress: OnProgress<'_>,
+    ) -> Result<(LogIndex, Vec<ExportPart>)> {
+        let ExportIndex { spec, dtype, cursor, since, .. } = self.index;
+        let since = since.as_ref().map(|since| since.positions[shard.0 as usize]);
+        let prefix = format!("{}{:05}-", self.prefix, shard.0);
+        let wanted = [(cursor.table, since.unwrap_or_default())];
+        transfers.with_snapshot(shard, cursor.history, &wanted, |job, snapshot| {
+            if since.is_some() && snapshot.is_whole {
+                let why = format!(
+                    "is too old, and shard {shard} no longer knows all rows that it has removed since"
+                );
+                return Err(Cause::CursorExpired(why).into());
+            }
+            let rows = since.is_none().then_some(snapshot.tables[0].rows);
+            let writer = PartWriter::new(self.location, &prefix, shard, (*dtype, spec.dim), rows);
+            let parts =
+                self.relay(job, writer, on_progress).inspect_err(|_| discard(self.location, &prefix))?;
+            Ok((snapshot.position, parts))
+        })
+    }
+
+    fn relay(
+        &self,
+        job: &mut RemoteJob<'_>,
+        mut writer: PartWriter<'_>,
+        on_progress: OnProgress<'_>,
+    ) -> Result<Vec<ExportPart>> {
+        let mut bytes = 0;
         loop {
             let chunk = job.take()?;
             for (_, block) in chunk.blocks {
+                bytes += block.len() as u64;
                 for row in
-                    RowBlock::from_bytes(block).rows(self.table.spec.row_floats()).map_err(unexpected)?
+                    RowBlock::from_bytes(block).rows(self.index.spec.row_floats()).map_err(unexpected)?
                 {
-                    let part = match &mut open {
-                        Some(part) => part,
-                        None => {
-                            let name = format!("{}{:04}.safetensors", self.prefix, parts.len());
-                            let rows = part_rows.min(self.rows.saturating_sub(written));
-                            open.insert(PartWriter::create(self.location, name, rows, dim)?)
-                        }
-                    };
-                    part.add(row)?;
-                    written += 1;
-                    parts.extend(open.take_if(|part| part.is_full()).map(PartWriter::finish).transpose()?);
+                    writer.add_row(row.header.id, row.floats)?;
                 }
             }
-            on_progress(Progress { share: chunk.share, bytes: written * row_bytes })?;
+            on_progress(Progress { share: chunk.share, bytes })?;
             if chunk.is_last {
-                return if written == self.rows {
-                    Ok(parts)
-                } else {
-                    Err(unexpected((written, "rows of", self.rows)))
-                };
+                return writer.finish();
             }
         }
-    }
-}
-
-struct PartWriter {
-    upload: Upload,
-    part: ExportPart,
-    weight_bytes: usize,
-    weights: Vec<u8>,
-    ids: Vec<u8>,
-}
-
-impl PartWriter {
-    fn create(location: &Location, name: String, rows: u64, dim: u64) -> Result<Self> {
-        let mut upload = location.create(&name)?;
-        upload.write(safetensors::header(&[(WEIGHTS, "F32", &[rows, dim]), (IDS, "I64", &[rows])]))?;
-        let part = ExportPart { name, rows, checksum: 0 };
-        Ok(Self { upload, part, weight_bytes: 4 * dim as usize, weights: Vec::new(), ids: Vec::new() })
-    }
-
-    fn add(&mut self, row: BlockRow<'_>) -> Result<()> {
-        let (id, weights) = (row.header.id.0, &row.floats[..self.weight_bytes]);
-        self.part.checksum = self.part.checksum.wrapping_add(row_checksum(id, weights));
-        self.ids.extend_from_slice(&id.to_le_bytes());
-        self.weights.extend_from_slice(weights);
-        if self.weights.len() >= WRITE_BYTES {
-            let next = Vec::with_capacity(self.weights.len());
-            self.upload.write(std::mem::replace(&mut self.weights, next))?;
-        }
-        Ok(())
-    }
-
-    fn is_full(&self) -> bool {
-        self.ids.len() as u64 == 8 * self.part.rows
-    }
-
-    fn finish(mut self) -> Result<ExportPart> {
-        self.upload.write(self.weights)?;
-        self.upload.write(self.ids)?;
-        self.upload.finish().map(|()| self.part)
     }
 }

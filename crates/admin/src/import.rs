@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use embank_checkpoint::Location;
-use embank_checkpoint::export_index::{ExportIndex, IDS, INDEX, WEIGHTS, row_checksum};
+use embank_checkpoint::export::{Dtype, ExportIndex, IDS, INDEX, SCALES, StoredRow, WEIGHTS, row_checksum};
 use embank_checkpoint::row_file::LOAD_BYTES;
 use embank_checkpoint::safetensors::{Tensor, Tensors};
 use embank_rows::{
@@ -172,7 +172,7 @@ impl Transfers {
             if !largest_magnitude(values).is_finite() {
                 return Err(Error::Invalid(format!("row {id} has a weight that is not finite")));
             }
-            checksum = checksum.wrapping_add(row_checksum(id.0, values.as_bytes()));
+            checksum = checksum.wrapping_add(row_checksum(id, values));
             row[..spec.dim].copy_from_slice(values);
             let shard = id.shard(salt, self.shards);
             let block = &mut blocks[shard.0 as usize];
@@ -221,8 +221,12 @@ struct File {
 impl File {
     fn open(location: &Location, name: String, options: &ImportOptions) -> Result<Self> {
         let tensors = Tensors::read(location, &name)?;
-        let is_matrix = |tensor: &Tensor| {
-            tensor.shape.len() == 2 && matches!(tensor.dtype.as_str(), "F32" | "F16" | "BF16")
+        let is_matrix = |tensor: &Tensor| match (tensor.dtype.as_str(), &tensor.shape[..]) {
+            ("F32" | "F16" | "BF16", [_, _]) => true,
+            ("I8", &[rows, _]) => {
+                tensors.by_name.get(SCALES).is_some_and(|it| it.dtype == "F32" && it.shape == [rows])
+            }
+            _ => false,
         };
         let matrices: Vec<&str> =
             tensors.by_name.iter().filter(|it| is_matrix(it.1)).map(|it| it.0.as_str()).collect();
@@ -265,6 +269,15 @@ impl File {
         let weights = match self.weights.dtype.as_str() {
             "F16" => bytes.as_chunks().0.iter().map(|&x| half::f16::from_le_bytes(x).to_f32()).collect(),
             "BF16" => bytes.as_chunks().0.iter().map(|&x| half::bf16::from_le_bytes(x).to_f32()).collect(),
+            "I8" => {
+                let (scales, mut values) =
+                    (read_rows(&self.tensors.by_name[SCALES])?, vec![0.0; bytes.len()]);
+                let rows = bytes.chunks(self.dim()).zip(values.chunks_mut(self.dim()));
+                for ((weights, values), &scale) in rows.zip(scales.as_chunks().0) {
+                    Dtype::Int8.decode(StoredRow { weights, scale: f32::from_le_bytes(scale) }, values);
+                }
+                values
+            }
             _ => bytes.as_chunks().0.iter().map(|&x| f32::from_le_bytes(x)).collect(),
         };
         Ok((ids, weights))
@@ -277,11 +290,7 @@ fn find_files(url: &str) -> Result<(Location, Option<ExportIndex>, Vec<String>)>
         return Ok((Location::open(&format!("{folder}/"))?, None, vec![name.into()]));
     }
     let location = Location::open(url)?;
-    let exported: ExportIndex =
-        serde_json::from_slice(&location.read_small(INDEX)?).map_err(|why| location.damaged(INDEX, why))?;
-    if exported.parts.iter().try_fold(0u64, |sum, part| sum.checked_add(part.rows)) != Some(exported.rows) {
-        return Err(location.damaged(INDEX, "its parts do not add up to its rows"));
-    }
+    let exported = ExportIndex::read(&location, INDEX)?;
     let names = exported.parts.iter().map(|part| part.name.clone()).collect();
     Ok((location, Some(exported), names))
 }

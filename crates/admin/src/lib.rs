@@ -17,8 +17,10 @@ mod staging;
 mod task_pool;
 mod transfers;
 
+pub use embank_checkpoint::export::{Dtype, ExportIndex};
 pub use embank_checkpoint::{Checkpoint, Location};
 pub use embank_client::{Error, Options, Result};
+pub use export::ExportOptions;
 pub use import::{ImportOptions, ImportSummary, Matrix};
 pub use maintenance::{PruneSummary, list, prune, verify};
 pub use operator::Operator;

@@ -4,7 +4,7 @@
 //! shard's [`row_file`] is written or read by the same code on either side: by its server if that was given
 //! [`CheckpointRoots`] to use, and otherwise by the caller, with the rows relayed.
 
-pub mod export_index;
+pub mod export;
 mod location;
 mod lock;
 pub mod manifest;

@@ -68,6 +68,14 @@ impl Tensors {
         Self::parse(&file.take(length as usize)?, file_bytes).map_err(|why| location.damaged(name, why))
     }
 
+    /// Reads the header of a whole `file` that is in memory.
+    pub fn of_file(file: &[u8]) -> Result<Self, String> {
+        let (length, rest) = file.split_first_chunk().ok_or("it is truncated")?;
+        let length = Some(u64::from_le_bytes(*length)).filter(|&length| length <= MAX_HEADER_BYTES);
+        let header = length.and_then(|length| rest.get(..length as usize));
+        Self::parse(header.ok_or("it is truncated, or not a safetensors file")?, file.len() as u64)
+    }
+
     /// Where in the file `tensor` lies.
     pub fn range(&self, tensor: &Tensor) -> Range<u64> {
         self.data_start + tensor.data_offsets[0]..self.data_start + tensor.data_offsets[1]
@@ -81,6 +89,7 @@ impl Tensor {
             "I64" | "U64" => Some(8),
             "F32" => Some(4),
             "F16" | "BF16" => Some(2),
+            "I8" => Some(1),
             _ => None,
         }
     }

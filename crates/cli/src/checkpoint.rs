@@ -1,6 +1,6 @@
 //! `embank checkpoint`, and the flags that it shares with restore, export and import.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use embank_admin::{Checkpoint, Location, SaveOptions, Transfers};
@@ -51,13 +51,25 @@ pub(crate) struct TransferArgs {
 impl TransferArgs {
     /// Runs `transfer`, which Ctrl-C ends cleanly, and prints the sentence or the JSON that it returns.
     pub(crate) fn run(&self, transfer: impl FnOnce(&Transfers) -> Result<(String, Value)>) -> Result<()> {
-        let transfers = self.cluster.operator()?.interrupted_by(catch_interrupts()?)?.transfers(true)?;
-        let began = Instant::now();
-        let (sentence, mut json) = transfer(&transfers)?;
-        let seconds = began.elapsed().as_secs_f64();
-        json["seconds"] = seconds.into();
-        print_line(if self.json { format!("{json:#}") } else { format!("{sentence}, in {seconds:.1} s") });
+        let (transfers, began) = (self.connect()?, Instant::now());
+        print_line(self.report(transfer(&transfers)?, began.elapsed(), |json| format!("{json:#}")));
         Ok(())
+    }
+
+    pub(crate) fn connect(&self) -> Result<Transfers> {
+        Ok(self.cluster.operator()?.interrupted_by(catch_interrupts()?)?.transfers(true)?)
+    }
+
+    /// The sentence, or the JSON as `show` lays it out, with the time that a transfer `took`.
+    pub(crate) fn report(
+        &self,
+        (sentence, mut json): (String, Value),
+        took: Duration,
+        show: fn(&Value) -> String,
+    ) -> String {
+        let seconds = took.as_secs_f64();
+        json["seconds"] = seconds.into();
+        if self.json { show(&json) } else { format!("{sentence}, in {seconds:.1} s") }
     }
 }
 

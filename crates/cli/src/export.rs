@@ -1,37 +1,73 @@
 //! `embank export`.
 
+use std::time::Duration;
+
 use anyhow::Result;
-use embank_admin::Location;
+use embank_admin::{Dtype, Error, ExportIndex, ExportOptions, Location};
 use indicatif::HumanCount;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::checkpoint::TransferArgs;
+use crate::flags::seconds;
+use crate::print_line;
 
 /// Write a table's ids and weights as safetensors, for serving
 ///
-/// Each file has the tensors `ids` (int64) and `weights` (float32); index.json, written last, lists the files.
-/// Training may go on meanwhile.
+/// A full export has every row, and index.json, written last, lists its files. A delta has the rows that changed
+/// since an earlier export and the ids that were removed, and its index is called like delta-000001.json.
+/// Training may go on meanwhile. In Python, embank.serving reads both.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   embank export 127.0.0.1:7400 ads ./serving/ads
-  embank export 127.0.0.1:7400 ads s3://models/serving/ads-monday")]
+  embank export 127.0.0.1:7400 ads ./serving/ads --since ./serving/ads
+  embank export 127.0.0.1:7400 ads s3://models/serving/ads --follow --dtype int8")]
 pub(crate) struct Args {
+    /// Write a delta. CURSOR is the index of an earlier export or delta, or a folder for the latest one in it
+    #[arg(long, value_name = "CURSOR")]
+    since: Option<String>,
+    /// Keep adding deltas until Ctrl-C. It carries on from the latest export in URL, or starts with a full one
+    #[arg(long)]
+    follow: bool,
+    /// How often --follow starts a delta
+    #[arg(long, default_value = "10", value_name = "SECONDS", value_parser = seconds, requires = "follow")]
+    every: Duration,
+    /// f32, f16, or int8 with a scale for each row [default: as in the export that a delta follows, or f32]
+    #[arg(long)]
+    dtype: Option<Dtype>,
     #[command(flatten)]
     transfer: TransferArgs,
     /// The table's name
     #[arg(help_heading = None)]
     table: String,
-    /// A folder, or s3://BUCKET/PREFIX, that holds no export yet
+    /// A folder, or s3://BUCKET/PREFIX. For a full export it must hold none yet
     #[arg(help_heading = None)]
     url: String,
 }
 
-pub(crate) fn run(Args { transfer, table, url }: Args) -> Result<()> {
-    let location = Location::open(&url)?;
-    transfer.run(|transfers| {
-        let exported = transfers.export(&table, &location)?;
-        let (rows, files) = (HumanCount(exported.rows), exported.parts.len());
-        Ok((format!("exported {rows} rows of {table} to {files} files in {location}"), json!(exported)))
-    })
+pub(crate) fn run(Args { since, follow, every, dtype, transfer, table, url }: Args) -> Result<()> {
+    let (location, options) = (Location::open(&url)?, ExportOptions { since, dtype });
+    if !follow {
+        return transfer
+            .run(|transfers| Ok(describe(&transfers.export(&table, &location, &options)?, &location)));
+    }
+    let Err(error) = transfer.connect()?.follow(&table, &location, &options, every, |exported, took| {
+        print_line(transfer.report(describe(exported, &location), took, Value::to_string));
+    });
+    if error == Error::Interrupted { Ok(()) } else { Err(error.into()) }
+}
+
+fn describe(exported: &ExportIndex, location: &Location) -> (String, Value) {
+    let ExportIndex { table, dtype, rows, removed, parts, .. } = exported;
+    let (cursor, files) = (location.path(&exported.name()), parts.len());
+    let sentence = match exported.since {
+        None => format!("exported {} rows of {table} to {files} files in {location}", HumanCount(*rows)),
+        Some(_) => format!(
+            "exported {} changed rows and {} removed ids of {table} as {cursor}",
+            HumanCount(*rows),
+            HumanCount(*removed)
+        ),
+    };
+    let json = json!({"table": table, "cursor": cursor, "dtype": dtype, "rows": rows, "removed": removed, "files": files});
+    (sentence, json)
 }

@@ -1,6 +1,6 @@
 //! Checkpoints, restores, exports and imports. What they report crosses as JSON.
 
-use embank_admin::{ImportOptions, Location, Operator, RestoreOptions, SaveOptions, TaskPool};
+use embank_admin::{ExportOptions, ImportOptions, Location, Operator, RestoreOptions, SaveOptions, TaskPool};
 use embank_client::Error;
 use embank_rows::RowId;
 use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyUntypedArrayMethods};
@@ -46,9 +46,20 @@ impl Transfers {
         detached(py, || Ok(json!(transfers.restore(&Location::open(url)?, options)?.summary()).to_string()))
     }
 
-    fn export(&self, py: Python<'_>, name: &str, url: &str) -> PyResult<u64> {
+    fn export(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        url: &str,
+        since: Option<String>,
+        dtype: Option<&str>,
+    ) -> PyResult<u64> {
         let transfers = self.0.get()?;
-        detached(py, || Ok(transfers.export(name, &Location::open(url)?)?.rows))
+        detached(py, || {
+            let options =
+                ExportOptions { since, dtype: dtype.map(str::parse).transpose().map_err(Error::Invalid)? };
+            Ok(transfers.export(name, &Location::open(url)?, &options)?.rows)
+        })
     }
 
     fn import_file(

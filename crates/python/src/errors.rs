@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use embank_wire::{Cause, Error, FileFault, Full};
+use embank_wire::{Cause, DeltaFault, Error, FileFault, Full};
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -101,6 +101,16 @@ fn describe(cause: Cause, attributes: &Bound<'_, PyDict>) -> PyResult<&'static s
             FileFault::Damaged => "FileDamaged",
             FileFault::Inaccessible => "FileError",
         }),
+        Cause::CursorExpired(_) => Ok("CursorExpired"),
+        Cause::Delta { path, fault, .. } => {
+            let reason = match fault {
+                DeltaFault::Gap => "gap",
+                DeltaFault::Repeated => "repeated",
+                DeltaFault::Foreign => "foreign",
+            };
+            attributes.set_item("reason", reason)?;
+            attributes.set_item("path", path).map(|()| "DeltaMismatch")
+        }
         Cause::ClusterReplaced => Ok("ClusterReplaced"),
         Cause::AgentLost { .. } => Ok("AgentLost"),
         Cause::JobEnded { job, .. } => attributes.set_item("job", job).map(|()| "JobEnded"),

@@ -10,6 +10,7 @@ mod config;
 mod errors;
 mod job;
 mod pooling;
+mod serving;
 mod spread;
 mod table;
 
@@ -47,6 +48,7 @@ mod _native {
         job::Job,
         pooling::{gather, sum_by_row},
         run_command,
+        serving::Reader,
         table::{Table, check_update, counters, flush, lookup, prefetch, read, update},
     };
 }

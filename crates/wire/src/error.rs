@@ -96,6 +96,22 @@ pub enum Cause {
     JobEnded { job: String, detail: String },
     #[error("the trainers of this host cannot share a cache: {0}")]
     CannotShare(String),
+    #[error("the cursor {0}: take a full export into an empty folder, and open the readers on that")]
+    CursorExpired(String),
+    /// `detail` is a whole sentence that names the path.
+    #[error("{detail}")]
+    Delta { path: String, fault: DeltaFault, detail: String },
+}
+
+/// Why a sound delta does not fit a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeltaFault {
+    /// An earlier one has to come first.
+    Gap,
+    /// The reader has all that is in it, or newer rows.
+    Repeated,
+    /// It is of another cluster, history, table or type of weights.
+    Foreign,
 }
 
 /// What is wrong with a file of a checkpoint or an export.

@@ -28,7 +28,7 @@ pub mod zero_copy;
 
 pub use cluster::{Catalog, ClusterId, Epoch, History, LogIndex, Routes, ServerId, TableInfo};
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
-pub use error::{Cause, Error, FileFault, Full, Lost, Outage, Result};
+pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use found_values::FoundValues;
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;

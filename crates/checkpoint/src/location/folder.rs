@@ -46,6 +46,13 @@ impl Backend for Folder {
         Ok(bytes.into())
     }
 
+    #[allow(unsafe_code, reason = "an export can be larger than memory, and processes share its pages")]
+    fn map(&self, name: &str) -> io::Result<Bytes> {
+        // SAFETY: embank never changes a file that it has finished, and deleting one leaves its mapping intact. As with
+        // any mapped model, users are told not to write to it.
+        unsafe { memmap2::Mmap::map(&File::open(self.0.join(name))?) }.map(Bytes::from_owner)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
         let entries = match fs::read_dir(self.0.join(folder)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),

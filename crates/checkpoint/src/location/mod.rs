@@ -47,6 +47,10 @@ trait Backend: Send + Sync {
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()>;
     fn size(&self, name: &str) -> io::Result<u64>;
     fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+    /// A whole file, which is mapped if it can be.
+    fn map(&self, name: &str) -> io::Result<Bytes> {
+        self.read(name, 0..self.size(name)?)
+    }
     /// The files directly in `folder`, which may be empty for the top, and need not exist.
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
     fn remove(&self, name: &str) -> io::Result<()>;
@@ -95,7 +99,8 @@ impl Location {
         self.attempt("read", name, |backend| backend.size(name))
     }
 
-    pub(crate) fn exists(&self, name: &str) -> Result<bool> {
+    /// Whether there is such a file.
+    pub fn exists(&self, name: &str) -> Result<bool> {
         self.attempt("read", name, |backend| match backend.size(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
             result => result.map(|_| true),
@@ -110,6 +115,11 @@ impl Location {
         let length = range.end - range.start;
         let bytes = self.attempt("read", name, |backend| backend.read(name, range))?;
         if bytes.len() as u64 == length { Ok(bytes) } else { Err(self.damaged(name, "it is truncated")) }
+    }
+
+    /// Maps a whole file, which nobody may write to from now on. From S3 it is read into memory.
+    pub fn map(&self, name: &str) -> Result<Bytes> {
+        self.attempt("read", name, |backend| backend.map(name))
     }
 
     /// Reads a whole file that should be small.
@@ -148,7 +158,8 @@ impl Location {
         Cause::File { detail: format!("{path} is damaged: {why}"), fault: FileFault::Damaged, path }.into()
     }
 
-    fn path(&self, name: &str) -> String {
+    /// The absolute URL of a file.
+    pub fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.url.to_string().trim_end_matches('/'))
     }
 

@@ -1,0 +1,149 @@
+//! The rows that a reader serves: those of a full export where they lie, and a copy of each that has changed since.
+//!
+//! A copy is overwritten by the next delta and reused once its row is removed. So memory follows the table's size,
+//! and not the number of deltas.
+
+use embank_checkpoint::export::{Dtype, Part, StoredRow};
+use embank_rows::{RowId, TableSpec, prefetch};
+use hashbrown::HashMap;
+
+/// Lookups wait while a hash table grows, so there are many small ones.
+const STRIPES: usize = 1024;
+/// A lookup finds this many rows before it reads any, so that its cache misses overlap.
+const BURST: usize = 32;
+
+pub(crate) struct Rows {
+    spec: TableSpec,
+    dtype: Dtype,
+    exported: Vec<Part>,
+    stripes: Vec<Stripe>,
+}
+
+#[derive(Default)]
+struct Stripe {
+    places: HashMap<RowId, Place>,
+    /// For each copy, its scale and then its weights.
+    copies: Vec<u8>,
+    free_copies: Vec<u32>,
+}
+
+/// A row of one of the export's parts, or one of its stripe's copies.
+#[derive(Clone, Copy)]
+struct Place {
+    part: u32,
+    number: u32,
+}
+
+impl Place {
+    const COPIES: u32 = u32::MAX;
+}
+
+impl Rows {
+    pub fn new(spec: TableSpec, dtype: Dtype, exported: Vec<Part>) -> Self {
+        let share = exported.iter().map(|part| part.ids().len()).sum::<usize>() / STRIPES;
+        let stripe = |_| Stripe { places: HashMap::with_capacity(share), ..Stripe::default() };
+        let mut stripes: Vec<_> = (0..STRIPES).map(stripe).collect();
+        for (rows, part) in exported.iter().zip(0..) {
+            for (id, number) in rows.ids().zip(0..) {
+                stripes[stripe_of(id)].places.insert(id, Place { part, number });
+            }
+        }
+        Self { spec, dtype, exported, stripes }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.stripes.iter().map(|stripe| stripe.places.len() as u64).sum()
+    }
+
+    pub fn contains(&self, id: RowId) -> bool {
+        self.stripes[stripe_of(id)].places.contains_key(&id)
+    }
+
+    /// Writes one row of `values` for each id.
+    pub fn read(&self, ids: &[RowId], values: &mut [f32]) {
+        let dim = self.spec.dim;
+        for (ids, values) in ids.chunks(BURST).zip(values.chunks_mut(BURST * dim)) {
+            let mut found = [None; BURST];
+            ids.iter().zip(&mut found).for_each(|(&id, found)| *found = self.find(id));
+            found.iter().flatten().for_each(|row| prefetch(row.weights));
+            for ((&id, found), values) in ids.iter().zip(found).zip(values.chunks_exact_mut(dim)) {
+                match found {
+                    Some(row) => self.dtype.decode(row, values),
+                    None => self.spec.init.fill(id, values),
+                }
+            }
+        }
+    }
+
+    pub fn set(&mut self, id: RowId, row: StoredRow<'_>) {
+        let copy_bytes = self.copy_bytes();
+        let Stripe { places, copies, free_copies } = &mut self.stripes[stripe_of(id)];
+        // A new row is treated like one of the export's: neither has a copy yet.
+        let place = places.entry(id).or_insert(Place { part: 0, number: 0 });
+        if place.part != Place::COPIES {
+            let number = free_copies.pop().unwrap_or_else(|| {
+                copies.resize(copies.len() + copy_bytes, 0);
+                (copies.len() / copy_bytes - 1) as u32
+            });
+            *place = Place { part: Place::COPIES, number };
+        }
+        let (scale, weights) = copies[place.number as usize * copy_bytes..][..copy_bytes].split_at_mut(4);
+        scale.copy_from_slice(&row.scale.to_le_bytes());
+        weights.copy_from_slice(row.weights);
+    }
+
+    pub fn remove(&mut self, id: RowId) {
+        let stripe = &mut self.stripes[stripe_of(id)];
+        if let Some(Place { part: Place::COPIES, number }) = stripe.places.remove(&id) {
+            stripe.free_copies.push(number);
+        }
+    }
+
+    #[inline]
+    fn find(&self, id: RowId) -> Option<StoredRow<'_>> {
+        let stripe = &self.stripes[stripe_of(id)];
+        let &Place { part, number } = stripe.places.get(&id)?;
+        if part != Place::COPIES {
+            return Some(self.exported[part as usize].row(number as usize));
+        }
+        let copy = &stripe.copies[number as usize * self.copy_bytes()..][..self.copy_bytes()];
+        let (scale, weights) = copy.split_first_chunk().expect("a copy starts with its scale");
+        Some(StoredRow { weights, scale: f32::from_le_bytes(*scale) })
+    }
+
+    fn copy_bytes(&self) -> usize {
+        4 + self.spec.dim * self.dtype.bytes()
+    }
+}
+
+fn stripe_of(id: RowId) -> usize {
+    id.salted(0) as usize % STRIPES
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_rows::{Init, Optimizer};
+
+    use super::*;
+
+    #[test]
+    fn drifting_ids_reuse_the_copies_of_removed_rows() {
+        let spec = TableSpec { dim: 4, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
+        let mut rows = Rows::new(spec, Dtype::Int8, Vec::new());
+        let live = 100 * STRIPES as u64;
+        for id in 0..10 * live {
+            for changed in [id, id - id % 7] {
+                rows.set(RowId(changed), StoredRow { weights: &[1; 4], scale: changed as f32 });
+            }
+            id.checked_sub(live).into_iter().for_each(|old| rows.remove(RowId(old)));
+        }
+        let copies = rows.stripes.iter().map(|it| it.copies.len() / rows.copy_bytes()).sum::<usize>() as u64;
+        assert!(rows.count() == live && copies < live * 3 / 2, "{copies} copies of {live} rows");
+
+        let ids: Vec<_> = (9 * live - 1..10 * live).map(RowId).collect();
+        let mut values = vec![f32::NAN; 4 * ids.len()];
+        rows.read(&ids, &mut values);
+        assert_eq!(values[..4], [0.0; 4]);
+        assert!(ids.iter().zip(values.chunks(4)).skip(1).all(|(id, row)| row == [id.0 as f32; 4]));
+    }
+}
