@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version, mix};
-use embank_shard::{Loader, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
+use embank_shard::{Loader, LogEntry, Preview, Round, RowBlock, Shard, ShardConfig, WriterState};
 use embank_wire::{
     Catalog, LogIndex, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, RequestId, Sequence, Staleness,
     Step, TableInfo, TablePush, TableRead, WantedRow, WantedRowsBuilder, WriterId,
@@ -88,6 +88,25 @@ fn main() {
     }
     println!("{:36} {:6.1}\n{:36} {:6.1}", "scan", spent[0] / rows as f64, "load", spent[1] / rows as f64);
     println!("{bytes_a_row:.1} bytes a row at {rows} rows");
+    [0, 1, 10, 100, 1000].into_iter().for_each(|batches| delta(&mut shard, rows, batches));
+}
+
+/// What it costs the shard to give out the rows that so many `batches` have changed, at random places.
+fn delta(shard: &mut Shard, rows: u64, batches: u64) {
+    let (since, mut spent, mut bytes) = (shard.applied(), 0.0, 0);
+    for _ in 0..batches {
+        let WriterState::Open { applied } = shard.writer(WRITER) else { unreachable!("it is never closed") };
+        let start = shard.applied().0 * BATCH;
+        let push = push(Format::F32, applied.next(), start..start + BATCH, |n| mix(n) % rows);
+        shard.apply(shard.applied().next(), &LogEntry::Push(push));
+    }
+    let snapshot = shard.snapshot(&[(TABLE, since)]).expect("the table exists");
+    while let Some((_, block)) =
+        timed(&mut spent, || shard.next_rows(&snapshot)).expect("nothing else happens")
+    {
+        bytes += block.bytes();
+    }
+    println!("a delta of {:7} rows takes {:6.1} ms", bytes / RowBlock::row_bytes(DIM + 1), spent / 1e6);
 }
 
 fn push(format: Format, sequence: Sequence, numbers: Range<u64>, row: impl Fn(u64) -> u64) -> Push {
