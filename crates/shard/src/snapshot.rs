@@ -111,6 +111,7 @@ impl Shard {
             part.saved.pop_front().unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
         state.saved_bytes -= block.bytes() as u64;
         for _ in 0..MAX_ROWS_SCANNED {
+            table.rows.skip_unchanged(&mut part.cursor, part.since);
             let Some((_, row)) = table.rows.resume(&mut part.cursor).next() else { break };
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);
             if part.wants(row) {

@@ -170,6 +170,7 @@ impl ShardTable {
                 "row {id} is in bounds"
             );
         }
+        assert!(self.rows.knows_all_changes(), "a snapshot would find every changed row");
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
     }
 
@@ -188,6 +189,7 @@ impl ShardTable {
         if !is_new {
             before_change(slot, self.rows.row(slot));
         }
+        self.rows.note_change(slot, at.index);
         let row = self.rows.row_mut(slot);
         if is_new {
             self.spec.create(id, row.floats);

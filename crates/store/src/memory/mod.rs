@@ -8,6 +8,7 @@
 //! that follows it, so with one for each row the misses come one by one. Hence pages are asked for in *bursts*:
 //! tight loops that prefetch one line of many rows, and whose misses overlap (`journal/shard-hot-path.md`).
 
+mod changes;
 mod cursor;
 mod freeing;
 mod homes;
@@ -22,6 +23,7 @@ use embank_rows::{RowId, Version, mix, prefetch_at};
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use self::changes::Changes;
 pub use self::cursor::RowCursor;
 pub use self::freeing::drop_in_background;
 pub use self::homes::{ExtentId, Selection};
@@ -104,6 +106,7 @@ pub struct RowStore {
     rows: Slab,
     index: Index,
     homes: Homes,
+    changes: Changes,
     free: FreeSlots,
     /// Every cursor has a clone.
     walks: Arc<()>,
@@ -121,6 +124,7 @@ impl RowStore {
             rows: Slab::new(Self::row_bytes(floats)),
             index: Index::new(),
             homes: Homes::default(),
+            changes: Changes::default(),
             free: FreeSlots::default(),
             walks: Arc::default(),
             hash_key: mix(seed),
@@ -139,7 +143,7 @@ impl RowStore {
 
     /// The memory that rows and index take, with the slots that wait to be reused.
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + self.free.bytes()
+        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + self.changes.bytes() + self.free.bytes()
     }
 
     /// Starts a walk over the rows, which may be taken a little at a time.
@@ -292,6 +296,7 @@ impl RowStore {
 
     fn prefetch_burst_for_change(&self, tags: &[Tag], slots: &[u32]) {
         slots.iter().for_each(|&slot| self.homes.prefetch(or_first(slot)));
+        slots.iter().for_each(|&slot| self.changes.prefetch(or_first(slot)));
         let new = slots.iter().zip(0..).map(|(&slot, i)| (i, slot == NO_SLOT));
         for_each_wanted(new, |i| self.index.prefetch_bucket(tags[i as usize]));
     }

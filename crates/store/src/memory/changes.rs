@@ -1,0 +1,70 @@
+//! For each group of slots, the latest log entry that changed any of its rows.
+//!
+//! A walk that wants only the rows changed after some position passes over the other groups without touching them. So
+//! it reads at most [`GROUP_SLOTS`] headers for each row that it wants, however large the table is. This follows from the
+//! rows' own headers, so it needs no place on disk, and a new primary has it too (`journal/deltas.md`).
+
+use embank_rows::prefetch_at;
+use embank_wire::LogIndex;
+
+use super::{RowCursor, RowStore, Slot};
+
+/// Smaller groups make a sparse delta cheaper, and every push dearer.
+const GROUP_SLOTS: u32 = 64;
+
+/// The most groups that are passed over at once, so that a walk keeps nobody waiting.
+const MAX_GROUPS_SKIPPED: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Changes(Vec<LogIndex>);
+
+impl Changes {
+    #[inline(always)]
+    pub fn prefetch(&self, slot: u32) {
+        prefetch_at(self.0.as_ptr().wrapping_add(group_of(slot)).cast(), 1);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        size_of_val(&self.0[..]) as u64
+    }
+}
+
+impl RowStore {
+    /// Must be called whenever the row in `slot` gets `changed_at` into its header.
+    #[inline(always)]
+    pub fn note_change(&mut self, slot: Slot, changed_at: LogIndex) {
+        let (latest, group) = (&mut self.changes.0, group_of(slot.0));
+        if group >= latest.len() {
+            latest.resize(group + 1, LogIndex(0));
+        }
+        latest[group] = changed_at.max(latest[group]);
+    }
+
+    /// Moves `cursor` past some rows that have not changed after `since`. Call it before taking each row.
+    #[inline]
+    pub fn skip_unchanged(&self, cursor: &mut RowCursor, since: LogIndex) {
+        let slots = &mut cursor.slots;
+        if slots.start.is_multiple_of(GROUP_SLOTS) {
+            let ahead = self.changes.0.get(group_of(slots.start)..).unwrap_or_default();
+            let unchanged =
+                ahead.iter().take(MAX_GROUPS_SKIPPED).take_while(|&&latest| latest <= since).count();
+            slots.start = slots.end.min(slots.start + unchanged as u32 * GROUP_SLOTS);
+            slots
+                .clone()
+                .take(GROUP_SLOTS as usize)
+                .for_each(|slot| prefetch_at(self.rows.address(slot), size_of::<super::RowHeader>()));
+        }
+    }
+
+    /// Whether [`Self::note_change`] has been told of every row. It reads them all, so it is for tests and simulations.
+    pub fn knows_all_changes(&self) -> bool {
+        self.resume(&mut self.scan()).all(|(slot, row)| {
+            self.changes.0.get(group_of(slot.0)).is_some_and(|&latest| latest >= { row.header.changed_at })
+        })
+    }
+}
+
+#[inline(always)]
+fn group_of(slot: u32) -> usize {
+    (slot / GROUP_SLOTS) as usize
+}
