@@ -33,6 +33,7 @@ CASES = {
         "rebuild": "How long a rebuild takes, and what it costs training",
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
+    "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 

@@ -82,6 +82,13 @@ def test_the_scoreboard_prints_a_line_for_each_layout(tmp_path):
         assert all(abs(float(cells[it].rstrip("%"))) < 2 for it in ("Loss", "Its loss"))
 
 
+def test_the_serving_case_runs_to_its_end(tmp_path):
+    command = [sys.executable, ROOT / "benchmarks", "serving", "--rows=50000", "--hosts=2", "--rounds=1"]
+    # Its exit status judges speed. It saves a row only if the reader ended with the cluster's rows.
+    subprocess.run([*command, "--every=0.5"], env=os.environ | {"BENCH_RESULTS": str(tmp_path)})
+    assert "speed_kept" in (tmp_path / "serving.csv").read_text()
+
+
 def test_the_scoreboard_notices_a_lost_update_and_a_repeated_one():
     batches = [torch.tensor([[1, 2], [2, 3]]), torch.tensor([[3, 3], [3, 3]])]
     dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)

@@ -81,6 +81,7 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
     run_code("import importlib.util", "assert importlib.util.find_spec('torch') is None")
     run_code(TRAIN)
     run_code(python_blocks("README.md")[-1])
+    run_code(*python_blocks("docs/serving.md"))
     for command in [python.with_name("embank"), "bench"], [python, "-I", "-c", "import embank.workloads"]:
         absent = subprocess.run(command, env={"PATH": str(python.parent)}, capture_output=True, text=True)
         assert absent.returncode == 1 and "make setup" in absent.stderr

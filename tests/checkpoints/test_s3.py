@@ -52,6 +52,25 @@ def test_checkpoints_go_to_s3_and_come_back_at_another_size(s3: S3, tmp_path: Pa
             assert (client.table(name).read(np.arange(len(wide)))[0] == wide).all()
 
 
+def test_a_reader_follows_deltas_on_s3(s3: S3, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    url = "s3://models/serving/ads"
+    for name, value in s3.env.items():
+        monkeypatch.setenv(name, value)
+    with (
+        Cluster(tmp_path, servers=1, shards=2) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        train(client, 1, IDS[::2])
+        client.export("ads", url)
+        reader = embank.serving.Reader(url)
+        for seed in 2, 3:
+            train(client, seed, IDS[::seed])
+            client.table("ads").delete(IDS[:: 10 * seed])
+            cluster.run("export", "ads", url, "--since", url)
+        assert reader.refresh() == 2 and reader.cursor == f"{url}/delta-000002.json"
+        assert reader.lookup(IDS).tobytes() == contents(client)[0]
+
+
 def test_wrong_credentials_are_named_and_not_shown(s3: S3, tmp_path: Path) -> None:
     url, wrong = "s3://models/guarded", {**s3.env, "AWS_SECRET_ACCESS_KEY": "a-wrong-secret"}
     with Cluster(

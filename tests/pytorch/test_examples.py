@@ -53,6 +53,16 @@ def test_the_demo_outlives_a_server_and_leaves_nothing_running():
     assert not processes_with(f"MARK={mark}")
 
 
+def test_a_model_is_served_while_it_trains():
+    mark = uuid.uuid4().hex
+    done = run("serve.py", "--seconds", 6, "--every", 1, MARK=mark)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "Killed server" in done.stdout and "those of evaluation: yes" in done.stdout
+    losses = [float(line.split()[-1]) for line in done.stdout.splitlines() if "log loss" in line]
+    assert len(losses) > 2 and losses[-1] < losses[0]
+    wait_until(lambda: not processes_with(f"MARK={mark}"), "nothing is left running")
+
+
 def test_training_on_files(cluster, tmp_path):
     data = write(tmp_path / "day.tsv", map(record, range(100)))
     report = tmp_path / "report.json"

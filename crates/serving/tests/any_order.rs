@@ -1,0 +1,113 @@
+//! Offers a reader deltas between random positions of a made-up table, and compares it with that table's past.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embank_checkpoint::Location;
+use embank_checkpoint::export::{Cursor, Dtype, ExportIndex, PartWriter, Since};
+use embank_rows::{Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_serving::Reader;
+use embank_wire::{Cause, ClusterId, DeltaFault, Error, History, LogIndex, Staleness};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use zerocopy::IntoBytes;
+
+const SHARDS: usize = 3;
+const IDS_A_SHARD: u64 = 8;
+const ENTRIES: usize = 200;
+
+type Positions = [usize; SHARDS];
+
+/// For each shard, the row that each entry is about, and whether it removes that row or sets it to its own position.
+struct Logs([Vec<(RowId, bool)>; SHARDS]);
+
+impl Logs {
+    fn rows_at(&self, shard: usize, position: usize) -> BTreeMap<RowId, f32> {
+        let latest =
+            BTreeMap::from_iter(self.0[shard][..position].iter().zip(1..).map(|(it, at)| (it.0, (it.1, at))));
+        latest.into_iter().filter(|(_, (removes, _))| !removes).map(|(id, (_, at))| (id, at as f32)).collect()
+    }
+
+    /// Writes a full export, or with `since` the delta of that number, and returns the URL of its index.
+    fn export(&self, location: &Location, since: Option<(u64, Positions)>, until: Positions) -> String {
+        let mut parts = Vec::new();
+        for shard in 0..SHARDS {
+            let (number, start) = since.map_or((0, 0), |(number, since)| (number, since[shard]));
+            let mut rows = self.rows_at(shard, until[shard]);
+            rows.retain(|_, changed_at| *changed_at > start as f32);
+            let (prefix, count) =
+                (format!("{number}-{shard}-"), since.is_none().then_some(rows.len() as u64));
+            let mut writer =
+                PartWriter::new(location, &prefix, ShardId(shard as u32), (Dtype::F32, 1), count);
+            rows.iter().for_each(|(&id, value)| writer.add_row(id, value.as_bytes()).unwrap());
+            let removals = self.0[shard][start..until[shard]].iter().filter(|it| it.1 && since.is_some());
+            removals.for_each(|it| writer.add_removed(it.0).unwrap());
+            parts.extend(writer.finish().unwrap());
+        }
+        let indexes = |positions: Positions| positions.map(|it| LogIndex(it as u64)).into();
+        let index = ExportIndex {
+            table: "t".into(),
+            spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+            staleness: Staleness::default(),
+            dtype: Dtype::F32,
+            created: 0.0,
+            since: since.map(|(number, since)| Since { number, positions: indexes(since) }),
+            cursor: Cursor {
+                cluster: ClusterId(1),
+                history: History(0),
+                table: TableId(1),
+                positions: indexes(until),
+            },
+            rows: parts.iter().map(|it| it.rows).sum(),
+            removed: parts.iter().map(|it| it.removed).sum(),
+            parts,
+        };
+        assert!(location.publish(&index.name(), index.text().into()).unwrap());
+        location.path(&index.name())
+    }
+}
+
+#[test]
+fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
+    let (mut rng, mut outcomes) = (SmallRng::seed_from_u64(0), BTreeSet::new());
+    let logs = Logs(std::array::from_fn(|shard| {
+        let entry =
+            |_| (RowId(rng.random_range(0..IDS_A_SHARD) + shard as u64 * IDS_A_SHARD), rng.random_bool(0.3));
+        (0..ENTRIES).map(entry).collect()
+    }));
+    let folder = tempfile::tempdir().unwrap();
+    let url = folder.path().to_str().unwrap();
+    let (location, mut at) = (Location::open(url).unwrap(), [10, 20, 15]);
+    logs.export(&location, None, at);
+    let reader = Reader::open(url, url, || false).unwrap();
+
+    for number in 1..150 {
+        let since = at.map(|at| (at + 2 - rng.random_range(0..12)).min(ENTRIES));
+        let until = since.map(|since| (since + rng.random_range(0..8)).min(ENTRIES));
+        let count_ahead =
+            |positions: Positions| (0..SHARDS).filter(|&shard| positions[shard] > at[shard]).count();
+        let (starts_ahead, ends_ahead) = (count_ahead(since), count_ahead(until));
+        match reader.apply(&logs.export(&location, Some((number, since)), until)) {
+            Err(Error::Refused(Cause::Delta { fault: DeltaFault::Gap, .. })) if starts_ahead > 0 => {
+                outcomes.insert("gap")
+            }
+            Err(Error::Refused(Cause::Delta { fault: DeltaFault::Repeated, .. })) if ends_ahead == 0 => {
+                outcomes.insert("repeated")
+            }
+            Ok(()) if starts_ahead == 0 && ends_ahead > 0 => {
+                at = std::array::from_fn(|shard| at[shard].max(until[shard]));
+                outcomes.insert(if ends_ahead < SHARDS { "applied in part" } else { "applied" })
+            }
+            other => panic!("{since:?} to {until:?} at {at:?}: {other:?}"),
+        };
+        let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, at[shard])));
+        let ids = Vec::from_iter((0..SHARDS as u64 * IDS_A_SHARD).map(RowId));
+        let mut values = vec![f32::NAN; ids.len()];
+        reader.lookup(&ids, &mut values);
+        assert_eq!(
+            values,
+            Vec::from_iter(ids.iter().map(|id| expected.get(id).copied().unwrap_or_default()))
+        );
+        assert_eq!(reader.count(), expected.len() as u64);
+    }
+    assert_eq!(outcomes.len(), 4, "{outcomes:?}");
+}
