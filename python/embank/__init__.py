@@ -22,6 +22,7 @@ from embank._config import (
     CacheConfig,
     Ftrl,
     Normal,
+    Retention,
     RowwiseAdagrad,
     Sgd,
     Staleness,
@@ -58,7 +59,7 @@ from embank._errors import (
 from embank._job import Job
 from embank._local import local
 from embank._native import __version__
-from embank._stats import AgentStats, Histogram, Stats
+from embank._stats import AgentStats, Histogram, ShardStats, Stats
 from embank._table import Table
 
 __all__ = [
@@ -89,8 +90,10 @@ __all__ = [
     "JobEnded",
     "Normal",
     "Refused",
+    "Retention",
     "RowwiseAdagrad",
     "Sgd",
+    "ShardStats",
     "Staleness",
     "StalenessChanged",
     "StalenessWarning",

@@ -17,9 +17,20 @@ from embank import _checkpoints, _native
 from embank._batch import Ids, Values, Versions, as_batch, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
-from embank._config import DEFAULTS, CacheConfig, Init, Normal, Optimizer, Staleness, TableInfo, Uniform
+from embank._config import (
+    DEFAULTS,
+    CacheConfig,
+    Init,
+    Normal,
+    Optimizer,
+    Retention,
+    Staleness,
+    TableInfo,
+    Uniform,
+)
 from embank._errors import Error
 from embank._job import Job, Updates
+from embank._stats import parse_shard_stats
 from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
@@ -115,13 +126,14 @@ class Client:
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        retention: Retention | None = None,
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
 
         If the table exists, the arguments that are left out keep their values. `dim`, `optimizer` and
         `init` can never change, except that another `lr` becomes the default rate of this handle's updates.
-        `staleness` can change between training runs. Opening a table again on the same client gives the
-        same cache.
+        `staleness` can change between training runs, and `retention` at any time. Opening a table again on
+        the same client gives the same cache.
 
         Args:
             name: Letters, digits, `_`, `-` and `.`.
@@ -130,11 +142,12 @@ class Client:
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
             init: The values of a row that was never updated. By default `Normal(std=0.01)`.
             staleness: How stale cached rows may get. By default `Staleness()`.
+            retention: Which rows the table keeps. By default all of them, for ever.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
-        return self._open_table(self._existing(name), name, dim, optimizer, init, staleness)
+        return self._open_table(self._existing(name), name, dim, optimizer, init, staleness, retention)
 
     def _open_table(
         self,
@@ -144,6 +157,7 @@ class Client:
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        retention: Retention | None = None,
     ) -> Table:
         """`table`, for a caller who has listed the tables already, and found this `info` or none."""
         lr = None
@@ -160,9 +174,17 @@ class Client:
             info = _native.default_table(name, dim)
         if isinstance(init, Normal | Uniform) and init.seed is None:
             init = replace(init, seed=getattr(info.init, "seed", None))
-        settings = {"dim": dim, "optimizer": optimizer, "init": init, "staleness": staleness}
+        settings = {
+            "dim": dim,
+            "optimizer": optimizer,
+            "init": init,
+            "staleness": staleness,
+            "retention": retention,
+        }
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
-        opened = self._connect().table(replace(info, **given), set_staleness=staleness is not None)
+        opened = self._connect().table(
+            replace(info, **given), set_staleness=staleness is not None, set_retention=retention is not None
+        )
         table = Table(self, opened.info(), lr)
         table._opened = opened
         return table
@@ -225,8 +247,9 @@ class Client:
         return status
 
     def table_stats(self, name: str) -> tuple[int, int]:
-        """Return a table's rows, and the updates applied to them. This needs the operator's token."""
-        return self._connect().table_stats(name)
+        """Return a table's rows, and the updates that it has taken. This needs the operator's token."""
+        stats = parse_shard_stats(self._connect().table_stats(name))
+        return stats.rows, stats.updates
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token."""

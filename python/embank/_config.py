@@ -1,4 +1,4 @@
-"""The settings of a table (optimizer, initialiser and staleness), and those of a client's cache."""
+"""The settings of a table (optimizer, initialiser, staleness and retention), and of a client's cache."""
 
 from dataclasses import dataclass
 from typing import Literal
@@ -124,6 +124,25 @@ class Staleness:
 
 
 @dataclass(frozen=True)
+class Retention:
+    """Which rows a table keeps, so that it stays bounded while new ids arrive. See `docs/retention.md`.
+
+    An id that has no row reads as the table's `init`. The default keeps every row for ever. These limits
+    belong to the table, and can be changed while it trains, by giving `Client.table` new ones.
+
+    Attributes:
+        min_count: An id gets a row once it has occurred this often in updates. Its updates before that are
+            counted, and change nothing.
+        ttl: A row is removed once it has had no update for this many seconds. Lookups do not count.
+        max_rows: When the table has more rows than this, those that are rare and long unused are removed.
+    """
+
+    min_count: int = 1
+    ttl: float | None = None
+    max_rows: int | None = None
+
+
+@dataclass(frozen=True)
 class CacheConfig:
     """How a client caches rows and gradients. Each worker chooses its own, in `connect` or `local`.
 
@@ -159,6 +178,7 @@ class TableInfo:
     optimizer: Optimizer
     init: Init
     staleness: Staleness
+    retention: Retention = Retention()
 
     @property
     def read_bound(self) -> int:

@@ -56,6 +56,38 @@ class AgentStats:
 
 
 @dataclass(frozen=True)
+class ShardStats:
+    """What a table's shards hold, and what all workers together have done to it. A restore keeps the counts.
+
+    Attributes:
+        rows: The rows that are stored now.
+        candidates: The ids that have been seen, but not yet `min_count` times.
+        updates: The updates that the shards have acknowledged, each either applied or not admitted.
+        updates_not_admitted: Those that changed nothing, because their id had not reached `min_count`.
+        rows_admitted: The rows that were stored on reaching a `min_count` above 1.
+        rows_expired: The rows that were removed after `ttl` without an update.
+        rows_evicted: The rows that were removed to keep `max_rows`.
+        rows_deleted: The rows that `Table.delete` has removed.
+    """
+
+    rows: int
+    candidates: int
+    updates: int
+    updates_not_admitted: int
+    rows_admitted: int
+    rows_expired: int
+    rows_evicted: int
+    rows_deleted: int
+
+    def __str__(self) -> str:
+        return (
+            f"shards   {self.rows:,} rows, {self.rows_admitted:,} admitted, "
+            f"{self.updates_not_admitted:,} updates not admitted, {self.rows_expired:,} expired, "
+            f"{self.rows_evicted:,} evicted, {self.rows_deleted:,} deleted"
+        )
+
+
+@dataclass(frozen=True)
 class Stats(Counters):
     """What a client's caches have done with one table, since it was opened. `print` it for a summary.
 
@@ -64,9 +96,11 @@ class Stats(Counters):
 
     Attributes:
         agent: The process that holds the cache, if several trainers share it.
+        shards: The table as its shards see it, if `Table.stats` was asked for that.
     """
 
     agent: AgentStats | None = field(default=None, kw_only=True)
+    shards: ShardStats | None = field(default=None, kw_only=True)
 
     @property
     def updates_pending(self) -> int:
@@ -90,7 +124,7 @@ class Stats(Counters):
 
     def __str__(self) -> str:
         wait = self.lookup_wait_us
-        return (
+        text = (
             f"lookups  {self.lookups:,} ids, {self.distinct_rows:,} distinct rows, "
             f"{self.rows_checked:,} checked, {self.rows_pulled:,} pulled ({self.local_share:.1%} local)\n"
             f"updates  {self.updates_accepted:,} accepted, {self.updates_pending:,} pending, "
@@ -99,6 +133,7 @@ class Stats(Counters):
             f"longest {wait.max / 1e3:.2f} ms\n"
             f"cache    {self.cached_rows:,} rows, {self.dirty_rows:,} dirty, {self.bytes / 2**20:,.1f} MiB"
         ) + (f", shared by {self.agent.trainers} trainers" if self.agent else "")
+        return f"{text}\n{self.shards}" if self.shards else text
 
 
 def parse_stats(text: str) -> Stats:
@@ -107,3 +142,9 @@ def parse_stats(text: str) -> Stats:
     counts = told["table"] | told["traffic"]
     counts |= {name: Histogram(**value) for name, value in counts.items() if isinstance(value, dict)}
     return Stats(**counts, agent=told["agent"] and AgentStats(**told["agent"]))
+
+
+def parse_shard_stats(text: str) -> ShardStats:
+    """Read what the shards report."""
+    told = json.loads(text)
+    return ShardStats(told["rows"], told["candidates"], told["updates"], **told["retention"])

@@ -11,7 +11,7 @@ from embank import _native
 from embank._batch import Batch, Ids, Values, Versions, as_batch, as_gradients
 from embank._config import Init, Optimizer, TableInfo
 from embank._errors import StalenessWarning, TableDropped, warn
-from embank._stats import Stats, parse_stats
+from embank._stats import Stats, parse_shard_stats, parse_stats
 
 if TYPE_CHECKING:
     from embank._client import Client
@@ -178,9 +178,32 @@ class Table:
             raise ValueError("the ids to overwrite must be distinct")
         self._open().overwrite(batch._native, as_gradients(values, (*_shape(ids, batch), self.dim)))
 
-    def stats(self) -> Stats:
-        """Return the counts of this client's caches for the table, since it was opened."""
-        return parse_stats(self._open().stats())
+    def delete(self, ids: Ids) -> None:
+        """Remove some rows, after this worker's earlier updates, and wait until that is saved.
+
+        They read as the table's `init` from then on, and a later update starts them anew. This worker's
+        copies of the table are dropped, and any other's are checked within `max_read_delay`. Each call makes
+        all workers check their copies, so delete many ids at once. It needs the operator's token.
+
+        A gradient that another worker still holds for such a row counts as a later update. Checkpoints and
+        exports that were taken earlier keep the rows. See `docs/retention.md`.
+
+        Raises:
+            Unavailable: A shard did not answer within the timeout. Its rows may yet be removed.
+        """
+        self._open().delete(as_batch(ids)._native)
+
+    def stats(self, *, shards: bool = False) -> Stats:
+        """Return the counts of this client's caches for the table, since it was opened.
+
+        Args:
+            shards: Also ask the shards for their rows, and for how many they have admitted, expired and
+                evicted. That waits for the cluster, and needs the operator's token.
+        """
+        stats = parse_stats(self._open().stats())
+        if shards:
+            return replace(stats, shards=parse_shard_stats(self._client._connect().table_stats(self.name)))
+        return stats
 
     def reopen(self) -> None:
         """Move this handle to the table that now has its name, with the bounds that it now has.
@@ -226,7 +249,9 @@ class Table:
             now = self._client._existing(self.name)
             if now is None:
                 raise TableDropped(f"the table {self.name!r} was dropped", table=self.name)
-            self._opened = self._client._connect().table(replace(now, dim=self.dim), set_staleness=False)
+            self._opened = self._client._connect().table(
+                replace(now, dim=self.dim), set_staleness=False, set_retention=False
+            )
             self._info = self._opened.info()
         return self._opened
 

@@ -305,6 +305,7 @@ fn new_table<'a>(
     spec.check()?;
     embank_wire::TableInfo::check_name(name)?;
     Ok(NewTable {
+        retention: Default::default(),
         name,
         spec,
         staleness: exported.map_or_else(Staleness::default, |exported| exported.staleness),

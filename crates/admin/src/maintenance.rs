@@ -35,7 +35,7 @@ pub fn verify(location: &Location, id: Option<u64>, pool: TaskPool) -> Result<Ch
     let checkpoint = Checkpoint::load(location, id)?;
     checkpoint.check_present(location)?;
     pool.run("verify", checkpoint.shards.len(), MAX_RELAYED_SHARDS, |shard, on_progress| {
-        let check_width = |file: &RowFile, table, block: RowBlock| {
+        let check_width = |file: &RowFile, table, block: RowBlock, _: &_| {
             let Some(table) = checkpoint.tables.iter().find(|saved| saved.id == table) else { return Ok(()) };
             block.rows(table.spec.row_floats()).map(drop).map_err(|why| location.damaged(&file.name, why))
         };

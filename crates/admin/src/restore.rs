@@ -47,7 +47,12 @@ impl Transfers {
         }
         checkpoint.check_present(location)?;
         let tables: Vec<_> = (checkpoint.tables.iter())
-            .map(|table| NewTable { name: &table.name, spec: table.spec, staleness: table.staleness })
+            .map(|table| NewTable {
+                name: &table.name,
+                spec: table.spec,
+                staleness: table.staleness,
+                retention: table.retention,
+            })
             .collect();
         self.load_tables(
             &tables,
@@ -85,6 +90,7 @@ impl Transfers {
     fn check_counts(&self, checkpoint: &Checkpoint, ids: &[TableId]) -> Result<()> {
         for (saved, found) in checkpoint.tables.iter().zip(self.table_stats(ids)?) {
             planted!(Bug::CheckpointMissesRows, continue);
+            planted!(Bug::CheckpointKeepsRemovedRows, continue);
             if (saved.rows, saved.versions) != (found.rows, found.versions) {
                 return Err(Cause::Internal(format!(
                     "table {:?} came to {} rows and {} optimizer steps, but checkpoint {} recorded {} and {}",
@@ -97,29 +103,29 @@ impl Transfers {
     }
 }
 
-/// A row does not know how many updates it has had, so the first shard takes over each table's whole count.
+/// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
 fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId) -> Vec<ResumedTable> {
     let tables = checkpoint.tables.iter().zip(ids).map(|(saved, &table)| ResumedTable {
         table,
         updates: if shard == ShardId(0) { saved.updates } else { 0 },
         history: saved.round_history.clone(),
+        retention: if shard == ShardId(0) { saved.retention_counts } else { Default::default() },
+        time_ms: saved.time_ms,
     });
     tables.collect()
 }
 
 fn plan(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> RestorePlan {
     let sources = &checkpoint.shards[overlapping(shard, shards, checkpoint.shards.len())];
-    let tables = checkpoint.tables.iter().zip(ids);
+    let tables = checkpoint.tables.iter().zip(ids).flat_map(|(table, &to)| {
+        let (from, salt) = (table.id, ShardSalt::of_table(&table.name));
+        let rows = RestoredTable { from, to, salt, floats: table.spec.row_floats() as u32 };
+        let candidates = RestoredTable { from: from.candidates(), to: to.candidates(), salt, floats: 0 };
+        [rows].into_iter().chain(table.retention.has_admission().then_some(candidates))
+    });
     RestorePlan {
         files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
-        tables: tables
-            .map(|(table, &to)| RestoredTable {
-                from: table.id,
-                to,
-                salt: ShardSalt::of_table(&table.name),
-                floats: table.spec.row_floats() as u32,
-            })
-            .collect(),
+        tables: tables.collect(),
         shards,
     }
 }

@@ -68,9 +68,15 @@ impl Transfers {
     /// The latest checkpoint, if it is sound and its log positions mean the same in this cluster.
     fn find_base(&self, location: &Location, catalog: &Catalog) -> Result<Option<Checkpoint>> {
         let latest = manifest::ids(location)?.last().and_then(|&id| Checkpoint::read(location, id).ok());
+        let has_same_candidates = |saved: &SavedTable| {
+            catalog
+                .table(saved.id)
+                .is_none_or(|it| it.retention.has_admission() == saved.retention.has_admission())
+        };
         Ok(latest.filter(|base| {
             (base.cluster, base.history, base.shards.len())
                 == (self.id, catalog.history, self.shards as usize)
+                && base.tables.iter().all(has_same_candidates)
                 && base.check_present(location).is_ok()
         }))
     }
@@ -94,12 +100,25 @@ impl Save<'_> {
         })?;
         let (shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
         let tables = self.catalog.tables.iter().enumerate().map(|(i, table)| {
-            let TableStats { rows, versions, updates } =
+            let TableStats { rows, versions, updates, retention: retention_counts, .. } =
                 total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
-            let TableInfo { id, name, spec, staleness, .. } = table.clone();
+            let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
             let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
-            SavedTable { id, name, spec, staleness, rows, versions, updates, round_history }
+            let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).min().unwrap_or(0);
+            SavedTable {
+                id,
+                name,
+                spec,
+                staleness,
+                rows,
+                versions,
+                updates,
+                round_history,
+                retention,
+                retention_counts,
+                time_ms,
+            }
         });
         let checkpoint = Checkpoint {
             id: 0,
@@ -126,7 +145,9 @@ impl Save<'_> {
             Some((base, saved)) if base.tables.iter().any(|saved| saved.id == table.id) => saved.position,
             _ => LogIndex(0),
         };
-        let tables: Vec<_> = self.catalog.tables.iter().map(|table| (table.id, since(table))).collect();
+        let mut tables: Vec<_> = self.catalog.tables.iter().map(|table| (table.id, since(table))).collect();
+        let with_candidates = self.catalog.tables.iter().filter(|table| table.retention.has_admission());
+        tables.extend(with_candidates.map(|table| (table.id.candidates(), since(table))));
 
         self.transfers.with_snapshot(shard, self.catalog.history, &tables, |job, snapshot_info| {
             let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);

@@ -1,7 +1,7 @@
 //! Hidden tables that are filled and then put in place by one change of the map, or else dropped.
 
 use embank_rows::{TableId, TableSpec};
-use embank_wire::{Catalog, Cause, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, Retention, Staleness, TableInfo};
 
 use crate::transfers::Transfers;
 use crate::{Error, Result};
@@ -18,6 +18,7 @@ pub(crate) struct NewTable<'a> {
     pub name: &'a str,
     pub spec: TableSpec,
     pub staleness: Staleness,
+    pub retention: Retention,
 }
 
 /// What putting the tables in place may do.
@@ -78,7 +79,7 @@ impl Transfers {
 }
 
 fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: SwapOptions) -> Result<()> {
-    for NewTable { name, spec, staleness } in tables {
+    for NewTable { name, spec, staleness, retention } in tables {
         check_free(catalog, name, swap)?;
         let hidden = format!("{name}{token}");
         if catalog.tables.iter().any(|table| table.name == hidden) {
@@ -98,6 +99,7 @@ fn stage(catalog: &mut Catalog, tables: &[NewTable<'_>], token: &str, swap: Swap
             staleness: *staleness,
             revision,
             loading: true,
+            retention: *retention,
         });
     }
     Ok(())

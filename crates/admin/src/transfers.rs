@@ -198,6 +198,8 @@ pub(crate) fn total<'a>(parts: impl Iterator<Item = &'a TableStats>) -> TableSta
         rows: sum.rows + part.rows,
         versions: sum.versions.wrapping_add(part.versions),
         updates: sum.updates.wrapping_add(part.updates),
+        candidates: sum.candidates + part.candidates,
+        retention: sum.retention.plus(part.retention),
     })
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use embank_rows::{TableId, TableSpec};
 use embank_wire::transfer::{RoundHistory, RowFile};
-use embank_wire::{Cause, ClusterId, History, LogIndex, Staleness, frame};
+use embank_wire::{Cause, ClusterId, History, LogIndex, Retention, RetentionCounts, Staleness, frame};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -53,10 +53,20 @@ pub struct SavedTable {
     pub rows: u64,
     /// The sum of their versions.
     pub versions: u64,
-    /// How many updates had been applied to it.
+    /// How many updates it had taken.
     pub updates: u64,
     /// Its recent learning rates, and what else its leases follow from. A synchronous job leaves all shards the same.
     pub round_history: RoundHistory,
+    /// Which rows it keeps. With a `min_count`, the files also hold its [candidates](TableId::candidates).
+    #[serde(default)]
+    pub retention: Retention,
+    /// What it had admitted and removed.
+    #[serde(default)]
+    pub retention_counts: RetentionCounts,
+    /// The time against which the ages of its rows are measured. Shards differ by the time that each was out of
+    /// service. This is the earliest, so that a restore makes no row older.
+    #[serde(default)]
+    pub time_ms: u64,
 }
 
 /// A shard in a checkpoint.
@@ -64,7 +74,7 @@ pub struct SavedTable {
 pub struct SavedShard {
     /// The last log entry that its rows contain.
     pub position: LogIndex,
-    /// All its rows as of some earlier position, and then the rows that changed, oldest first.
+    /// All its rows as of some earlier position, and then the rows that changed or went, oldest first.
     pub files: Vec<RowFile>,
 }
 

@@ -4,13 +4,17 @@
 //! "embank rows 1\n" | block | block | ...        block = length: u32 | table: u32 | checksum: u32 | rows
 //! ```
 //!
+//! A file of changes begins with blocks that hold only the ids of removed rows, which void the copies of those rows in
+//! all earlier files. Such a block has the bit [`REMOVED`] set in its table.
+//!
 //! Each checksum covers the one before, and the manifest has the last and the file's length. So nothing can
 //! be altered, lost or swapped unnoticed, and no row is used before it has been checked.
 
+use std::collections::HashSet;
 use std::sync::mpsc::sync_channel;
 
 use bytes::Bytes;
-use embank_rows::{ShardId, TableId};
+use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::{RowBlock, RowBlockBuilder};
 use embank_wire::transfer::{Progress, RestorePlan, RowChunk, RowFile};
 use embank_wire::{MAX_ROWS_BYTES, frame};
@@ -22,6 +26,8 @@ use crate::location::{Download, Location};
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"embank rows 1\n";
+
+const REMOVED: u32 = 1 << 30;
 
 /// The size of the log entries that a restore or an import makes.
 pub const LOAD_BYTES: usize = 1 << 20;
@@ -51,8 +57,10 @@ pub fn write(
     upload.write(MAGIC)?;
     let mut file = RowFile { name: name.into(), bytes: MAGIC.len() as u64, checksum: 0 };
     loop {
-        let RowChunk { blocks, share, is_last } = take()?;
-        for (table, rows) in blocks {
+        let RowChunk { blocks, share, is_last, removed } = take()?;
+        let removed =
+            removed.iter().map(|(table, ids)| (TableId(table.0 | REMOVED), ids.as_bytes().to_vec().into()));
+        for (table, rows) in removed.chain(blocks) {
             file.checksum = chain(file.checksum, table, &rows);
             file.bytes += (size_of::<BlockHeader>() + rows.len()) as u64;
             let length = (rows.len() as u32).into();
@@ -67,28 +75,37 @@ pub fn write(
     }
 }
 
-/// Hands each block of `files` to `visit`, once it has passed its checks.
+/// The ids that later files have removed. A set of them takes far less memory than the rows that they void.
+pub type Removed = HashSet<(TableId, RowId)>;
+
+/// Hands each block of rows in `files` to `visit`, once it has passed its checks. The newest file comes first.
 pub fn read(
     location: &Location,
     files: &[RowFile],
-    mut visit: impl FnMut(&RowFile, TableId, RowBlock) -> Result<()>,
+    mut visit: impl FnMut(&RowFile, TableId, RowBlock, &Removed) -> Result<()>,
     on_progress: OnProgress<'_>,
 ) -> Result<()> {
     let total: f32 = files.iter().map(|file| file.bytes as f32).sum();
-    let mut bytes_before = 0;
-    for file in files {
-        let mut reader = Reader::open(location, file)?;
+    let (mut bytes_before, mut removed) = (0, Removed::new());
+    for file in files.iter().rev() {
+        let (mut reader, mut removed_here) = (Reader::open(location, file)?, Vec::new());
         while let Some((table, rows)) = reader.next_block()? {
-            visit(file, table, RowBlock::from_bytes(rows))?;
+            if table.0 & REMOVED == 0 {
+                visit(file, table, RowBlock::from_bytes(rows), &removed)?;
+            } else {
+                let ids = rows.as_chunks().0.iter().map(|&id| RowId(u64::from_le_bytes(id)));
+                removed_here.extend(ids.map(|id| (TableId(table.0 & !REMOVED), id)));
+            }
             let bytes = bytes_before + reader.offset();
             on_progress(Progress { share: bytes as f32 / total, bytes })?;
         }
         bytes_before += file.bytes;
+        removed.extend(removed_here);
     }
     Ok(())
 }
 
-/// Passes the rows in the plan's files that belong to `shard` to `load`, from several threads.
+/// Passes the rows in the plan's files that belong to `shard`, and were not removed later, to `load`, from several threads.
 ///
 /// Their order is of no account, because a shard keeps whichever copy of a row has the highest version.
 pub fn restore(
@@ -100,10 +117,13 @@ pub fn restore(
 ) -> Result<()> {
     let (queue, queued) = sync_channel(1);
     let (queued, failure) = (Mutex::new(queued), Mutex::new(None));
-    let visit = |file: &RowFile, table, block: RowBlock| {
+    let visit = |file: &RowFile, table, block: RowBlock, removed: &Removed| {
         let Some(table) = plan.tables.iter().find(|restored| restored.from == table) else { return Ok(()) };
         let rows = block.rows(table.floats as usize).map_err(|why| location.damaged(&file.name, why))?;
-        let ours = rows.filter(|row| row.header.id.shard(table.salt, plan.shards) == shard);
+        let ours = rows.filter(|row| {
+            let id = row.header.id;
+            id.shard(table.salt, plan.shards) == shard && !removed.contains(&(table.from, id))
+        });
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
             bytes if bytes == block.bytes() => block.clone(),

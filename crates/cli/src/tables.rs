@@ -53,7 +53,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Action::Describe(OneTable { cluster, name }) => {
             let operator = cluster.operator()?;
             let (table, table_stats) = (operator.table(&name)?, operator.table_stats(&name)?);
-            let TableInfo { spec, staleness, .. } = &table;
+            let (TableInfo { spec, staleness, retention, .. }, counts) = (&table, table_stats.retention);
+            let or_none = |limit: Option<String>| limit.unwrap_or("none".into());
             let facts = [
                 ("dim", spec.dim.to_string()),
                 ("optimizer", spec.optimizer.to_string()),
@@ -62,12 +63,22 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 ("read bound", staleness.read_bound.to_string()),
                 ("write bound", staleness.write_bound.to_string()),
                 ("adaptive", staleness.adaptive.to_string()),
+                ("min count", retention.min_count.unwrap_or(1).to_string()),
+                ("ttl", or_none(retention.ttl.map(|seconds| format!("{seconds} s")))),
+                ("max rows", or_none(retention.max_rows.map(|rows| rows.to_string()))),
                 ("rows", table_stats.rows.to_string()),
                 ("updates", table_stats.updates.to_string()),
+                ("updates not admitted", counts.updates_not_admitted.to_string()),
+                ("candidates", table_stats.candidates.to_string()),
+                ("rows admitted", counts.rows_admitted.to_string()),
+                ("rows expired", counts.rows_expired.to_string()),
+                ("rows evicted", counts.rows_evicted.to_string()),
+                ("rows deleted", counts.rows_deleted.to_string()),
                 ("values and state", size::show(table_stats.rows * spec.row_floats() as u64 * 4)),
             ];
             let mut json = json!(table);
             (json["rows"], json["updates"]) = (table_stats.rows.into(), table_stats.updates.into());
+            (json["candidates"], json["retention_counts"]) = (table_stats.candidates.into(), json!(counts));
             (columns(["name", &name], facts.map(|(label, fact)| [label.into(), fact])), json)
         }
         Action::Drop(OneTable { cluster, name }) => {

@@ -8,8 +8,8 @@ use anyhow::Result;
 use console::{Term, style};
 use embank_admin::{Operator, Options};
 use embank_wire::activity::{Activity, Holdings};
-use embank_wire::size;
 use embank_wire::status::{ServerCondition, ShardCondition, ShardStatus, Status};
+use embank_wire::{RetentionCounts, size};
 
 use crate::columns::columns;
 use crate::flags::{ClusterArgs, seconds};
@@ -171,6 +171,7 @@ impl Screen<'_> {
             ),
             format!("memory   {}; {} in caches", self.memory(), size::show(held.cache_bytes)),
         ];
+        lines.extend(self.retention());
         lines.extend(
             status
                 .trouble
@@ -178,6 +179,23 @@ impl Screen<'_> {
                 .map(|why| style(format!("Failover cannot happen: {why}")).red().to_string()),
         );
         lines
+    }
+
+    /// What the running servers have admitted and removed since they started, if anything.
+    fn retention(&self) -> Option<String> {
+        let counts = self.status.servers.iter().filter_map(|server| Some(server.usage?.retention));
+        let sum = counts.reduce(RetentionCounts::plus).filter(|sum| *sum != RetentionCounts::default())?;
+        let [admitted, refused, expired, evicted, deleted] = [
+            sum.rows_admitted,
+            sum.updates_not_admitted,
+            sum.rows_expired,
+            sum.rows_evicted,
+            sum.rows_deleted,
+        ]
+        .map(|count| short(count as f64));
+        Some(format!(
+            "rows     {admitted} admitted, {refused} refused, {expired} expired, {evicted} evicted, {deleted} deleted"
+        ))
     }
 
     fn memory(&self) -> String {

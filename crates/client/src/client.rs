@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embank_cache::{CacheConfig, JobSpec, Rank};
 use embank_rows::TableSpec;
-use embank_wire::Staleness;
+use embank_wire::{Retention, Staleness};
 
 use crate::agent::{self, AgentCommand};
 use crate::caches::Caches;
@@ -42,9 +42,20 @@ impl Client {
         spec: TableSpec,
         staleness: impl Into<Option<Staleness>>,
     ) -> Result<Table> {
+        self.table_with_retention(name, spec, staleness.into(), None)
+    }
+
+    /// As [`Self::table`], and also sets which rows the table keeps. With no `retention`, that stays as it is.
+    pub fn table_with_retention(
+        &self,
+        name: &str,
+        spec: TableSpec,
+        staleness: Option<Staleness>,
+        retention: Option<Retention>,
+    ) -> Result<Table> {
         spec.check()?;
         self.caches.config.check(&spec)?;
-        let (description, routes) = self.control().open_table(name, spec, staleness.into())?;
+        let (description, routes) = self.control().open_table(name, spec, staleness, retention)?;
         Ok(Table { key: self.caches.open(&description, routes)?, caches: self.caches.clone(), description })
     }
 

@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::Link;
-use embank_rows::{ShardId, TableSpec};
+use embank_rows::{RowId, ShardId, TableSpec};
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
-use embank_wire::{Cause, Outage, Role, Routes, Staleness, TableInfo};
+use embank_wire::{Cause, Outage, Retention, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -86,17 +86,19 @@ impl ControlClient {
         self.retry(None, async || self.try_routes().await)
     }
 
-    /// Creates the table unless it exists with this `spec`, and sets its bounds if any are given.
+    /// Creates the table unless it exists with this `spec`, and sets whichever other settings are given.
     pub fn open_table(
         &self,
         name: &str,
         spec: TableSpec,
         staleness: Option<Staleness>,
+        retention: Option<Retention>,
     ) -> Result<(TableInfo, Routes)> {
         TableInfo::check_name(name)?;
         spec.check()?;
         staleness.iter().try_for_each(Staleness::check)?;
-        match self.call(Call::OpenTable { name: name.into(), spec, staleness })? {
+        retention.iter().try_for_each(Retention::check)?;
+        match self.call(Call::OpenTable { name: name.into(), spec, staleness, retention })? {
             Answer::Table(table, routes) => Ok((*table, routes)),
             other => Err(unexpected(other)),
         }
@@ -113,6 +115,21 @@ impl ControlClient {
         let table = self.table(name)?;
         self.call(Call::DropTable { table: table.id })?;
         Ok(table)
+    }
+
+    /// Removes these rows of `table` from their shards, one shard after another.
+    pub(crate) fn delete_rows(&self, table: &TableInfo, routes: &Routes, ids: &[RowId]) -> Result<()> {
+        let (salt, shards) = (table.shard_salt(), routes.primaries.len());
+        let mut by_shard = vec![Vec::new(); shards];
+        ids.iter().for_each(|&id| by_shard[id.shard(salt, shards as u32).0 as usize].push(id));
+        for (shard, ids) in (0..).map(ShardId).zip(by_shard) {
+            for ids in ids.chunks(ServerCall::MAX_DELETED_IDS) {
+                let call =
+                    ServerCall::Delete { cluster: routes.cluster, shard, table: table.id, ids: ids.into() };
+                self.call_primary(shard, call)?;
+            }
+        }
+        Ok(())
     }
 
     /// All the coordinators, from the one that last answered.

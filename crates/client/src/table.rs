@@ -68,6 +68,17 @@ impl Table {
         session.call(&Operation::Evict(vec![table]), &mut [], timeout).map(drop)
     }
 
+    /// Removes these rows, after every update that this cache has accepted, and returns once that is acknowledged.
+    /// It needs the operator's token. It also drops the cache's copies of the table, even if the batch is empty.
+    ///
+    /// After an error, some or all of the rows may yet be removed.
+    pub fn delete(&self, batch: &Batch) -> Result<()> {
+        self.flush()?;
+        self.caches.control.delete_rows(&self.description, &self.caches.routes(), batch.distinct())?;
+        let ((session, table), _) = self.route()?;
+        session.call(&Operation::Evict(vec![table]), &mut [], self.caches.timeout()).map(drop)
+    }
+
     /// Writes the rows exactly as their shards have them, and leaves the cache alone.
     pub fn read(&self, batch: &Arc<Batch>, values: &mut [f32], versions: &mut [Version]) -> Result<()> {
         read_many(&mut [Lookup { table: self, batch, values, versions: Some(versions) }])

@@ -1,7 +1,7 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 
 use embank_rows::{ShardId, TableSpec};
-use embank_wire::{Catalog, Cause, Epoch, Full, ServerId, Staleness, TableInfo};
+use embank_wire::{Catalog, Cause, Epoch, Full, Retention, ServerId, Staleness, TableInfo};
 
 use crate::map::{ClusterMap, Member, Pair, ServerState};
 use crate::monitor::Monitor;
@@ -14,8 +14,8 @@ const MAX_TABLES: usize = 4096;
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Change {
-    /// Creates the table, or checks its spec and sets its bounds. With none, it keeps those that it has.
-    OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness> },
+    /// Creates the table, or checks its spec and sets whichever other settings are given.
+    OpenTable { name: String, spec: TableSpec, staleness: Option<Staleness>, retention: Option<Retention> },
     /// Drops the table if it exists.
     DropTable { name: String },
     /// Stores the next revision of the catalog, unless another change came first.
@@ -30,7 +30,9 @@ pub enum Change {
 
 pub(crate) fn apply(map: &mut ClusterMap, monitor: &Monitor, change: &Change) -> Result<(), Cause> {
     match change {
-        Change::OpenTable { name, spec, staleness } => open_table(&mut map.catalog, name, spec, *staleness),
+        Change::OpenTable { name, spec, staleness, retention } => {
+            open_table(&mut map.catalog, name, spec, *staleness, *retention)
+        }
         Change::DropTable { name } => {
             if let Some(id) =
                 map.catalog.tables.iter().find(|table| table.name == *name).map(|table| table.id)
@@ -56,10 +58,12 @@ fn open_table(
     name: &str,
     spec: &TableSpec,
     staleness: Option<Staleness>,
+    retention: Option<Retention>,
 ) -> Result<(), Cause> {
     TableInfo::check_name(name)
         .and(spec.check())
         .and(staleness.iter().try_for_each(Staleness::check))
+        .and(retention.iter().try_for_each(Retention::check))
         .map_err(|invalid| Cause::Other(invalid.0))?;
 
     let revision = catalog.revision + 1;
@@ -69,8 +73,14 @@ fn open_table(
                 (table.spec.describe_difference(spec), spec.describe_difference(&table.spec));
             return Err(Cause::TableMismatch { table: name.into(), stored, requested });
         }
-        let Some(staleness) = staleness.filter(|given| *given != table.staleness) else { return Ok(()) };
-        (table.staleness, table.revision) = (staleness, revision);
+        let before = table.clone();
+        if let Some(staleness) = staleness.filter(|given| *given != table.staleness) {
+            (table.staleness, table.revision) = (staleness, revision);
+        }
+        table.retention = retention.unwrap_or(table.retention);
+        if *table == before {
+            return Ok(());
+        }
     } else {
         if catalog.tables.len() >= MAX_TABLES {
             return Err(Full::Tables.into());
@@ -84,6 +94,7 @@ fn open_table(
             staleness: staleness.unwrap_or_default(),
             revision,
             loading: false,
+            retention: retention.unwrap_or_default(),
         });
     }
     catalog.revision = revision;
@@ -108,7 +119,8 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
         && next.tables.iter().all(keeps_its_spec);
     ensure(is_valid, || "the new catalog reuses a table's id, or goes back in history".to_owned())?;
     for table in &next.tables {
-        table.spec.check().and(table.staleness.check()).map_err(|invalid| Cause::Other(invalid.0))?;
+        let checked = table.spec.check().and(table.staleness.check()).and(table.retention.check());
+        checked.map_err(|invalid| Cause::Other(invalid.0))?;
     }
     catalog.clone_from(next);
     Ok(())

@@ -300,6 +300,7 @@ fn a_table_keeps_its_spec_and_never_gets_its_id_back() {
         name: "ads".to_owned(),
         spec: TableSpec { dim, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
         staleness: Some(Staleness { write_bound, ..Staleness::default() }),
+        retention: None,
     };
     assert_eq!(
         [open(8, 1), open(8, 1), open(8, 2)].map(|change| cluster.change(change)),

@@ -68,10 +68,19 @@ impl Client {
         Ok(Job(Unforked::new(detached(job.py(), || client.job(spec, rank, &tables, &self.1))?)))
     }
 
-    fn table(&self, py: Python<'_>, info: &Bound<'_, PyAny>, set_staleness: bool) -> PyResult<Table> {
+    fn table(
+        &self,
+        py: Python<'_>,
+        info: &Bound<'_, PyAny>,
+        set_staleness: bool,
+        set_retention: bool,
+    ) -> PyResult<Table> {
         let (client, (name, spec, staleness)) = (self.0.get()?, config::table(info)?);
         let staleness = set_staleness.then_some(staleness);
-        Ok(Table(Unforked::new(detached(py, || client.table(&name, spec, staleness))?)))
+        let retention = set_retention.then_some(config::retention(&info.getattr("retention")?)?);
+        Ok(Table(Unforked::new(detached(py, || {
+            client.table_with_retention(&name, spec, staleness, retention)
+        })?)))
     }
 
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
@@ -87,9 +96,11 @@ impl Client {
         Ok(serde_json::to_string(&status).expect("a status is plain data"))
     }
 
-    fn table_stats(&self, py: Python<'_>, name: &str) -> PyResult<(u64, u64)> {
+    /// As JSON.
+    fn table_stats(&self, py: Python<'_>, name: &str) -> PyResult<String> {
         let client = self.0.get()?;
-        detached(py, || Operator::of(client).table_stats(name)).map(|stats| (stats.rows, stats.updates))
+        let stats = detached(py, || Operator::of(client).table_stats(name))?;
+        Ok(serde_json::to_string(&stats).expect("stats are plain data"))
     }
 
     fn drop_table(&self, py: Python<'_>, name: &str) -> PyResult<()> {

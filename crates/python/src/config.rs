@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embank_client::{CacheConfig, Options};
 use embank_rows::{Init, Optimizer, TableSpec};
-use embank_wire::Staleness;
+use embank_wire::{Retention, Staleness};
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -32,7 +32,7 @@ pub(crate) fn defaults(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
 pub(crate) fn default_table<'py>(name: &str, dim: &Any<'py>) -> PyResult<Any<'py>> {
     let (py, dim) = (dim.py(), extract("dim", dim)?);
     let spec = TableSpec { dim, optimizer: Optimizer::default_for(dim), init: Init::default_for(name) };
-    describe(py, name, spec, Staleness::default())
+    describe(py, name, spec, Staleness::default(), Retention::default())
 }
 
 /// Refuses a learning rate that no update could have.
@@ -62,6 +62,12 @@ pub(crate) fn staleness(it: &Any<'_>) -> PyResult<Staleness> {
         adaptive: field(it, "adaptive")?,
         slack: field(it, "slack")?,
     })
+}
+
+pub(crate) fn retention(it: &Any<'_>) -> PyResult<Retention> {
+    require_class(it, "retention", "Retention")?;
+    let min_count = Some(field(it, "min_count")?).filter(|&count| count != 1);
+    Ok(Retention { min_count, ttl: field(it, "ttl")?, max_rows: field(it, "max_rows")? })
 }
 
 fn staleness_fields(py: Python<'_>, staleness: Staleness) -> PyResult<Bound<'_, PyDict>> {
@@ -99,10 +105,16 @@ pub(crate) fn seconds(name: &str, seconds: f64) -> PyResult<Duration> {
 
 /// Makes a `TableInfo`.
 pub(crate) fn info<'py>(py: Python<'py>, table: &embank_wire::TableInfo) -> PyResult<Any<'py>> {
-    describe(py, &table.name, table.spec, table.staleness)
+    describe(py, &table.name, table.spec, table.staleness, table.retention)
 }
 
-fn describe<'py>(py: Python<'py>, name: &str, spec: TableSpec, staleness: Staleness) -> PyResult<Any<'py>> {
+fn describe<'py>(
+    py: Python<'py>,
+    name: &str,
+    spec: TableSpec,
+    staleness: Staleness,
+    retention: Retention,
+) -> PyResult<Any<'py>> {
     let class = |name| py.import("embank")?.getattr(name);
     let optimizer = match spec.optimizer {
         Optimizer::Sgd { lr, weight_decay } => class("Sgd")?.call1((wide(lr), wide(weight_decay))),
@@ -124,7 +136,9 @@ fn describe<'py>(py: Python<'py>, name: &str, spec: TableSpec, staleness: Stalen
         Init::Normal { mean, std, seed } => class("Normal")?.call1((wide(mean), wide(std), seed)),
     }?;
     let staleness = class("Staleness")?.call((), Some(&staleness_fields(py, staleness)?))?;
-    class("TableInfo")?.call1((name, spec.dim, optimizer, init, staleness))
+    let Retention { min_count, ttl, max_rows } = retention;
+    let retention = class("Retention")?.call1((min_count.unwrap_or(1), ttl, max_rows))?;
+    class("TableInfo")?.call1((name, spec.dim, optimizer, init, staleness, retention))
 }
 
 pub(crate) fn optimizer(it: &Any<'_>) -> PyResult<Optimizer> {

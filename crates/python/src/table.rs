@@ -39,6 +39,11 @@ impl Table {
         detached(py, || table.overwrite(&batch.0, values))
     }
 
+    fn delete(&self, py: Python<'_>, batch: &Batch) -> PyResult<()> {
+        let table = self.0.get()?;
+        detached(py, || table.delete(&batch.0))
+    }
+
     /// The cache's counts, the client's traffic and the agent's, as JSON.
     fn stats(&self, py: Python<'_>) -> PyResult<String> {
         let table = self.0.get()?;

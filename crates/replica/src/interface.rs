@@ -6,7 +6,7 @@ use std::time::Duration;
 use embank_rows::ShardId;
 use embank_shard::SaveConfig;
 use embank_store::Command;
-use embank_wire::{Refusal, Reply, ServerId};
+use embank_wire::{Refusal, Reply, RetentionCounts, ServerId};
 
 use crate::message::{Message, PeerMessage};
 
@@ -109,6 +109,8 @@ pub struct ReplicaStats {
     pub rows_pushed: u64,
     /// Rounds logged as the primary.
     pub rounds: u64,
+    /// What it has admitted and removed as the primary.
+    pub retention: RetentionCounts,
     /// Pushes that had been logged or staged already.
     pub duplicates: u64,
     /// Requests refused as malformed, such as for a gradient that is not finite.

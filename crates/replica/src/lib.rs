@@ -32,6 +32,7 @@ mod scrubbing;
 mod service;
 mod short_ids;
 mod state;
+mod sweeper;
 mod writes;
 
 use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};

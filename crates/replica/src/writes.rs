@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_shard::{LogEntry, Shard, WriterState, is_repeated_push};
+use embank_shard::{Admission, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
 
 use crate::Core;
@@ -20,6 +20,7 @@ use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
+use crate::sweeper::{Sweeper, log_removals};
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile.
@@ -35,6 +36,8 @@ pub(crate) struct Writes {
     arrived: VecDeque<(Caller, Push, Time)>,
     arrived_bytes: usize,
     pub rounds: Rounds,
+    admission: Admission,
+    pub sweeper: Sweeper,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -60,7 +63,7 @@ struct WriterProgress {
     last_seen: Time,
 }
 
-enum Admission {
+enum Decision {
     Log,
     /// It repeats an entry that is logged and not yet applied.
     Wait,
@@ -92,6 +95,8 @@ impl Writes {
 
     /// Refuses the open rounds, whose writers are about to be forgotten.
     pub fn end_history(&mut self, out: &mut Outbox) {
+        // After an accepted loss, the log that these knew may be gone.
+        (self.admission, self.sweeper) = Default::default();
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -120,15 +125,15 @@ impl Writes {
             let bytes = LogEntry::push_bytes(&part);
             self.arrived_bytes -= bytes;
             match self.decide_push(caller, &part, core) {
-                Ok(Admission::Log) => {
+                Ok(Decision::Log) => {
                     let logged = self.writers[&part.writer].logged;
                     match self.rounds.stage(caller, part, logged, primary, core) {
                         Ok(()) => self.log_rounds(primary, core),
                         Err(refusal) => caller.refuse(refusal, &mut core.out),
                     }
                 }
-                Ok(Admission::Wait) => self.wait(caller, bytes, core.log.tip()),
-                Ok(Admission::Reply) => answer(caller, LogIndex(0), core),
+                Ok(Decision::Wait) => self.wait(caller, bytes, core.log.tip()),
+                Ok(Decision::Reply) => answer(caller, LogIndex(0), core),
                 Err(refusal) => caller.refuse(refusal, &mut core.out),
             }
         }
@@ -163,7 +168,7 @@ impl Writes {
                 if round.step.is_none() {
                     self.rounds.last_free_round = index;
                 }
-                self.log(&round.close(), primary, core);
+                self.log(round.close(), primary, core);
                 self.growth.add(index, growth);
                 core.out.stats.rounds += 1;
             }
@@ -171,7 +176,13 @@ impl Writes {
     }
 
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
-        self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes) && !primary.is_throttled(core)
+        // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
+        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Remove { .. }));
+        let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
+        self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
+            && !primary.is_throttled(core)
+            && !self.sweeper.needs_quiet_log()
+            && (is_quiet || !is_deleting)
     }
 
     /// Logs the held writes, as far as the uncommitted log may grow.
@@ -186,16 +197,16 @@ impl Writes {
         {
             self.stuck_since = None;
             match self.decide(&write, primary, core) {
-                Ok(Admission::Log) if growth > spare_bytes => {
+                Ok(Decision::Log) if growth > spare_bytes => {
                     write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
                 }
-                Ok(Admission::Log) => {
-                    self.log(&write.entry, primary, core);
+                Ok(Decision::Log) => {
+                    self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);
                     self.wait(write.caller, write.bytes, core.log.tip());
                 }
-                Ok(Admission::Wait) => self.wait(write.caller, write.bytes, core.log.tip()),
-                Ok(Admission::Reply) => answer(write.caller, LogIndex(0), core),
+                Ok(Decision::Wait) => self.wait(write.caller, write.bytes, core.log.tip()),
+                Ok(Decision::Reply) => answer(write.caller, LogIndex(0), core),
                 Err(refusal) => write.caller.refuse(refusal, &mut core.out),
             }
         }
@@ -210,9 +221,9 @@ impl Writes {
         }
     }
 
-    fn decide(&mut self, write: &Write, primary: &Primary, core: &mut Core) -> Result<Admission, Refusal> {
+    fn decide(&mut self, write: &Write, primary: &Primary, core: &mut Core) -> Result<Decision, Refusal> {
         if let LogEntry::Push(push) = &write.entry
-            && let repeated @ (Admission::Wait | Admission::Reply) =
+            && let repeated @ (Decision::Wait | Decision::Reply) =
                 self.decide_push(write.caller, push, core)?
         {
             return Ok(repeated);
@@ -224,8 +235,8 @@ impl Writes {
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
             LogEntry::Close { writer } => match self.open_writer(shard, *writer, core.now) {
-                None => return Ok(Admission::Reply),
-                Some((_, writer)) if writer.is_closing => return Ok(Admission::Wait),
+                None => return Ok(Decision::Reply),
+                Some((_, writer)) if writer.is_closing => return Ok(Decision::Wait),
                 Some(_) => {}
             },
             LogEntry::Load { .. } | LogEntry::Open => {
@@ -233,22 +244,22 @@ impl Writes {
             }
             other => shard.check(other)?,
         }
-        Ok(Admission::Log)
+        Ok(Decision::Log)
     }
 
     /// Whether a push is still to be logged. Its tag makes no difference, so it counts once in whichever form it comes.
-    fn decide_push(&mut self, caller: Caller, push: &Push, core: &mut Core) -> Result<Admission, Refusal> {
+    fn decide_push(&mut self, caller: Caller, push: &Push, core: &mut Core) -> Result<Decision, Refusal> {
         let Some((applied, writer)) = self.open_writer(shard_for(caller, core)?, push.writer, core.now)
         else {
-            return Ok(Admission::Reply);
+            return Ok(Decision::Reply);
         };
         if writer.is_closing {
-            return Ok(Admission::Wait);
+            return Ok(Decision::Wait);
         } else if is_repeated_push(push.sequence, writer.logged) == Ok(true) {
             core.out.stats.duplicates += 1;
-            return Ok(if push.sequence <= applied { Admission::Reply } else { Admission::Wait });
+            return Ok(if push.sequence <= applied { Decision::Reply } else { Decision::Wait });
         }
-        Ok(Admission::Log)
+        Ok(Decision::Log)
     }
 
     /// The writer's last applied push and what we know beyond that, if it is open.
@@ -268,8 +279,17 @@ impl Writes {
         Some((applied, writer))
     }
 
-    fn log(&mut self, entry: &LogEntry, primary: &mut Primary, core: &mut Core) {
-        primary.log(entry, core);
+    fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
+        let shard = core.state.shard().expect("the entry was checked against it");
+        if let LogEntry::Remove { table, ids, .. } = &entry {
+            // Even if there is nothing to remove, only a commit proves that this is still the primary.
+            let mut entries = shard.deletion(*table, ids);
+            entries.extend(entries.is_empty().then_some(LogEntry::Epoch));
+            return log_removals(&entries, primary, core);
+        }
+        let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
+        core.out.stats.retention = core.out.stats.retention.plus(decided);
+        primary.log(&entry, core);
         for push in entry.pushes() {
             core.out.stats.pushes += 1;
             core.out.stats.rows_pushed += push.row_count() as u64;
@@ -279,7 +299,7 @@ impl Writes {
             // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
             self.rounds.unstage(push.writer);
         }
-        if let LogEntry::Close { writer } = *entry {
+        if let LogEntry::Close { writer } = entry {
             self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
             self.rounds.forget(writer);
         }
@@ -322,7 +342,7 @@ impl Writes {
         }
         for writer in silent {
             core.out.stats.writers_expired += 1;
-            self.log(&LogEntry::Close { writer }, primary, core);
+            self.log(LogEntry::Close { writer }, primary, core);
             self.last_expiry = core.log.tip();
         }
     }
@@ -379,7 +399,8 @@ fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, LogEntry::Push(_)) && core.state.shard().is_some_and(Shard::is_throttled)
+    matches!(write.entry, LogEntry::Push(_) | LogEntry::Remove { .. })
+        && core.state.shard().is_some_and(Shard::is_throttled)
 }
 
 /// Tells a caller what has become of its write, whose entry, if it has one, is at `index`.

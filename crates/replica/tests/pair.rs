@@ -79,6 +79,7 @@ impl Pair {
             staleness: Staleness::default(),
             revision: 1,
             loading: false,
+            retention: Default::default(),
         };
         (map.catalog.revision, map.catalog.last_table, map.catalog.tables) = (1, TABLE, vec![table]);
         for Member { server, incarnation } in [0, 1].map(member) {

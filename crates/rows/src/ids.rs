@@ -34,7 +34,8 @@ macro_rules! number {
 number! {
     /// How many optimizer steps a row has taken on its shard. A row that was never written is at 0.
     ///
-    /// Once a table has lost rows, its new rows start higher, in a later *generation*, so that no id's version falls.
+    /// Once a table has lost rows, all ids that have no row are at the start of a later *generation*, and new rows go
+    /// on from there. So no id's version falls.
     #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
     Version(u64)
 }
@@ -58,6 +59,27 @@ impl Version {
 number! {
     /// A table. Never reused, even after the table is dropped.
     TableId(u32)
+}
+
+impl TableId {
+    const CANDIDATES: u32 = 1 << 31;
+
+    /// The hidden table in which a shard counts the ids that this one has not admitted yet. No catalog lists it.
+    #[must_use]
+    pub fn candidates(self) -> Self {
+        Self(self.0 | Self::CANDIDATES)
+    }
+
+    /// The table whose [candidates](Self::candidates) this one holds, or else itself.
+    #[must_use]
+    pub fn owner(self) -> Self {
+        Self(self.0 & !Self::CANDIDATES)
+    }
+
+    /// Whether it holds another table's [candidates](Self::candidates).
+    pub fn is_candidates(self) -> bool {
+        self != self.owner()
+    }
 }
 
 number! {

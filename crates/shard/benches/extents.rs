@@ -83,8 +83,15 @@ impl Run {
         let optimizer =
             Optimizer::RowwiseAdagrad { lr: 0.01, eps: 1e-8, initial_accumulator: 0.1, weight_decay: 0.0 };
         let (spec, staleness) = (TableSpec { dim: DIM, optimizer, init: Init::Zeros }, Default::default());
-        let tables =
-            vec![TableInfo { id: TABLE, name: "t".into(), spec, staleness, revision: 1, loading: false }];
+        let tables = vec![TableInfo {
+            id: TABLE,
+            name: "t".into(),
+            spec,
+            staleness,
+            revision: 1,
+            loading: false,
+            retention: Default::default(),
+        }];
         let catalog = Catalog { revision: 1, last_table: TABLE, tables, ..Catalog::default() };
         for entry in [LogEntry::Catalog(catalog), LogEntry::Open] {
             shard.apply(shard.applied().next(), &entry);

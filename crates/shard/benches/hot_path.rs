@@ -36,6 +36,7 @@ fn main() {
         staleness: Staleness::default(),
         revision: 1,
         loading: false,
+        retention: Default::default(),
     };
     shard.apply(
         LogIndex(1),

@@ -82,6 +82,13 @@ impl RowBlockBuilder {
         self.rows.extend_from_slice(floats);
     }
 
+    /// Lets `change` edit the header of each row, all of which have so many `floats`.
+    pub(crate) fn change_headers(&mut self, floats: usize, mut change: impl FnMut(&mut RowHeader)) {
+        for row in self.rows.chunks_exact_mut(RowBlock::row_bytes(floats)) {
+            change(RowHeader::mut_from_prefix(row).expect("a row is longer than its header").0);
+        }
+    }
+
     /// The size so far.
     pub fn bytes(&self) -> usize {
         self.rows.len()

@@ -25,7 +25,7 @@ impl Shard {
     /// yet applied.
     pub fn check(&self, entry: &LogEntry) -> Result<(), Refusal> {
         match entry {
-            LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } => Ok(()),
+            LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
             LogEntry::Push(_) | LogEntry::Round(_) => {
@@ -33,14 +33,7 @@ impl Shard {
             }
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
-            LogEntry::Remove { table, .. } => {
-                match self.table(*table)?.1.push_stats.version_bound.next_generation() {
-                    Some(_) => Ok(()),
-                    None => {
-                        Err(invalid("the table has used up its versions, so no more rows can be removed"))
-                    }
-                }
-            }
+            LogEntry::Remove { table, .. } => self.check_removal(*table),
         }
     }
 
@@ -77,13 +70,21 @@ impl Shard {
         }
     }
 
+    pub(crate) fn check_removal(&self, id: TableId) -> Result<(), Refusal> {
+        let next = self.table(id.owner())?.1.push_stats.version_bound.next_generation();
+        next.map(drop)
+            .ok_or_else(|| invalid("the table has used up its versions, so no more rows can be removed"))
+    }
+
     fn check_resumed(&self, resumed: &ResumedTable) -> Result<(), Refusal> {
         self.listed(resumed.table, true)?;
         rates::check(&resumed.history).map_err(invalid)
     }
 
     fn check_load(&self, id: TableId, block: &RowBlock) -> Result<(), Refusal> {
-        let floats = self.listed(id, true)?.spec.row_floats();
+        self.listed(id.owner(), true)?;
+        let table = self.tables.get(&id).ok_or_else(|| invalid("the table counts no candidates"))?;
+        let floats = table.spec.row_floats();
         let rows = block.rows(floats).map_err(invalid)?;
         if block.bytes() > MAX_ROWS_BYTES {
             return Err(invalid("the block is too large"));
@@ -99,7 +100,8 @@ impl Shard {
     }
 
     fn check_ids(&self, id: TableId, mut ids: impl Iterator<Item = RowId>) -> Result<(), Refusal> {
-        let (table, salt) = (&self.tables[&id], self.catalog.table(id).expect("it is listed").shard_salt());
+        let (table, salt) =
+            (&self.tables[&id], self.catalog.table(id.owner()).expect("it is listed").shard_salt());
         if table.rows.count() >= RowStore::MAX_ROWS {
             return Err(Refusal::Full(Full::Rows));
         }

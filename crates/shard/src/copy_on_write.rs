@@ -1,15 +1,16 @@
 //! Saves a row's old value before a push changes it, for each snapshot that has yet to reach that row.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use embank_planted::planted;
-use embank_rows::TableId;
+use embank_rows::{RowId, TableId};
 use embank_store::{Row, RowCursor, Slot};
 use embank_wire::LogIndex;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
+use crate::ages::changed_at;
 use crate::block::{RowBlock, RowBlockBuilder};
 
 /// The size of a block, and so about the longest that taking one keeps a shard from serving: 0.1 ms.
@@ -61,6 +62,8 @@ impl CopyOnWrite<'_> {
 #[derive(Default)]
 pub(crate) struct SnapshotState {
     pub tables: BTreeMap<TableId, TableSnapshot>,
+    /// The ids that were removed since the tables' positions, and that the reader has not taken yet.
+    pub removed: VecDeque<(TableId, Arc<[RowId]>)>,
     pub saved_bytes: u64,
     pub max_bytes: u64,
     pub overran: bool,
@@ -100,7 +103,7 @@ impl TableSnapshot {
     /// A row that changed after `until` is not wanted as it is: it was saved before that change.
     #[inline]
     pub fn wants(&self, row: Row<'_>) -> bool {
-        let changed_at = row.header.changed_at;
+        let changed_at = changed_at(row.header);
         self.since < changed_at && changed_at <= self.until
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use embank_rows::{RowId, TableId};
 use embank_wire::transfer::ResumedTable;
-use embank_wire::{Catalog, Malformed, Push, PushedRows, TablePush, WriterId, frame};
+use embank_wire::{Catalog, Malformed, Push, PushedRows, RemovalCause, TablePush, WriterId, frame};
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
@@ -33,11 +33,13 @@ pub enum LogEntry {
     Load { table: TableId, rows: RowBlock },
     /// Removes rows, and frees their memory and disk. A row that is pushed to later starts anew, from the first
     /// version of a later generation.
-    Remove { table: TableId, ids: Vec<RowId> },
+    Remove { table: TableId, ids: Vec<RowId>, cause: RemovalCause },
     /// One optimizer step for each row, on the sum of many hosts' gradients.
     Round(Round),
     /// What restored tables had besides their rows. It may be repeated.
     Resume(Vec<ResumedTable>),
+    /// So much time has passed since the last such entry, not counting any without a primary.
+    Tick { elapsed_ms: u32 },
 }
 
 impl LogEntry {
@@ -50,10 +52,22 @@ impl LogEntry {
         }
     }
 
+    pub(crate) fn pushes_mut(&mut self) -> &mut [Push] {
+        match self {
+            Self::Push(push) => std::slice::from_mut(push),
+            Self::Round(round) => &mut round.pushes,
+            _ => &mut [],
+        }
+    }
+
     /// About the size of its payload, if that is mostly rows.
     pub fn bytes(&self) -> usize {
-        let loaded = if let Self::Load { rows, .. } = self { rows.bytes() } else { 0 };
-        ENVELOPE_BYTES + loaded + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
+        let own = match self {
+            Self::Load { rows, .. } => rows.bytes(),
+            Self::Remove { ids, .. } => size_of_val(&ids[..]),
+            _ => 0,
+        };
+        ENVELOPE_BYTES + own + self.pushes().iter().map(Self::push_bytes).sum::<usize>()
     }
 
     /// The most that `push` adds to an entry, and about the memory that it takes until then.

@@ -47,6 +47,12 @@ impl RowUsage {
         transmute!(header.usage)
     }
 
+    /// How often the row has ever occurred.
+    #[inline]
+    pub fn occurrences(self) -> f32 {
+        self.past
+    }
+
     /// Itself, unless it came from a damaged file.
     pub fn checked(self) -> Self {
         let is_sound = [self.past, self.pace].iter().all(|x| (0.0..f32::INFINITY).contains(x));

@@ -6,11 +6,16 @@
 //! Gradients come as plain pushes, which are applied as they are, or in a [`Round`], which adds up all hosts'
 //! gradients of a step. `lease.rs` decides for how many steps a host may keep a row.
 //!
+//! A table with a retention stays bounded. Its primary decides which ids get a row ([`Admission`]) and which rows
+//! go ([`Sweep`]), and writes both decisions into the log.
+//!
 //! Two ways lead out of it while pushes go on, and neither copies the table:
 //! a [`Scan`] is fuzzy and needs the log to make it exact; a [`Snapshot`] is exact by itself.
 //! A [`Saver`] scans just the rows that its disk lacks.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod admission;
+mod ages;
 mod block;
 mod checks;
 mod config;
@@ -22,6 +27,7 @@ mod loader;
 mod planted_bugs;
 mod preview;
 mod rates;
+mod removed;
 mod round;
 mod saver;
 mod scan;
@@ -29,10 +35,12 @@ mod shard;
 mod sizes;
 mod snapshot;
 mod sums;
+mod sweep;
 mod table;
 mod tables;
 mod writers;
 
+pub use admission::Admission;
 pub use block::{BlockRow, RowBlock, RowBlockBuilder};
 pub use config::{SaveConfig, ShardConfig};
 pub use embank_store::RowHeader;
@@ -44,4 +52,5 @@ pub use saver::{SaveStep, Saver};
 pub use scan::Scan;
 pub use shard::Shard;
 pub use snapshot::{Snapshot, SnapshotError};
+pub use sweep::{Sweep, SweepState};
 pub use writers::{WriterState, is_repeated_push};

@@ -10,6 +10,7 @@ use embank_wire::{LogIndex, Malformed, frame};
 use crate::config::{SaveConfig, ShardConfig};
 use crate::entry::LogEntry;
 use crate::extents::Extents;
+use crate::removed::RemovedIds;
 use crate::saver::Saver;
 use crate::scan::{Block, ScanHeader};
 use crate::shard::Shard;
@@ -98,11 +99,14 @@ fn without_rows(config: ShardConfig, head: ScanHeader) -> Result<Shard, Malforme
     let mut shard = Shard::new(config);
     shard.applied = head.position;
     shard.adopt(&head.catalog);
-    shard.writers = head.writers;
+    (shard.writers, shard.timeline) = (head.writers, head.timeline);
     for (id, push_stats) in head.push_stats {
+        if id.is_candidates() {
+            shard.add_candidates(id.owner());
+        }
         let table =
             shard.tables.get_mut(&id).ok_or(Malformed::Content("push statistics of no known table"))?;
-        table.push_stats = push_stats;
+        (table.removed, table.push_stats) = (RemovedIds::starting_after(push_stats.removed_at), push_stats);
     }
     Ok(shard)
 }

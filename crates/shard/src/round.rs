@@ -54,6 +54,7 @@ impl Shard {
         // A table notes a step's rate even if none of this shard's rows is due.
         rates.keys().for_each(|&table| _ = blocks.entry(table).or_default());
         for (id, blocks) in blocks {
+            self.apply_verdicts(at, id, &blocks);
             let Some(table) = self.tables.get_mut(&id) else { continue };
             blocks.iter().for_each(|block| self.sums.add(&table.spec, block));
             let terms = RoundTerms {

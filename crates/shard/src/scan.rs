@@ -13,6 +13,7 @@ use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
 use embank_wire::{Catalog, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
+use crate::ages::Timeline;
 use crate::block::RowBlock;
 use crate::shard::Shard;
 use crate::table::{PushStats, Tombstone};
@@ -33,6 +34,7 @@ pub(crate) struct ScanHeader {
     pub catalog: Catalog,
     pub writers: Writers,
     pub push_stats: Vec<(TableId, PushStats)>,
+    pub timeline: Timeline,
 }
 
 /// How far a fuzzy scan has come.
@@ -70,6 +72,7 @@ impl Shard {
             catalog: self.catalog.clone(),
             writers: self.writers.clone(),
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
+            timeline: self.timeline.clone(),
         };
         Block::Header(header).encode()
     }

@@ -3,10 +3,12 @@
 use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
-    Catalog, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, ReplyBody, Rows, Sequence, Subject,
-    TablePush, TableRead, TableRows, WriterId, frame,
+    Catalog, History, LogIndex, MAX_ROWS_BYTES, Push, Read, Refusal, RemovalCause, ReplyBody, Rows, Sequence,
+    Subject, TableInfo, TablePush, TableRead, TableRows, WriterId, frame,
 };
 
+use crate::admission::CANDIDATES;
+use crate::ages::{Ages, Timeline};
 use crate::block::RowBlock;
 use crate::checks::invalid;
 use crate::config::ShardConfig;
@@ -30,9 +32,10 @@ pub struct Shard {
     /// Until `applied` reaches this, some rows are ahead of the rest.
     pub(crate) consistent_at: LogIndex,
     pub(crate) catalog: Catalog,
-    /// Exactly the catalog's tables.
+    /// The catalog's tables, and the candidates of those that have ever had a `min_count`.
     pub(crate) tables: Tables,
     pub(crate) writers: Writers,
+    pub(crate) timeline: Timeline,
     pub(crate) snapshots: Snapshots,
     /// Kept between rounds only for its memory.
     pub(crate) sums: Sums,
@@ -48,6 +51,7 @@ impl Shard {
             catalog: Catalog::default(),
             tables: Tables::default(),
             writers: Writers::default(),
+            timeline: Timeline::default(),
             snapshots: Snapshots::default(),
             sums: Sums::new(config.hash_seed),
         }
@@ -85,10 +89,20 @@ impl Shard {
     }
 
     /// The size of a table, if the shard has it.
-    pub fn table_stats(&self, table: TableId) -> Option<TableStats> {
-        let table = self.tables.get(&table)?;
-        let (rows, updates) = (table.rows.count().into(), table.push_stats.updates);
-        Some(TableStats { rows, versions: table.versions, updates })
+    pub fn table_stats(&self, id: TableId) -> Option<TableStats> {
+        let table = self.tables.get(&id)?;
+        Some(TableStats {
+            rows: table.rows.count().into(),
+            versions: table.versions,
+            updates: table.push_stats.updates,
+            candidates: self.tables.get(&id.candidates()).map_or(0, |it| it.rows.count().into()),
+            retention: table.push_stats.retention,
+        })
+    }
+
+    /// The time against which the ages of a table's rows are measured.
+    pub fn time_ms(&self, table: TableId) -> u64 {
+        self.ages(table).now_ms()
     }
 
     /// What a table remembers of its rounds, if the shard has it.
@@ -129,7 +143,8 @@ impl Shard {
             LogEntry::Close { writer } => self.writers.close(*writer, self.config.tombstones),
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
-            LogEntry::Remove { table, ids } => self.remove(at, *table, ids),
+            LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
+            LogEntry::Tick { elapsed_ms } => self.timeline.tick(index, *elapsed_ms),
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))
@@ -192,7 +207,12 @@ impl Shard {
     /// Panics if the state contradicts itself. It reads every row, so it is for tests and simulations.
     pub fn check_invariants(&self) {
         let listed = self.catalog.tables.iter().map(|table| &table.id);
-        assert!(listed.eq(self.tables.keys()), "a shard has exactly the catalog's tables");
+        let (hidden, own): (Vec<&TableId>, Vec<_>) = self.tables.keys().partition(|id| id.is_candidates());
+        assert!(listed.eq(own), "a shard has exactly the catalog's tables");
+        assert!(
+            hidden.iter().all(|id| self.tables.contains_key(&id.owner())),
+            "candidates go with their table"
+        );
         self.tables.check_invariants();
         self.writers.check_invariants(self.applied, self.config.tombstones);
         for table in self.tables.values() {
@@ -208,17 +228,47 @@ impl Shard {
         if catalog.history != self.catalog.history {
             self.writers.begin_history(self.applied);
         }
-        self.tables.retain(|id| catalog.table(id).is_some());
+        self.tables.retain(|id| catalog.table(id.owner()).is_some());
         for listed in &catalog.tables {
             if !self.tables.contains_key(&listed.id) {
-                self.tables.insert(listed.id, ShardTable::new(listed.spec, listed.staleness, &self.config));
+                self.tables.insert(listed.id, ShardTable::new(listed.spec, &self.config));
             }
             if self.catalog.table(listed.id) != Some(listed) {
-                let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
-                table.staleness = listed.staleness;
+                self.change_settings(listed);
             }
         }
         self.catalog = catalog.clone();
+    }
+
+    fn change_settings(&mut self, listed: &TableInfo) {
+        let was_in_use = self.listed(listed.id, false).is_ok();
+        let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        if listed.retention.has_admission() {
+            if was_in_use && !table.retention.has_admission() {
+                // Solo hosts may have stepped their copies of rows that will now not be admitted.
+                table.begin_generation();
+            }
+            self.add_candidates(listed.id);
+        }
+        for id in [listed.id, listed.id.candidates()] {
+            if let Some(table) = self.tables.get_mut(&id) {
+                (table.staleness, table.retention) = (listed.staleness, listed.retention);
+            }
+        }
+    }
+
+    /// Gives a table its hidden table of candidates, unless it has one. That then lasts as long as its owner.
+    pub(crate) fn add_candidates(&mut self, id: TableId) {
+        if let Some(owner) = self.tables.get(&id).filter(|_| !self.tables.contains_key(&id.candidates())) {
+            let mut table = ShardTable::new(CANDIDATES, &self.config);
+            (table.staleness, table.retention) = (owner.staleness, owner.retention);
+            self.tables.insert(id.candidates(), table);
+        }
+    }
+
+    pub(crate) fn ages(&self, table: TableId) -> Ages<'_> {
+        let offset_ms = self.tables.get(&table.owner()).map_or(0, |it| it.push_stats.time_offset_ms);
+        Ages { timeline: &self.timeline, offset_ms }
     }
 
     fn push(&mut self, at: ApplyContext, push: &Push) {
@@ -226,6 +276,7 @@ impl Shard {
             return;
         }
         for (id, blocks) in blocks_by_table(&[push]) {
+            self.apply_verdicts(at, id, &blocks);
             if let Some(table) = self.tables.get_mut(&id) {
                 self.snapshots
                     .guard(id, |guard| table.push(at, &blocks, |slot, row| guard.before_change(slot, row)));
@@ -245,14 +296,21 @@ impl Shard {
         hash
     }
 
-    fn resume(&mut self, ResumedTable { table, updates, history }: &ResumedTable) {
+    fn resume(&mut self, ResumedTable { table, updates, history, retention, time_ms }: &ResumedTable) {
         if self.listed(*table, true).is_ok() {
             let stats = &mut self.tables.get_mut(table).expect("a listed table exists").push_stats;
-            (stats.updates, stats.history) = (*updates, history.clone());
+            (stats.updates, stats.history, stats.retention) = (*updates, history.clone(), *retention);
+            stats.time_offset_ms = time_ms.wrapping_sub(self.timeline.now_ms()).cast_signed();
         }
     }
 
-    fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId]) {
+    fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
+        // Forgetting candidates changes no row, but it does change how the table trains. So hosts hear of it too.
+        let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
+        let Some(()) = owner.begin_generation() else { return };
+        if !id.is_candidates() {
+            owner.push_stats.retention.add_removed(cause, ids.len());
+        }
         self.tables.note_removal(id);
         if let Some(table) = self.tables.get_mut(&id) {
             self.snapshots
@@ -261,8 +319,9 @@ impl Shard {
     }
 
     fn load(&mut self, at: ApplyContext, id: TableId, rows: &RowBlock) {
-        if self.listed(id, true).is_ok() {
-            let table = self.tables.get_mut(&id).expect("a listed table exists");
+        if self.listed(id.owner(), true).is_ok()
+            && let Some(table) = self.tables.get_mut(&id)
+        {
             // A malformed block fails before it changes a row, and in the same way on every replica.
             let _ = table.load(at, rows);
         }

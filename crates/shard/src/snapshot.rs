@@ -11,12 +11,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use embank_planted::planted;
-use embank_rows::TableId;
+use embank_rows::{RowId, TableId};
 use embank_wire::LogIndex;
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
-use crate::block::RowBlock;
+use crate::block::{RowBlock, RowBlockBuilder};
 use crate::copy_on_write::{BLOCK_BYTES, SnapshotState, TableSnapshot, new_block};
 use crate::shard::Shard;
 
@@ -49,6 +49,11 @@ impl Snapshot {
         self.is_whole
     }
 
+    /// More of the ids that were removed after their table's position. Those that have come back are among the rows.
+    pub fn next_removed(&self) -> Option<(TableId, Vec<RowId>)> {
+        self.state.lock().removed.pop_front().map(|(table, ids)| (table, ids.to_vec()))
+    }
+
     /// How many rows the scan has still to look at.
     pub fn rows_left(&self) -> u64 {
         self.state.lock().tables.values().map(|part| part.cursor.rows_left()).sum()
@@ -64,22 +69,26 @@ impl Shard {
     /// Starts a snapshot at [`Self::applied`] of each table's rows that changed after the position given
     /// with it. Position 0 takes all rows.
     ///
-    /// A snapshot cannot name removed rows. So if any table has lost some since its position, all rows are taken.
+    /// If any table no longer knows which rows it has lost since its position, all rows of all tables are taken.
     pub fn snapshot(&mut self, wanted: &[(TableId, LogIndex)]) -> Result<Snapshot, SnapshotError> {
         assert!(self.is_consistent(), "only an exact state is scanned");
-        let has_lost_rows = |&(id, since): &(TableId, LogIndex)| {
-            since > LogIndex(0) && self.tables.get(&id).is_some_and(|it| it.push_stats.removed_at > since)
+        let is_too_old = |&(id, since): &(TableId, LogIndex)| {
+            since > LogIndex(0) && self.tables.get(&id).is_some_and(|it| it.removed.after(since).is_none())
         };
-        let is_whole = wanted.iter().any(has_lost_rows) || wanted.iter().all(|it| it.1 == LogIndex(0));
-        let mut tables = BTreeMap::new();
+        let is_whole = wanted.iter().any(is_too_old) || wanted.iter().all(|it| it.1 == LogIndex(0));
+        let (mut tables, mut removed) = (BTreeMap::new(), VecDeque::new());
         for &(id, since) in wanted {
             let since = if is_whole { LogIndex(0) } else { since };
-            self.catalog.table(id).filter(|table| !table.loading).ok_or(SnapshotError::Dropped)?;
-            let cursor = self.tables[&id].rows.scan();
+            let table = self.listed(id.owner(), false).ok().and(self.tables.get(&id));
+            let table = table.ok_or(SnapshotError::Dropped)?;
+            let lost = table.removed.after(since).filter(|_| since > LogIndex(0));
+            removed.extend(lost.into_iter().flatten().map(|ids| (id, ids)));
+            let cursor = table.rows.scan();
             tables.insert(id, TableSnapshot { since, until: self.applied, cursor, saved: VecDeque::new() });
         }
         let max_bytes = self.config.snapshot_bytes.max(self.memory_bytes() / 10);
-        let state = Arc::new(Mutex::new(SnapshotState { tables, saved_bytes: 0, max_bytes, overran: false }));
+        planted!(Bug::CheckpointKeepsRemovedRows, removed.clear());
+        let state = Arc::new(Mutex::new(SnapshotState { tables, removed, max_bytes, ..Default::default() }));
         self.snapshots.0.push(Arc::downgrade(&state));
         Ok(Snapshot { state, is_whole })
     }
@@ -99,7 +108,7 @@ impl Shard {
                 .pop_front_if(|block| block.bytes() >= BLOCK_BYTES || state.saved_bytes >= state.max_bytes)
             {
                 state.saved_bytes -= block.bytes() as u64;
-                return Ok(Some((id, block.finish())));
+                return Ok(Some((id, self.stamped(id, block))));
             }
         }
         let unfinished = |part: &TableSnapshot| !part.cursor.is_done() || !part.saved.is_empty();
@@ -120,6 +129,15 @@ impl Shard {
                 }
             }
         }
-        Ok(Some((id, block.finish())))
+        Ok(Some((id, self.stamped(id, block))))
+    }
+
+    /// Rows whose ages matter take them along.
+    fn stamped(&self, id: TableId, mut block: RowBlockBuilder) -> RowBlock {
+        if let Some(table) = self.tables.get(&id).filter(|table| !table.retention.keeps_all()) {
+            let ages = self.ages(id);
+            block.change_headers(table.spec.row_floats(), |header| ages.stamp(header));
+        }
+        block.finish()
     }
 }

@@ -1,7 +1,7 @@
 //! Adds up one table's gradients, row by row, in the order in which they are given.
 
 use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate, largest_magnitude, mix};
-use embank_wire::PushedRows;
+use embank_wire::{PushedRows, Verdict};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -35,7 +35,7 @@ impl Sums {
         Self { hash_seed, places: HashTable::new(), rows: Vec::new(), dim: 0, floats: Vec::new(), updates: 0 }
     }
 
-    /// Adds a `block` that has passed its check. All blocks until [`Self::clear`] must be of one table.
+    /// Adds the admitted rows of a `block` that has passed its check. All blocks until [`Self::clear`] must be of one table.
     pub fn add(&mut self, spec: &TableSpec, block: &PushedRows) {
         let Self { hash_seed, places, rows, floats, .. } = self;
         let (dim, hash) = (spec.dim, |id: RowId| mix(id.0 ^ *hash_seed));
@@ -43,7 +43,10 @@ impl Sums {
         floats.resize(most_floats.max(floats.len()), 0.0);
         places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
         self.dim = dim;
-        for (pushed, at) in block.iter(spec) {
+        for (place, (pushed, at)) in block.iter(spec).enumerate() {
+            if block.verdict(place) == Verdict::Count {
+                continue;
+            }
             self.updates += u64::from(pushed.updates);
             // It lands where a new row's sum belongs.
             let (sums, rest) = floats.split_at_mut(rows.len() * dim);

@@ -9,13 +9,15 @@ use embank_planted::planted;
 use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
 use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{LogIndex, PushedRows, Staleness};
+use embank_wire::{LogIndex, PushedRows, Retention, RetentionCounts, Staleness, Verdict};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 pub(crate) use self::stored::Tombstone;
+use crate::ages::changed_at;
 use crate::config::ShardConfig;
 use crate::lease::RowUsage;
+use crate::removed::RemovedIds;
 use crate::round::{RoundTerms, Stepper};
 use crate::sums::Sums;
 
@@ -24,17 +26,20 @@ use crate::sums::Sums;
 /// All of it follows from the log alone and never from a row, since a replay may find rows missing or ahead.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PushStats {
-    /// How many updates have been applied.
+    /// How many updates have been applied, or counted as not admitted.
     pub updates: u64,
     /// See [`embank_wire::TableRows::Found`].
     pub clock: u64,
     pub history: RoundHistory,
     /// No row has had a higher version.
     pub version_bound: Version,
-    /// Where new rows start: above any row that has been removed.
+    /// The version of every id that has no row: above any row that has been removed.
     pub first_version: Version,
     /// The latest entry that removed rows.
     pub removed_at: LogIndex,
+    pub retention: RetentionCounts,
+    /// See [`crate::ages::Ages::offset_ms`].
+    pub time_offset_ms: i64,
 }
 
 impl PushStats {
@@ -55,28 +60,34 @@ pub(crate) struct ApplyContext {
 pub(crate) struct ShardTable {
     pub spec: TableSpec,
     pub staleness: Staleness,
+    /// A table of candidates has its owner's.
+    pub retention: Retention,
     pub push_stats: PushStats,
     pub rows: RowStore,
     /// The sum of the rows' versions, each counted from the start of its generation.
     pub versions: u64,
+    pub removed: RemovedIds,
     /// Those that no extent has yet, oldest first. Every flush takes them, so the log bounds them.
     tombstones: VecDeque<Tombstone>,
 }
 
 impl ShardTable {
-    pub fn new(spec: TableSpec, staleness: Staleness, config: &ShardConfig) -> Self {
+    pub fn new(spec: TableSpec, config: &ShardConfig) -> Self {
         Self {
             spec,
-            staleness,
+            staleness: Staleness::default(),
+            retention: Retention::default(),
             push_stats: PushStats::default(),
             rows: RowStore::new(spec.row_floats(), config.hash_seed),
             versions: 0,
+            removed: RemovedIds::default(),
             tombstones: VecDeque::new(),
         }
     }
 
     pub fn bytes(&self) -> u64 {
-        size_of::<Self>() as u64 + self.rows.bytes() + (self.tombstones.len() * size_of::<Tombstone>()) as u64
+        let removals = self.tombstones.len() * size_of::<Tombstone>() + self.removed.bytes();
+        self.rows.bytes() + (size_of::<Self>() + removals) as u64
     }
 
     /// Applies the `blocks` of a plain push, showing each row to `before_change` first.
@@ -95,8 +106,11 @@ impl ShardTable {
         let (mut scratch, mut decayed) = (vec![0.0; spec.row_floats()], Vec::new());
         for block in blocks {
             let mut most_steps = 0;
-            for ((pushed, update_at), i) in block.iter(&spec).zip(&mut places) {
+            for ((place, (pushed, update_at)), i) in block.iter(&spec).enumerate().zip(&mut places) {
                 most_steps = update_at.steps().max(most_steps);
+                if block.verdict(place) == Verdict::Count {
+                    continue;
+                }
                 self.push_stats.updates = self.push_stats.updates.wrapping_add(pushed.updates.into());
                 self.push_stats.raise_version_bound(update_at.steps());
                 if done.get(i) == Some(&true) {
@@ -146,6 +160,25 @@ impl ShardTable {
         }
     }
 
+    /// Adds to the occurrences of these candidates, showing each to `before_change` first.
+    pub fn count(
+        &mut self,
+        at: ApplyContext,
+        sightings: &[(RowId, u32)],
+        mut before_change: impl FnMut(Slot, Row<'_>),
+    ) {
+        let ids = sightings.iter().map(|&(id, _)| id);
+        let probe = self.rows.probe(ids.clone());
+        let done = self.already_applied(at, &probe, ids);
+        for (i, &(id, occurrences)) in sightings.iter().enumerate() {
+            self.push_stats.raise_version_bound(1);
+            if done.get(i) != Some(&true) {
+                let row = self.change(at, (&probe, i, id), 1, &mut before_change);
+                row.header.usage = RowUsage::of(row.header).after_plain_push(occurrences).into();
+            }
+        }
+    }
+
     /// A checksum of these rows that is the same on every replica, in whatever order they are named.
     pub fn digest(&self, ids: impl Iterator<Item = RowId> + Clone) -> u64 {
         let probe = self.rows.probe(ids.clone());
@@ -161,7 +194,7 @@ impl ShardTable {
     pub fn check_invariants(&self, applied: LogIndex, newest: LogIndex) {
         let mut versions = 0u64;
         for row in self.rows.iter() {
-            let RowHeader { id, version, changed_at, .. } = *row.header;
+            let (RowHeader { id, version, .. }, changed_at) = (*row.header, changed_at(row.header));
             assert!(version > Version(0), "row {id} is stored, so it has had an update");
             assert!(changed_at <= newest, "an applied entry last changed row {id}");
             versions = versions.wrapping_add(version.age());
@@ -213,7 +246,7 @@ impl ShardTable {
         }
         let slots = ids.enumerate().map(|(i, id)| self.rows.find(probe, i, id));
         slots
-            .map(|slot| slot.is_some_and(|slot| at.index <= { self.rows.row(slot).header.changed_at }))
+            .map(|slot| slot.is_some_and(|slot| at.index <= changed_at(self.rows.row(slot).header)))
             .collect()
     }
 }

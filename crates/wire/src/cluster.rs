@@ -4,6 +4,7 @@ use embank_rows::{Invalid, ShardId, ShardSalt, TableId, TableSpec, number};
 
 use serde::{Deserialize, Serialize};
 
+use crate::retention::Retention;
 use crate::staleness::Staleness;
 
 number! {
@@ -48,6 +49,9 @@ pub struct TableInfo {
     pub revision: u64,
     /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.
     pub loading: bool,
+    /// Which rows it keeps. Only shards act on this, so changing it leaves `revision` alone.
+    #[serde(default)]
+    pub retention: Retention,
 }
 
 impl TableInfo {

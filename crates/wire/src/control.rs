@@ -2,10 +2,11 @@
 //!
 //! Each call gets one answer, in order, and is safe to repeat.
 
-use embank_rows::{ShardId, TableId, TableSpec};
+use embank_rows::{RowId, ShardId, TableId, TableSpec};
 
 use serde::{Deserialize, Serialize};
 
+use crate::retention::Retention;
 use crate::staleness::Staleness;
 
 use crate::activity::WorkerReport;
@@ -23,13 +24,16 @@ pub enum Call {
     /// [`Answer::Alive`] twice a second for as long as this coordinator can read the map.
     /// The caller may then send [`WorkerReport`]s.
     Watch,
-    /// Creates the table unless it exists with this `spec`, and sets its bounds if any are given: [`Answer::Table`].
+    /// Creates the table unless it exists with this `spec`, and sets whichever other settings are given:
+    /// [`Answer::Table`].
     OpenTable {
         name: String,
         #[serde(deserialize_with = "crate::strict")]
         spec: TableSpec,
         #[serde(deserialize_with = "crate::strict")]
         staleness: Option<Staleness>,
+        #[serde(deserialize_with = "crate::strict")]
+        retention: Option<Retention>,
     },
     /// For [`Answer::Status`].
     Status,
@@ -106,6 +110,13 @@ pub enum ServerCall {
     TableStats { cluster: ClusterId, shard: ShardId, table: TableId },
     /// Moves rows out of one shard or into it: [`ServerAnswer::Transfer`].
     Transfer { cluster: ClusterId, shard: ShardId, transfer: TransferRequest },
+    /// Removes whichever of these rows one shard has: [`ServerAnswer::Deleted`].
+    Delete { cluster: ClusterId, shard: ShardId, table: TableId, ids: Vec<RowId> },
+}
+
+impl ServerCall {
+    /// The most ids in one [`Self::Delete`], during which the shard does nothing else: a few milliseconds' worth.
+    pub const MAX_DELETED_IDS: usize = 1 << 14;
 }
 
 /// From a server to an operator.
@@ -119,6 +130,8 @@ pub enum ServerAnswer {
     Refused(Cause),
     /// Try again, wherever the routes then point.
     Unavailable(String),
+    /// The rows are gone from both copies.
+    Deleted,
 }
 
 impl From<Error> for Answer {

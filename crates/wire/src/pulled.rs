@@ -126,14 +126,15 @@ impl WantedRowsBuilder {
 }
 
 /// What a host of a job may do with a row, from the step for which it has read it. The default allows nothing beyond
-/// that step, and is all that a plain read gets.
+/// that step, and is all that a plain read gets for a stored row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RowLease {
     /// The row is due so many steps later. Until then the host only adds up its gradients.
     pub due_in: u16,
     /// Whether the copy may be served until then too. It may not if it was read before an earlier due step was over.
     pub is_lasting: bool,
-    /// Whether its gradients go in the first part of a round.
+    /// Whether its gradients go in the first part of a round. A plain read sets it for a row that has yet to be
+    /// admitted: the shard may not apply its next update, so a solo host must not apply that to its copy either.
     pub is_urgent: bool,
     /// A host that holds the gradients of more occurrences than this pushes them at once. 0 if `due_in` is.
     pub max_occurrences: u32,
@@ -143,7 +144,8 @@ pub struct RowLease {
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Found<'a> {
-    /// The row is at version 0. The host computes its value from the table's initialiser.
+    /// The row is not stored, and is at [`FoundRows::first_version`]. The host computes its value from the table's
+    /// initialiser.
     Unwritten { lease: RowLease },
     /// The row is urgent, and will change before it is used. The host must peek at it.
     Deferred,
@@ -173,9 +175,16 @@ pub struct FoundRows {
     /// Of the rows that are sent.
     #[serde(with = "crate::zero_copy")]
     values: Bytes,
+    first_version: Version,
 }
 
 impl FoundRows {
+    /// The version of every row that is not stored. It is 0 until the table first loses rows, and rises each time
+    /// that it does.
+    pub fn first_version(&self) -> Version {
+        self.first_version
+    }
+
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
         self.counts.len() + self.values.len()
@@ -270,8 +279,8 @@ impl FoundRowsBuilder {
     }
 
     /// The rows, ready to send.
-    pub fn finish(self) -> FoundRows {
-        FoundRows { counts: self.counts.into(), values: self.values.finish().into() }
+    pub fn finish(self, first_version: Version) -> FoundRows {
+        FoundRows { counts: self.counts.into(), values: self.values.finish().into(), first_version }
     }
 
     #[inline]
@@ -334,7 +343,7 @@ mod tests {
         builder.deferred();
         builder.row(row, none, &[3.0], &[], Precision::FINEST, 0);
         builder.unchanged(lease);
-        let found = builder.finish();
+        let found = builder.finish(Version(0));
         let block = Block { format: Format::F32, bytes: &[1f32, 3.0].map(f32::to_le_bytes).concat() };
         let values = |row| FoundValues { block, at: block.rows(1).nth(row).unwrap(), is_change: false };
         assert_eq!(

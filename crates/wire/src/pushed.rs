@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
+use crate::retention::Verdict;
 
 /// Most rows are one trainer's plain gradient, and their counts are only twice their occurrences.
 const IS_LONG: u64 = 1;
@@ -75,12 +76,14 @@ pub struct PushedRows {
     pub(crate) short_ids: Bytes,
     /// The "gradients" are the rows' new values.
     is_overwrite: bool,
+    /// Two bits for each row, which only a primary sets. It ends after the last row that is not simply applied.
+    verdicts: Bytes,
 }
 
 impl PushedRows {
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.ids.len() + self.counts.len() + self.gradients.len() + self.states.len()
+        self.ids.len() + self.counts.len() + self.gradients.len() + self.states.len() + self.verdicts.len()
     }
 
     /// The ids alone, for counting and for probing an index ahead.
@@ -151,6 +154,28 @@ impl PushedRows {
         self.is_overwrite
     }
 
+    /// Whether any row is not simply applied.
+    pub fn has_verdicts(&self) -> bool {
+        !self.verdicts.is_empty()
+    }
+
+    /// What the primary has decided about the row at this `place`.
+    #[inline]
+    pub fn verdict(&self, place: usize) -> Verdict {
+        match self.verdicts.get(place / 4).map_or(0, |bits| bits >> (place % 4 * 2) & 3) {
+            1 => Verdict::Admit,
+            2 => Verdict::Count,
+            _ => Verdict::Apply,
+        }
+    }
+
+    /// Records the verdicts of the rows at these places. All others are applied.
+    pub fn set_verdicts(&mut self, verdicts: &[(usize, Verdict)]) {
+        let mut bits = vec![0; verdicts.iter().map(|(place, _)| place / 4 + 1).max().unwrap_or(0)];
+        verdicts.iter().for_each(|&(place, verdict)| bits[place / 4] |= (verdict as u8) << (place % 4 * 2));
+        self.verdicts = bits.into();
+    }
+
     /// Decodes a row's gradient alone.
     #[inline]
     pub fn decode_gradient(&self, at: UpdateAt, gradient: &mut [f32]) {
@@ -174,6 +199,7 @@ impl PushedRows {
     pub fn check(&self, spec: &TableSpec) -> Result<(), Malformed> {
         let (rows, state_bytes) = (self.ids().len(), self.format.state_bytes(spec.state_floats()));
         ensure(self.bytes() <= MAX_ROWS_BYTES, "the push is too large")?;
+        ensure(!self.has_verdicts(), "only a shard decides which rows are admitted")?;
         ensure(self.block().is_whole(rows, spec.dim), "gradients of the wrong width")?;
         let (mut whole, mut with_state, mut are_rates_sound) = (0, 0, true);
         for (_, at) in self.iter(spec) {
@@ -313,6 +339,7 @@ impl PushedRowsBuilder {
             states: states.into(),
             short_ids: Bytes::new(),
             is_overwrite: false,
+            verdicts: Bytes::new(),
         }
     }
 }

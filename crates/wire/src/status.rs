@@ -4,6 +4,7 @@ use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo};
+use crate::retention::RetentionCounts;
 
 /// What one coordinator knows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +67,8 @@ pub struct Usage {
     pub disk_free_bytes: u64,
     /// Whether it refuses writes for lack of memory or disk.
     pub full: bool,
+    /// What its present replicas have admitted and removed as primaries.
+    pub retention: RetentionCounts,
 }
 
 /// Whether a server can be counted on.

@@ -4,10 +4,11 @@
 //! Each is safe to repeat. Work that outlasts a call is a *job*, which ends soon after its caller falls silent.
 
 use bytes::Bytes;
-use embank_rows::{ShardSalt, TableId, number};
+use embank_rows::{RowId, ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{History, LogIndex};
+use crate::retention::RetentionCounts;
 use crate::worker::Step;
 
 number! {
@@ -64,10 +65,13 @@ pub struct SnapshotInfo {
     pub position: LogIndex,
     /// What each whole table held there, in the order asked for.
     pub tables: Vec<TableStats>,
-    /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it.
+    /// It has all rows, whatever was asked for, and the files of earlier snapshots must not be read with it. That is
+    /// so if the shard no longer knows which rows were removed after one of the positions.
     pub is_whole: bool,
     /// What each table remembered of its rounds there.
     pub histories: Vec<RoundHistory>,
+    /// Each table's time there, in milliseconds, against which the ages of its rows are measured.
+    pub times_ms: Vec<u64>,
 }
 
 /// Some of a snapshot's rows.
@@ -79,6 +83,9 @@ pub struct RowChunk {
     pub share: f32,
     /// Whether these are the last.
     pub is_last: bool,
+    /// Ids whose rows were removed after the table's position. All of these come before any of the snapshot's rows,
+    /// among which are those that have come back since.
+    pub removed: Vec<(TableId, Vec<RowId>)>,
 }
 
 /// How far a job has come.
@@ -132,8 +139,13 @@ pub struct TableStats {
     pub rows: u64,
     /// The sum of their versions, which is the number of optimizer steps that they have taken.
     pub versions: u64,
-    /// The number of updates ever applied, each counted once. A restore carries it over, and an import starts at 0.
+    /// The number of updates ever taken, each counted once, whether it was applied or not admitted. A restore carries
+    /// it over, and an import starts at 0.
     pub updates: u64,
+    /// Ids that are being counted, and have no row yet.
+    pub candidates: u64,
+    /// What has been admitted and removed. A restore carries it over too.
+    pub retention: RetentionCounts,
 }
 
 /// What a table remembers of its rounds. Leases and rates follow from it, so a job resumes exactly only with it.
@@ -152,7 +164,7 @@ pub struct RoundHistory {
 }
 
 /// What a restore gives one table on one shard, besides its rows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ResumedTable {
     /// The table that is being loaded.
     pub table: TableId,
@@ -160,4 +172,8 @@ pub struct ResumedTable {
     pub updates: u64,
     /// As it was saved.
     pub history: RoundHistory,
+    /// This shard's part of [`TableStats::retention`].
+    pub retention: RetentionCounts,
+    /// See [`SnapshotInfo::times_ms`].
+    pub time_ms: u64,
 }

@@ -250,7 +250,7 @@ pub enum TableRows {
     Found {
         /// The table's clock on this shard. It rises at least as fast as any row's version: by 1 in each round that
         /// has rows of the table, and by [`PushedRows::most_steps`] for each [`TablePush`] of a plain push. An
-        /// overwrite adds the read bound to that.
+        /// overwrite adds the read bound to that, and a removal of rows adds one more than the read bound.
         clock: u64,
         /// In the order asked for.
         rows: FoundRows,

@@ -50,8 +50,12 @@ macro_rules! bugs {
 bugs! {
     /// A shard acknowledges some pushes without applying them.
     AcknowledgedButDropped = "acknowledged-but-dropped",
+    /// A checkpoint of changes names no removed rows, so a restore brings them back and does not notice.
+    CheckpointKeepsRemovedRows = "checkpoint-keeps-removed-rows",
     /// A checkpoint leaves some rows out, and a restore does not notice.
     CheckpointMissesRows = "checkpoint-misses-rows",
+    /// Removing rows does not raise the table's clock, so caches go on serving them.
+    CopyOutlivesRow = "copy-outlives-row",
     /// A lookup that has waited for a while returns a row's initial value.
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// A failover empties the workers' caches, so that they all read everything again.
@@ -92,6 +96,8 @@ bugs! {
     PeekSeesLastParts = "peek-sees-last-parts",
     /// A part that has come again as a plain push stays in its open round.
     PlainPushLeavesTwin = "plain-push-leaves-twin",
+    /// A row that was removed reads as being at version 0 again.
+    RemovedRowLosesVersion = "removed-row-loses-version",
     /// A shard saves no tombstones, so a restart brings removed rows back.
     RemovedRowReturns = "removed-row-returns",
     /// A restart applies entries again to rows that were saved after them.

@@ -109,7 +109,12 @@ pub(crate) fn attack_with_removals(world: &mut World, in_use: bool) {
 fn open_table(world: &mut World, name: &str, model: &TableInfo) {
     for _ in 0..60 {
         let (spec, staleness) = (model.spec, Some(model.staleness));
-        world.inject(Fault::Change(Change::OpenTable { name: name.into(), spec, staleness }));
+        world.inject(Fault::Change(Change::OpenTable {
+            name: name.into(),
+            spec,
+            staleness,
+            retention: None,
+        }));
         if world.run_until(Duration::from_secs(1), |world| world.map.catalog.named(name).is_some()) {
             break;
         }
@@ -275,7 +280,7 @@ fn resize(world: &mut World, victim: usize) {
 fn change_tables(world: &mut World, _: usize) {
     let Some(&TableInfo { spec, staleness, .. }) = world.map.catalog.tables.first() else { return };
     let name = "scratch".to_owned();
-    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness) };
+    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness), retention: None };
     for_a_while(world, Fault::Change(open), Fault::Change(Change::DropTable { name }));
 }
 
@@ -287,7 +292,7 @@ fn choose_table(world: &mut World) -> Option<TableInfo> {
 /// Drops a table, and later makes another of the same name.
 fn drop_table(world: &mut World, _: usize) {
     let Some(TableInfo { name, spec, staleness, .. }) = choose_table(world) else { return };
-    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness) };
+    let open = Change::OpenTable { name: name.clone(), spec, staleness: Some(staleness), retention: None };
     for_a_while(world, Fault::Change(Change::DropTable { name }), Fault::Change(open));
 }
 
@@ -296,7 +301,7 @@ fn change_bounds(world: &mut World, _: usize) {
     let rng = &mut world.env.rng;
     let (read_bound, write_bound) = (pick(rng, &[0, 3, 16, 64]), pick(rng, &[1, 2, 3, 8, 16]));
     let staleness = Some(Staleness { read_bound, write_bound, adaptive: rng.random(), ..staleness });
-    world.inject(Fault::Change(Change::OpenTable { name, spec, staleness }));
+    world.inject(Fault::Change(Change::OpenTable { name, spec, staleness, retention: None }));
 }
 
 /// The step of a restore that workers see: a new history, in which one table is replaced and the others stay.

@@ -49,7 +49,12 @@ pub(crate) fn attack(world: &mut World) {
 }
 
 fn create_table(world: &mut World, &TableInfo { spec, staleness, .. }: &TableInfo, name: &str) {
-    world.inject(Fault::Change(Change::OpenTable { name: name.into(), spec, staleness: Some(staleness) }));
+    world.inject(Fault::Change(Change::OpenTable {
+        name: name.into(),
+        spec,
+        staleness: Some(staleness),
+        retention: None,
+    }));
 }
 
 fn cut_power(world: &mut World) {

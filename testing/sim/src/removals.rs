@@ -55,12 +55,20 @@ impl Removals {
         self.next_turn.insert(shard, time + PAUSE);
         let ids = self.ids(shard, table).filter(|id| mix(id.0 ^ time.0).is_multiple_of(8));
         if mix(time.0).is_multiple_of(3) {
-            replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: ids.collect() });
+            replica.submit(
+                now,
+                0,
+                LogEntry::Remove { table: table.id, ids: ids.collect(), cause: Default::default() },
+            );
             let id = row(mix(!time.0) % WORKERS_ROWS_REMOVED);
             if let Some(table) = &self.workers_table
                 && id.shard(table.shard_salt(), self.shards) == shard
             {
-                replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: vec![id] });
+                replica.submit(
+                    now,
+                    0,
+                    LogEntry::Remove { table: table.id, ids: vec![id], cause: Default::default() },
+                );
             }
             return true;
         }

@@ -227,6 +227,7 @@ impl Arrived {
         };
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
         let values = &mut state.copies.values;
+        let first_version = found.map_or(Version(0), |(_, rows)| rows.first_version());
         let decode = |(row, found): (WantedRow, Found<'_>)| {
             let (version, lease, sent) = match found {
                 Found::Deferred => return Answer::Deferred,
@@ -234,7 +235,7 @@ impl Arrived {
                     counts.rows_checked += 1;
                     return Answer::Unchanged(lease);
                 }
-                Found::Unwritten { lease } => (Version(0), lease, None),
+                Found::Unwritten { lease } => (first_version, lease, None),
                 Found::Row { version, lease, values, state } => (version, lease, Some((values, state))),
             };
             let buffer = values.take(if row.with_state { spec.row_floats() } else { spec.dim });
@@ -333,6 +334,7 @@ pub(super) fn decode_exact(
 ) -> Option<Piece> {
     let (spec, table) = (section.table.spec(), section.table.handle);
     let (mut values, mut versions) = (vec![0.0; section.rows.ids().len() * spec.dim], Vec::new());
+    let first_version = found.first_version();
     for ((id, found), row) in
         section.rows.ids().zip(found.iter(Format::F32, spec)).zip(values.chunks_exact_mut(spec.dim))
     {
@@ -343,7 +345,7 @@ pub(super) fn decode_exact(
             }
             _ => {
                 spec.init.fill(id, row);
-                Version(0)
+                first_version
             }
         };
         versions.push(version);

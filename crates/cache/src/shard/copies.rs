@@ -57,7 +57,7 @@ const _: () = assert!(size_of::<Entry>() == 64);
 bitflags::bitflags! {
     #[derive(Clone, Copy, Default)]
     pub(super) struct Flags: u8 {
-        /// Its gradients go in the first part of a round.
+        /// Its gradients go in the first part of a round. A solo host pushes them at once: the row is not admitted yet.
         const URGENT = 1;
         /// A read is under way that will replace the copy as soon as it is answered.
         const ASKED = 2;

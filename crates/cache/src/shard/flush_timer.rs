@@ -26,6 +26,14 @@ impl FlushTimer {
         Self { tick_nanos: (turn / Self::TICKS_A_TURN).max(1), next: 0 }
     }
 
+    /// Keeps this `flush_interval` instead, if it is shorter. The next move then passes every slot.
+    pub fn shorten(&mut self, flush_interval: Duration) {
+        let shorter = Self::new(flush_interval);
+        if shorter.tick_nanos < self.tick_nanos {
+            *self = shorter;
+        }
+    }
+
     pub fn deadline(&self) -> Time {
         Time((self.next + Self::TICKS_IDLE).saturating_mul(self.tick_nanos))
     }

@@ -231,6 +231,10 @@ impl ShardCache {
         match order {
             Order::Open(table) => {
                 self.history = table.history;
+                // A row in use must not expire because its updates are being held.
+                if let Some(ttl) = table.info.retention.time_to_live() {
+                    self.flush_timer.shorten(ttl / 2);
+                }
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
                 }

@@ -156,7 +156,7 @@ impl Plan {
             let (is_hot, stays) = (entry.pins > 1, entry.is_kept() && may_hold);
             let is_current = can_step
                 && entry.expires == u64::MAX
-                && !entry.is(Flags::ASKED)
+                && !entry.flags.intersects(Flags::ASKED | Flags::URGENT)
                 && values.width(entry.copy) == row_floats;
             if entry.held.exists() || (is_current && (is_hot || stays)) {
                 if is_hot { &mut self.hot } else { &mut self.held }.push(row);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use embank_rows::{ShardId, TypicalGradient};
+use embank_rows::{ShardId, TypicalGradient, Version};
 use embank_wire::Time;
 
 use super::copies::Copies;
@@ -35,6 +35,8 @@ pub(super) struct TableState {
     /// others as this has risen since it was read.
     pub clock: u64,
     pub own_clock: u64,
+    /// The version of the ids that have no row. When it rises, rows were removed, which makes the clock jump.
+    first_version: Version,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
     /// The shard's clock at which the oldest copy that was gathered in this step was current. The group may be keeping
@@ -87,18 +89,28 @@ impl State {
     }
 
     /// Takes a table's `clock` from an answer that holds `as_of` some time, and returns it without the host's own share.
-    pub fn hear_clock(&mut self, table: Handle, clock: u64, as_of: Time) -> Option<u64> {
+    pub fn hear_clock(
+        &mut self,
+        table: Handle,
+        clock: u64,
+        first_version: Version,
+        as_of: Time,
+    ) -> Option<u64> {
         let known = self.tables.get_mut(&table)?;
         let clock = clock.saturating_sub(known.own_clock).max(known.clock);
         let rise = clock - std::mem::replace(&mut known.clock, clock);
+        let has_lost_rows = known.heard.is_some() && first_version > known.first_version;
+        known.first_version = first_version.max(known.first_version);
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
             Mode::Solo => rise > 0,
             // One round may have been open when the clock was last heard.
             Mode::Synchronous => rise > self.step - then + 1,
             Mode::FreeRunning => false,
         });
-        // The other hosts of a job that this one has left are no strangers.
-        if is_foreign && self.mode == self.config.mode() {
+        if has_lost_rows {
+            self.count_unrepeatable(table);
+        } else if is_foreign && self.mode == self.config.mode() {
+            // The other hosts of a job that this one has left are no strangers.
             let staleness = known.table.info.staleness;
             // A client that only reads has nothing to hold back, and goes on caching.
             if staleness.adaptive && self.step > self.config.first_step() {
@@ -116,6 +128,7 @@ impl TableState {
         Self {
             clock: 0,
             own_clock: 0,
+            first_version: Version(0),
             heard: None,
             oldest_gathered: None,
             void_reads: ReadNumber::default(),

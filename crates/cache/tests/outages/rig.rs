@@ -118,6 +118,7 @@ impl Rig {
             staleness,
             revision: 1,
             loading: false,
+            retention: Default::default(),
         };
         let catalog =
             Catalog { revision: 1, last_table: table.id, tables: vec![table.clone()], ..Catalog::default() };

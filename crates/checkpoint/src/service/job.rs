@@ -161,6 +161,10 @@ impl SnapshotReader {
         }
         let mut chunk = RowChunk::default();
         for _ in 0..BLOCKS_PER_CHUNK {
+            if let Some(removed) = self.snapshot.next_removed() {
+                chunk.removed.push(removed);
+                continue;
+            }
             match shard.next_rows(&self.snapshot).map_err(snapshot_error)? {
                 Some((table, block)) if block.bytes() > 0 => chunk.blocks.push((table, block.into_bytes())),
                 Some(_) => {}

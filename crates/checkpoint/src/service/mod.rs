@@ -167,9 +167,11 @@ fn begin(
     primary.submit(LogEntry::Epoch).map_err(refused)?;
     visit(primary, |shard| {
         shard.check_history(history).map_err(refused)?;
-        if tables.iter().any(|&(id, _)| {
-            id > shard.catalog().last_table || shard.catalog().table(id).is_some_and(|it| it.loading)
-        }) {
+        let is_yet_to_come = |&(id, _): &(TableId, _)| match shard.catalog().table(id.owner()) {
+            Some(listed) => listed.loading || shard.table_stats(id).is_none(),
+            None => id.owner() > shard.catalog().last_table,
+        };
+        if tables.iter().any(is_yet_to_come) {
             return Err(refused(Refusal::Busy));
         }
         if tables.iter().any(|&(_, since)| since > shard.applied()) {
@@ -184,6 +186,7 @@ fn begin(
             tables: tables.iter().filter_map(|&(table, _)| shard.table_stats(table)).collect(),
             is_whole: snapshot.is_whole(),
             histories: tables.iter().filter_map(|&(table, _)| shard.round_history(table).cloned()).collect(),
+            times_ms: tables.iter().map(|&(table, _)| shard.time_ms(table)).collect(),
         };
         Ok((snapshot, info))
     })

@@ -56,7 +56,7 @@ impl Cluster {
         let mut link = connect(&self.address).await;
         let spec = TableSpec { dim, optimizer, init: Init::Zeros };
         loop {
-            let call = Call::OpenTable { name: name.into(), spec, staleness: None };
+            let call = Call::OpenTable { name: name.into(), spec, staleness: None, retention: None };
             link.sender.send(&call).await.unwrap();
             match link.receiver.receive().await.unwrap() {
                 Answer::Table(info, routes) if routes.address(ShardId(0)).is_some() => {

@@ -105,7 +105,9 @@ fn opened_as_it_stands(coordinator: &Coordinator, call: &Call) -> Option<Arc<Clu
 /// Finds the change that `call` amounts to on a given map.
 fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
     move |map| match call.clone() {
-        Call::OpenTable { name, spec, staleness } => Some(Change::OpenTable { name, spec, staleness }),
+        Call::OpenTable { name, spec, staleness, retention } => {
+            Some(Change::OpenTable { name, spec, staleness, retention })
+        }
         Call::DropTable { table } => {
             let table = map.catalog.table(table)?;
             Some(Change::DropTable { name: table.name.clone() })

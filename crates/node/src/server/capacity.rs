@@ -63,6 +63,7 @@ impl Capacity {
             memory_budget_bytes: self.rows_budget_bytes(),
             disk_free_bytes: self.disk_free_bytes.load(Relaxed),
             full: self.headroom() != Headroom::AMPLE,
+            ..Usage::default()
         }
     }
 

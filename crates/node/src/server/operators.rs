@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
-use embank_rows::{ShardId, TableId};
+use embank_rows::{RowId, ShardId, TableId};
 use embank_shard::{LogEntry, Shard};
 use embank_wire::control::{ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
-use embank_wire::{ClusterId, Refusal};
+use embank_wire::{ClusterId, Refusal, RemovalCause};
 use tokio::runtime::Handle;
 
 use super::Server;
@@ -27,6 +27,9 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             }
             ServerCall::Transfer { cluster, shard, transfer: call } => {
                 transfer(server, cluster, shard, call).await
+            }
+            ServerCall::Delete { cluster, shard, table, ids } => {
+                delete(server, cluster, shard, table, ids).await
             }
         };
         link.sender.send(&outcome.unwrap_or_else(|refusal| refusal.into_error(None).into())).await?;
@@ -49,6 +52,20 @@ async fn table_stats(
         })
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn delete(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    table: TableId,
+    ids: Vec<RowId>,
+) -> Result<ServerAnswer, Refusal> {
+    if ids.len() > ServerCall::MAX_DELETED_IDS {
+        return Err(Refusal::Invalid("too many ids for one call".into()));
+    }
+    let entry = LogEntry::Remove { table, ids, cause: RemovalCause::Deleted };
+    replica(server, cluster, shard)?.submit(entry).await.map(|()| ServerAnswer::Deleted)
 }
 
 async fn transfer(

@@ -69,14 +69,14 @@ pub(super) async fn run(
 
     let mut is_leaving = false;
     loop {
-        let replicas = server.all_replicas().iter().map(|hosted| hosted.summary().report).collect();
+        let summaries = Vec::from_iter(server.all_replicas().iter().map(|hosted| hosted.summary()));
+        let replicas = summaries.iter().map(|it| it.report).collect();
         pinger.answers().into_iter().for_each(|(from, at)| reporter.handle_pong(at, from));
         reporter.set_free_space(server.capacity.free_space());
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
-            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
-                report.into(),
-                server.capacity.usage(),
-            ))));
+            let mut usage = server.capacity.usage();
+            usage.retention = summaries.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));
+            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(report.into(), usage))));
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return Ok(());

@@ -39,7 +39,15 @@ fn member(server: usize) -> Member {
 }
 
 fn table(id: TableId, spec: TableSpec, staleness: Staleness) -> TableInfo {
-    TableInfo { id, name: format!("table-{id}"), spec, staleness, revision: 1, loading: false }
+    TableInfo {
+        id,
+        name: format!("table-{id}"),
+        spec,
+        staleness,
+        revision: 1,
+        loading: false,
+        retention: Default::default(),
+    }
 }
 
 impl Cluster {

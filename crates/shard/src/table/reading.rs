@@ -1,6 +1,7 @@
 //! Answers a read of one table's rows, with their leases.
 
-use embank_rows::{PullPrecision, Version, mix};
+use embank_planted::planted;
+use embank_rows::{PullPrecision, mix};
 use embank_store::Row;
 use embank_wire::{FoundRows, FoundRowsBuilder, ReadKind, RowLease, Step, WantedRow, WantedRows};
 
@@ -29,6 +30,8 @@ impl ShardTable {
             Some((stepper, _)) => stepper.calendar,
             None => Calendar::new(spec, staleness, &push_stats.history),
         };
+        let first_version = push_stats.first_version;
+        planted!(Bug::RemovedRowLosesVersion, let first_version = embank_rows::Version(0));
         let leased_for = self.leased_for(kind, has_pushed);
         let is_early = matches!(kind, ReadKind::Ahead { .. } | ReadKind::Free { steps_ahead: 1.. });
         let (precision, probe) = (PullPrecision::new(spec), self.rows.probe(wanted.ids()));
@@ -38,10 +41,12 @@ impl ShardTable {
             let stored = self.rows.find(&probe, i, id).map(|slot| self.rows.row(slot));
             let (version, mut usage, mut floats) = match stored {
                 Some(Row { header, floats }) => (header.version, RowUsage::of(header), Some(floats)),
-                None => (Version(0), RowUsage::default(), None),
+                None => (first_version, RowUsage::default(), None),
             };
             let mut is_unchanged = held == Some(version);
-            if let Some((stepper, preview)) = &mut open
+            // Whether such a row takes its step is decided only when that is logged.
+            let awaits_admission = stored.is_none() && self.retention.has_admission();
+            if let Some((stepper, preview)) = open.as_mut().filter(|_| !awaits_admission)
                 && let Some((stepped_floats, stepped_usage)) = preview.row((spec, stepper), id, stored)
             {
                 (floats, is_unchanged) = (Some(stepped_floats), false);
@@ -50,8 +55,10 @@ impl ShardTable {
                     usage = stepped_usage;
                 }
             }
-            let lease = leased_for
-                .map_or(RowLease::default(), |(step, lacked)| calendar.lease(id, usage, step, lacked));
+            let lease = match leased_for {
+                Some((step, lacked)) => calendar.lease(id, usage, step, lacked),
+                None => RowLease { is_urgent: awaits_admission, ..RowLease::default() },
+            };
             match floats {
                 _ if is_early && lease.is_urgent && !lease.is_lasting => found.deferred(),
                 None => found.unwritten(lease),
@@ -68,7 +75,7 @@ impl ShardTable {
                 }
             }
         }
-        found.finish()
+        found.finish(first_version)
     }
 
     /// The step that a read's leases begin with, and how many rounds before it the rows may lack.

@@ -1,5 +1,6 @@
 //! How whole rows enter and leave a table: as blocks for an extent, a peer or a restore, and by removal.
 
+use embank_planted::planted;
 use embank_rows::{RowId, Version};
 use embank_store::{ExtentId, Row, RowCursor, RowHeader, Selection, Slot};
 use embank_wire::{LogIndex, Malformed};
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::{ApplyContext, ShardTable};
+use crate::ages::{changed_at, stamp_of};
 use crate::block::{BlockRow, RowBlock, RowBlockBuilder};
 use crate::lease::RowUsage;
 
@@ -69,31 +71,42 @@ impl ShardTable {
             let (slot, is_new) = self.rows.find_or_insert(&probe, i, given.header.id);
             if is_new || { given.header.version } > { self.rows.row(slot).header.version } {
                 let usage = RowUsage::of(given.header).checked().into();
-                self.overwrite(
-                    slot,
-                    RowHeader { changed_at: at.index, usage, ..*given.header },
-                    given.floats,
-                );
+                let changed_at = stamp_of(given.header).map_or(at.index, |_| given.header.changed_at);
+                self.overwrite(slot, RowHeader { changed_at, usage, ..*given.header }, given.floats);
             }
         }
         Ok(())
     }
 
-    /// Removes rows at the entry `at`, showing each to `before_change` first.
-    pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], mut before_change: impl FnMut(Slot, Row<'_>)) {
-        let Some(first_version) = self.push_stats.version_bound.next_generation() else { return };
+    /// Puts all ids that have no row above any version that the table has had, unless it has no versions left.
+    pub fn begin_generation(&mut self) -> Option<()> {
         let stats = &mut self.push_stats;
-        (stats.first_version, stats.version_bound, stats.removed_at) =
-            (first_version, first_version, at.index);
+        stats.first_version = stats.version_bound.next_generation()?;
+        stats.version_bound = stats.first_version;
+        planted!(Bug::CopyOutlivesRow, return Some(()));
         // So every copy of the table's rows is checked before its next use.
         stats.clock += u64::from(self.staleness.read_bound) + 1;
-        for &id in ids {
-            if let Some(slot) = self.find_older(id, at.index) {
-                before_change(slot, self.rows.row(slot));
-                self.remove_row(slot);
-                self.tombstones.push_back(Tombstone { id, removed_at: at.index });
-            }
+        Some(())
+    }
+
+    /// Removes rows at the entry `at`, showing each to `before_change` first.
+    pub fn remove(&mut self, at: ApplyContext, ids: &[RowId], mut before_change: impl FnMut(Slot, Row<'_>)) {
+        if ids.is_empty() {
+            return;
         }
+        let probe = self.rows.probe(ids.iter().copied());
+        let found = ids.iter().enumerate().filter_map(|(i, &id)| self.rows.find(&probe, i, id));
+        let mut slots = Vec::from_iter(found.filter(|&slot| self.is_older(slot, at.index)));
+        slots.sort_unstable();
+        slots.dedup();
+        for slot in slots {
+            let row = self.rows.row(slot);
+            self.tombstones.push_back(Tombstone { id: row.header.id, removed_at: at.index });
+            before_change(slot, row);
+            self.remove_row(slot);
+        }
+        self.push_stats.removed_at = at.index;
+        self.removed.add(at.index, ids, self.rows.count());
     }
 
     /// Gives back some of the memory of removed rows. Returns false if it has to wait for a scan to end.
@@ -117,15 +130,15 @@ impl ShardTable {
     /// Removes the rows that earlier extents brought and `tombstones` make void.
     pub fn load_tombstones(&mut self, tombstones: &[Tombstone]) {
         for &Tombstone { id, removed_at } in tombstones {
-            if let Some(slot) = self.find_older(id, removed_at) {
+            if let Some(slot) = self.rows.search(id).filter(|&slot| self.is_older(slot, removed_at)) {
                 self.remove_row(slot);
             }
         }
     }
 
-    /// Finds a row unless it is from after the entry `index`. A scan may have seen a removed row come back.
-    fn find_older(&self, id: RowId, index: LogIndex) -> Option<Slot> {
-        self.rows.search(id).filter(|&slot| index > { self.rows.row(slot).header.changed_at })
+    /// Whether a row is from before the entry `index`. A scan may have seen a removed row come back.
+    fn is_older(&self, slot: Slot, index: LogIndex) -> bool {
+        changed_at(self.rows.row(slot).header) < index
     }
 
     fn remove_row(&mut self, slot: Slot) {

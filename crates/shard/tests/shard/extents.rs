@@ -8,7 +8,8 @@ use embank_wire::{Epoch, LogIndex, Staleness, WriterId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::scans::{churn, staleness};
+use crate::retention::churn_with_retention;
+use crate::scans::{Churn, churn, staleness};
 use crate::{ADAGRAD, Logged, SGD, TABLE, config, push};
 
 const DISK: DiskConfig = DiskConfig { log_file_bytes: 1 << 20, reserve_bytes: 0 };
@@ -93,7 +94,7 @@ impl Saved {
 }
 
 /// Whether thirty restarts, each in the middle of something, all give the same bits.
-fn survives_power_cuts(seed: u64) -> bool {
+fn survives_power_cuts(seed: u64, churn: Churn) -> bool {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let save_config = SaveConfig {
         block_bytes: rng.random_range(1..600),
@@ -120,14 +121,20 @@ fn survives_power_cuts(seed: u64) -> bool {
 
 #[test]
 fn a_power_cut_at_any_step_gives_the_same_bits_and_revives_no_removed_row() {
-    (0..300).for_each(|seed| assert!(survives_power_cuts(seed), "seed {seed}"));
+    (0..300).for_each(|seed| assert!(survives_power_cuts(seed, churn), "seed {seed}"));
+}
+
+#[test]
+fn so_does_one_while_rows_are_admitted_and_swept() {
+    (0..300).for_each(|seed| assert!(survives_power_cuts(seed, churn_with_retention), "seed {seed}"));
 }
 
 #[test]
 fn that_test_catches_a_removed_row_that_returns_and_an_entry_that_is_replayed_twice() {
     for bug in [Bug::RemovedRowReturns, Bug::ReplaysOverNewerRows] {
-        let fails =
-            |seed| std::panic::catch_unwind(|| embank_planted::with(bug, || survives_power_cuts(seed)));
+        let fails = |seed| {
+            std::panic::catch_unwind(|| embank_planted::with(bug, || survives_power_cuts(seed, churn)))
+        };
         assert!((0..20).any(|seed| !fails(seed).unwrap_or(false)), "{bug:?}");
     }
 }
@@ -190,7 +197,11 @@ fn memory_and_disk_stay_flat_while_ids_drift() {
     for round in 0..100 {
         // A tenth of the rows stay for good, and keep the oldest extents alive.
         let oldest = (round + 1) * step..(round + 2) * step;
-        saved.logged.apply(LogEntry::Remove { table: TABLE, ids: oldest.map(RowId).collect() });
+        saved.logged.apply(LogEntry::Remove {
+            table: TABLE,
+            ids: oldest.map(RowId).collect(),
+            cause: Default::default(),
+        });
         saved.update(writer, round + 2, ROWS + round * step..ROWS + (round + 1) * step);
         saved.flush(false);
         early_memory_bytes = if round == 10 { saved.logged.shard.memory_bytes() } else { early_memory_bytes };
@@ -218,7 +229,11 @@ fn any_damaged_extent_is_replaced_from_memory_even_one_of_tombstones() {
         let writer = saved.logged.open();
         saved.update(writer, 1, 0..600);
         saved.flush(false);
-        saved.logged.apply(LogEntry::Remove { table: TABLE, ids: [3, 100].map(RowId).into() });
+        saved.logged.apply(LogEntry::Remove {
+            table: TABLE,
+            ids: [3, 100].map(RowId).into(),
+            cause: Default::default(),
+        });
         saved.update(writer, 2, 50..60);
         saved.flush(false);
 
@@ -245,7 +260,7 @@ fn memory_and_disk_are_given_back_when_most_rows_are_removed() {
     let (mut saved, writer) = filled();
     let (memory_bytes, disk_bytes) = (saved.logged.shard.memory_bytes(), saved.extent_bytes());
     let ids = (0..ROWS).filter(|id| id % 10 > 0).map(RowId).collect();
-    saved.logged.apply(LogEntry::Remove { table: TABLE, ids });
+    saved.logged.apply(LogEntry::Remove { table: TABLE, ids, cause: Default::default() });
     saved.flush(false);
     while saved.logged.shard.shrink() {}
     // The index keeps its size, which is a quarter of what these narrow rows took.

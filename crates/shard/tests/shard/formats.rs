@@ -4,8 +4,8 @@ use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId,
 use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
-    Catalog, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder, RoundTag,
-    Sequence, Staleness, Step, TableInfo, TablePush, WriterId,
+    Catalog, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder, RemovalCause,
+    Retention, RetentionCounts, RoundTag, Sequence, Staleness, Step, TableInfo, TablePush, Verdict, WriterId,
 };
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
@@ -13,8 +13,15 @@ fn entries() -> Vec<LogEntry> {
     let optimizer = Optimizer::Adam { lr: 0.5, beta1: 0.25, beta2: 0.125, eps: 1.0, weight_decay: 0.0625 };
     let spec = TableSpec { dim: 2, optimizer, init: Init::Normal { mean: 2.0, std: 4.0, seed: 3 } };
     let staleness = Staleness { slack: Some(8.0), read_bound: 4, write_bound: 5, adaptive: true };
-    let tables =
-        vec![TableInfo { id: TableId(6), name: "t".into(), spec, staleness, revision: 7, loading: true }];
+    let tables = vec![TableInfo {
+        id: TableId(6),
+        name: "t".into(),
+        spec,
+        staleness,
+        revision: 7,
+        loading: true,
+        retention: Default::default(),
+    }];
     let catalog = Catalog { revision: 8, history: History(9), last_table: TableId(10), tables };
 
     let mut rows = PushedRowsBuilder::new(Format::Int8, 1, 0.5, 1);
@@ -45,7 +52,7 @@ fn entries() -> Vec<LogEntry> {
         peak_rate: 4.0,
         rates: vec![(Step(30), 2.0)],
     };
-    vec![
+    let entries = vec![
         LogEntry::Epoch,
         LogEntry::Catalog(catalog),
         LogEntry::Open,
@@ -55,9 +62,39 @@ fn entries() -> Vec<LogEntry> {
         LogEntry::Push(Push { tables: Vec::new(), ..part.clone() }),
         LogEntry::Close { writer: WriterId(31) },
         LogEntry::Load { table: TableId(32), rows: block.finish() },
-        LogEntry::Remove { table: TableId(33), ids: vec![RowId(34), RowId(35)] },
+        LogEntry::Remove { table: TableId(33), ids: vec![RowId(34), RowId(35)], cause: Default::default() },
         LogEntry::Round(Round::new(Some(Step(20)), 22, vec![part])),
-        LogEntry::Resume(vec![ResumedTable { table: TableId(36), updates: 37, history }]),
+        LogEntry::Resume(vec![ResumedTable {
+            table: TableId(36),
+            updates: 37,
+            history,
+            ..Default::default()
+        }]),
+    ];
+    [entries, entries_of_retention()].concat()
+}
+
+fn entries_of_retention() -> Vec<LogEntry> {
+    let retention = Retention { min_count: Some(40), ttl: Some(0.5), max_rows: Some(41) };
+    let tables = vec![TableInfo { retention, ..crate::table(TableId(42), crate::SGD, Staleness::default()) }];
+    let mut rows = PushedRows::default();
+    rows.set_verdicts(&[(1, Verdict::Admit), (6, Verdict::Count)]);
+    let push = vec![TablePush { table: TableId(43), rows }];
+    let retention = RetentionCounts {
+        rows_admitted: 44,
+        updates_not_admitted: 45,
+        rows_expired: 46,
+        rows_evicted: 47,
+        rows_deleted: 48,
+    };
+    let remove = |cause| LogEntry::Remove { table: TableId(50).candidates(), ids: Vec::new(), cause };
+    vec![
+        LogEntry::Catalog(Catalog { tables, ..Catalog::default() }),
+        LogEntry::Push(Push { writer: WriterId(0), sequence: Sequence(0), tag: None, tables: push }),
+        LogEntry::Resume(vec![ResumedTable { retention, time_ms: 49, ..Default::default() }]),
+        remove(RemovalCause::Expired),
+        remove(RemovalCause::Evicted),
+        LogEntry::Tick { elapsed_ms: 51 },
     ]
 }
 

@@ -4,11 +4,12 @@ mod extents;
 mod formats;
 mod leases;
 mod pushes;
+mod retention;
 mod rounds;
 mod scans;
 
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
-use embank_shard::{LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
+use embank_shard::{Admission, LogEntry, Preview, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
     Catalog, Found, History, JobId, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind, Refusal,
     ReplyBody, RequestId, RoundTag, RowLease, Sequence, Staleness, Step, Subject, TableInfo, TablePush,
@@ -26,7 +27,15 @@ fn config() -> ShardConfig {
 
 fn table(id: TableId, optimizer: Optimizer, staleness: Staleness) -> TableInfo {
     let spec = TableSpec { dim: 2, optimizer, init: Init::Zeros };
-    TableInfo { id, name: format!("table-{id}"), spec, staleness, revision: 1, loading: false }
+    TableInfo {
+        id,
+        name: format!("table-{id}"),
+        spec,
+        staleness,
+        revision: 1,
+        loading: false,
+        retention: Default::default(),
+    }
 }
 
 /// A shard and the log that made it.
@@ -42,7 +51,8 @@ impl Logged {
         logged
     }
 
-    fn apply(&mut self, entry: LogEntry) {
+    fn apply(&mut self, mut entry: LogEntry) {
+        Admission::default().decide(&self.shard, self.shard.applied().next(), &mut entry);
         self.log.push(LogEntry::decode(&entry.encode()).unwrap());
         self.shard.apply(self.shard.applied().next(), &entry);
     }

@@ -2,6 +2,7 @@
 
 use embank_rows::{Format, Precision, RowId, RowUpdate, ShardId, TableId};
 use embank_shard::{LogEntry, ShardConfig, WriterState, is_repeated_push};
+use embank_wire::RetentionCounts;
 use embank_wire::transfer::TableStats;
 use embank_wire::{
     History, Push, PushedRow, PushedRowsBuilder, ReadKind, Refusal, ReplyBody, Sequence, Staleness,
@@ -72,11 +73,18 @@ fn versions_count_steps_the_table_counts_updates_and_its_clock_keeps_ahead_of_ev
     let tables = vec![held(&[(1, 3), (2, 5)]), held(&[(1, 4)]), held(&[])];
     logged.apply(LogEntry::Push(Push { writer, sequence: Sequence(1), tag: None, tables }));
     assert_eq!((logged.row(1), logged.row(2), logged.clock()), ((7, -2.0), (5, -1.0), 9));
-    assert_eq!(logged.shard.table_stats(TABLE), Some(TableStats { rows: 2, versions: 12, updates: 30 }));
+    assert_eq!(
+        logged.shard.table_stats(TABLE),
+        Some(TableStats { rows: 2, versions: 12, updates: 30, ..Default::default() })
+    );
 
-    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1)] });
+    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1)], cause: Default::default() });
     assert_eq!(logged.clock(), 9 + 10);
-    assert_eq!(logged.shard.table_stats(TABLE), Some(TableStats { rows: 1, versions: 5, updates: 30 }));
+    let retention = RetentionCounts { rows_deleted: 1, ..Default::default() };
+    assert_eq!(
+        logged.shard.table_stats(TABLE),
+        Some(TableStats { rows: 1, versions: 5, updates: 30, candidates: 0, retention })
+    );
 }
 
 #[test]

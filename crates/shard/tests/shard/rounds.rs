@@ -35,7 +35,10 @@ fn an_exact_round_is_one_optimizer_step_on_the_sum_in_host_order_at_its_own_rate
             optimizer.step(&mut expected, &[gradients.iter().sum(), 5.0], rate);
             assert_eq!((logged.row(7), logged.clock()), ((step + 1, expected[0]), step + 1), "{optimizer:?}");
         }
-        assert_eq!(logged.shard.table_stats(TABLE), Some(TableStats { rows: 1, versions: 20, updates: 100 }));
+        assert_eq!(
+            logged.shard.table_stats(TABLE),
+            Some(TableStats { rows: 1, versions: 20, updates: 100, ..Default::default() })
+        );
         assert_eq!(writers.map(|writer| logged.applied(writer)), [20; 5]);
     }
 }
@@ -67,7 +70,10 @@ fn tables_are_summed_apart_and_one_without_rows_keeps_its_clock() {
     logged.round(writers[0], (1, 2), Some(1.0), block(other, 1, &[(7, 1.0)]));
     logged.round(writers[0], (2, 2), Some(1.0), block(TABLE, 1, &[]));
     assert_eq!((logged.row(7), logged.clock()), ((1, -6.0), 1));
-    assert_eq!(logged.shard.table_stats(other), Some(TableStats { rows: 1, versions: 2, updates: 3 }));
+    assert_eq!(
+        logged.shard.table_stats(other),
+        Some(TableStats { rows: 1, versions: 2, updates: 3, ..Default::default() })
+    );
 }
 
 #[test]
@@ -279,7 +285,12 @@ fn a_restored_table_gives_its_job_the_same_bytes_as_the_one_that_was_saved() {
         (saved.shard.table_stats(TABLE).unwrap(), saved.shard.round_history(TABLE).unwrap().clone());
     let restored = |history| {
         let mut restored = wide(2, true);
-        let resume = LogEntry::Resume(vec![ResumedTable { table: TABLE, updates: stats.updates, history }]);
+        let resume = LogEntry::Resume(vec![ResumedTable {
+            table: TABLE,
+            updates: stats.updates,
+            history,
+            ..Default::default()
+        }]);
         assert_eq!(restored.shard.check(&resume), Ok(()));
         let loads = blocks.iter().cloned().map(|(table, rows)| LogEntry::Load { table, rows });
         loads.chain([resume.clone(), resume]).for_each(|entry| restored.apply(entry));
@@ -297,7 +308,7 @@ fn a_damaged_history_is_refused_and_none_is_set_on_a_table_in_use() {
     let resume = |rates: &[(u64, f32)]| {
         let history =
             RoundHistory { rates: rates.iter().map(|it| (Step(it.0), it.1)).collect(), ..Default::default() };
-        LogEntry::Resume(vec![ResumedTable { table: TABLE, updates: 5, history }])
+        LogEntry::Resume(vec![ResumedTable { table: TABLE, updates: 5, history, ..Default::default() }])
     };
     let (loading, mut in_use) = (wide(0, true), wide(0, false));
     assert!(

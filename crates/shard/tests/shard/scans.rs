@@ -9,12 +9,15 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::retention::churn_with_retention;
 use crate::{ADAGRAD, Logged, TABLE, block, config, push, table};
 
 /// Leases that rows earn within a few rounds.
 pub fn staleness() -> Staleness {
     Staleness { slack: Some(50.0), write_bound: 8, ..Staleness::default() }
 }
+
+pub type Churn = fn(&mut Logged, &mut SmallRng, u64);
 
 /// Applies one entry of any kind, mostly rounds and pushes that contend for the ids below `ids`, some of them repeated.
 pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
@@ -40,7 +43,7 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
         (1, Some(writer)) => logged.apply(LogEntry::Close { writer }),
         (3..6, _) => {
             let ids = (0..rng.random_range(0..ids / 4)).map(|_| RowId(rng.random_range(0..ids))).collect();
-            logged.apply(LogEntry::Remove { table: chosen, ids });
+            logged.apply(LogEntry::Remove { table: chosen, ids, cause: Default::default() });
         }
         (2, _) | (_, None) => drop(logged.open()),
         (6..20, Some(writer)) => {
@@ -57,6 +60,15 @@ pub fn churn(logged: &mut Logged, rng: &mut SmallRng, ids: u64) {
 
 #[test]
 fn a_fuzzy_scan_and_the_log_since_give_the_same_bits() {
+    copy_under(churn);
+}
+
+#[test]
+fn so_they_do_while_rows_are_admitted_and_swept() {
+    copy_under(churn_with_retention);
+}
+
+fn copy_under(churn: Churn) {
     for seed in 0..300 {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut logged = Logged::new(config(), ADAGRAD, staleness());
@@ -119,6 +131,10 @@ fn take(shard: &Shard, snapshot: &Snapshot, rows: &mut Rows) -> bool {
     true
 }
 
+fn removed_ids(snapshot: &Snapshot) -> Vec<u64> {
+    std::iter::from_fn(|| snapshot.next_removed()).flat_map(|(_, ids)| ids).map(|id| id.0).collect()
+}
+
 fn all_rows(shard: &mut Shard) -> Rows {
     let (snapshot, mut rows) = (shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
     while take(shard, &snapshot, &mut rows) {}
@@ -141,6 +157,7 @@ fn snapshots_under_load_are_exact_and_each_adds_only_what_changed() {
         if snapshot.is_whole() {
             restored.clear();
         }
+        removed_ids(&snapshot).iter().for_each(|id| drop(restored.remove(id)));
         assert!(rows.iter().all(|(id, row)| restored.get(id) != Some(row)));
         restored.extend(rows);
         assert!(restored.len() > 50_000 && restored == expected);
@@ -155,7 +172,7 @@ fn a_snapshot_has_the_rows_that_are_removed_after_it_began_and_none_that_take_th
     logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 2.0), (3, 3.0)]));
     let expected = all_rows(&mut logged.shard);
     let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, LogIndex(0))]).unwrap(), Rows::new());
-    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1), RowId(2)] });
+    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1), RowId(2)], cause: Default::default() });
     logged.apply(push(TABLE, writer, 2, &[(2, 5.0), (9, 9.0)]));
     while take(&logged.shard, &snapshot, &mut rows) {}
     assert_eq!(rows, expected);
@@ -206,19 +223,38 @@ fn many_snapshots_together_hold_no_more_than_a_few_may() {
 }
 
 #[test]
-fn a_snapshot_of_changes_is_whole_only_if_rows_were_removed_since_the_last() {
+fn a_snapshot_of_changes_names_the_removed_rows_and_is_whole_only_if_it_no_longer_can() {
     let mut logged = Logged::new(config(), ADAGRAD, staleness());
     let writer = logged.open();
+    let remove = |ids: &[u64]| LogEntry::Remove {
+        table: TABLE,
+        ids: ids.iter().copied().map(RowId).collect(),
+        cause: Default::default(),
+    };
+    let changes = |shard: &mut Shard, since| {
+        let (snapshot, mut rows) = (shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
+        while take(shard, &snapshot, &mut rows) {}
+        (snapshot.is_whole(), removed_ids(&snapshot), Vec::from_iter(rows.into_keys()))
+    };
     logged.apply(push(TABLE, writer, 1, &[(1, 1.0), (2, 2.0), (3, 3.0)]));
     let before = logged.shard.applied();
-    logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(1)] });
+    logged.apply(remove(&[1, 2]));
     let after = logged.shard.applied();
     logged.apply(push(TABLE, writer, 2, &[(2, 5.0)]));
-    for (since, is_whole, ids) in [(before, true, vec![2, 3]), (after, false, vec![2])] {
-        let (snapshot, mut rows) = (logged.shard.snapshot(&[(TABLE, since)]).unwrap(), Rows::new());
-        while take(&logged.shard, &snapshot, &mut rows) {}
-        assert_eq!((snapshot.is_whole(), Vec::from_iter(rows.into_keys())), (is_whole, ids));
-    }
+    assert_eq!(changes(&mut logged.shard, before), (false, vec![1, 2], vec![2]));
+    assert_eq!(changes(&mut logged.shard, after), (false, vec![], vec![2]));
+    assert_eq!(changes(&mut logged.shard, LogIndex(0)), (true, vec![], vec![2, 3]));
+
+    let mut scan = logged.shard.scan();
+    let mut blocks = std::iter::from_fn(|| logged.shard.next_block(&mut scan, 300));
+    let mut loader = Loader::new(config(), Default::default(), blocks.next().unwrap()).unwrap();
+    blocks.for_each(|block| _ = loader.add_copied(&block).unwrap());
+    let (mut copy, _) = loader.finish(logged.shard.applied()).unwrap();
+    assert_eq!(changes(&mut copy, before), (true, vec![], vec![2, 3]));
+    assert_eq!(changes(&mut copy, after), (false, vec![], vec![2]));
+
+    logged.apply(remove(&Vec::from_iter(10..100_000)));
+    assert_eq!(changes(&mut logged.shard, after), (true, vec![], vec![2, 3]));
 }
 
 #[test]
@@ -231,6 +267,6 @@ fn a_row_that_returns_starts_above_any_version_that_it_had_but_is_young() {
         assert!(version.0 - 5 >= highest && version.age() == 5);
         assert_eq!(logged.shard.table_stats(TABLE).unwrap().versions, 5);
         highest = version.0;
-        logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(7)] });
+        logged.apply(LogEntry::Remove { table: TABLE, ids: vec![RowId(7)], cause: Default::default() });
     }
 }

@@ -13,7 +13,7 @@ use super::Slot;
 pub struct RowCursor {
     pub(super) slots: Range<u32>,
     /// No row is moved while this exists.
-    pub(super) _walk: Arc<()>,
+    pub(super) walk: Arc<()>,
 }
 
 impl RowCursor {

@@ -54,7 +54,8 @@ pub struct RowHeader {
     pub version: Version,
     /// What the shard remembers of how the row is used. The store only keeps it.
     pub usage: [u8; 12],
-    /// The log entry that last changed it.
+    /// The log entry that last changed it. In a checkpoint, and from a restore until its next change, the shard may
+    /// keep the time of that change here instead.
     pub changed_at: LogIndex,
 }
 
@@ -144,7 +145,20 @@ impl RowStore {
 
     /// Starts a walk over the rows, which may be taken a little at a time.
     pub fn scan(&self) -> RowCursor {
-        RowCursor { slots: 0..self.rows.len(), _walk: self.walks.clone() }
+        RowCursor { slots: 0..self.rows.len(), walk: self.walks.clone() }
+    }
+
+    /// Whether `cursor` was made by this store.
+    pub fn has_made(&self, cursor: &RowCursor) -> bool {
+        Arc::ptr_eq(&self.walks, &cursor.walk)
+    }
+
+    /// About so many rows, or all if there are fewer, from slots that are spread evenly at random.
+    pub fn sample(&self, rows: u32, seed: u64) -> impl Iterator<Item = Row<'_>> {
+        let stride = (self.count() / rows).max(1);
+        let slots = (0..self.rows.len() / stride)
+            .map(move |i| i * stride + (mix(seed ^ mix(i.into())) % u64::from(stride)) as u32);
+        slots.filter(|&slot| self.homes.get(slot) != Home::FREE).map(|slot| self.row(Slot(slot)))
     }
 
     /// The rows that `cursor` has still to visit. It moves past each one that is taken.

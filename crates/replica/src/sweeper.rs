@@ -1,0 +1,139 @@
+//! When a primary looks for rows to remove, and how it gives the log a sense of time.
+//!
+//! One table is swept at a time: at once if it is over its limit, and otherwise several times in each `ttl`.
+//! A new primary simply starts again, since all that a sweep has done is in the log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embank_rows::TableId;
+use embank_shard::{LogEntry, Shard, Sweep, SweepState};
+use embank_wire::{LogIndex, Time};
+
+use crate::Core;
+use crate::primary::Primary;
+
+/// A row outlives its table's `ttl` by up to one part in this many.
+const SWEEPS_A_TTL: u32 = 8;
+/// The pause between two slices of a sweep, in which the shard serves its hosts.
+const SLICE_PAUSE: Duration = Duration::from_millis(2);
+/// A busy shard compares its tables with their limits this often.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The time is logged this often while the log moves, and this often while it does not.
+const BUSY_TICK: Duration = Duration::from_secs(1);
+const IDLE_TICK: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Sweeper {
+    stage: Stage,
+    next_step: Time,
+    /// The latest [`LogEntry::Tick`], and the time that it stands for.
+    last_tick: Option<(LogIndex, Time)>,
+    /// When each table's latest sweep began.
+    swept: BTreeMap<TableId, Time>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// The table's sweep begins once this tick is applied.
+    Dating(TableId, LogIndex),
+    Walking(Sweep),
+    /// Its victims are logged once all that is in the log is applied.
+    Removing(Sweep),
+}
+
+impl Sweeper {
+    /// Whether other writes must wait, so that the applied state catches up with the log.
+    pub fn needs_quiet_log(&self) -> bool {
+        matches!(self.stage, Stage::Removing(_))
+    }
+
+    pub fn advance(&mut self, primary: &mut Primary, core: &mut Core) {
+        let Some(shard) = core.state.shard() else { return };
+        let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
+        self.stage = match std::mem::take(&mut self.stage) {
+            Stage::Idle if is_due => self.plan(primary, core),
+            Stage::Dating(table, tick) if tick <= shard.applied() => {
+                match shard.swept_tables().any(|it| it == table) {
+                    true => Stage::Walking(shard.begin_sweep(table)),
+                    false => Stage::Idle,
+                }
+            }
+            // A checkpoint that has fallen behind would have to hold on to the victims.
+            Stage::Walking(mut sweep) if is_due && !shard.is_throttled() && !primary.is_throttled(core) => {
+                self.next_step = core.now + SLICE_PAUSE;
+                match shard.advance_sweep(&mut sweep) {
+                    SweepState::Walking => Stage::Walking(sweep),
+                    SweepState::HasVictims => Stage::Removing(sweep),
+                    SweepState::Done => Stage::Idle,
+                }
+            }
+            Stage::Removing(mut sweep) if is_quiet => {
+                log_removals(&shard.take_victims(&mut sweep), primary, core);
+                self.next_step = core.now + SLICE_PAUSE;
+                Stage::Walking(sweep)
+            }
+            waiting => waiting,
+        };
+        match self.stage {
+            Stage::Idle => {}
+            Stage::Removing(_) if is_quiet => core.wake_by(core.now),
+            _ => core.wake_by(core.now + SLICE_PAUSE),
+        }
+        // A long sweep must not leave a long stretch of the log undated.
+        if !self.needs_quiet_log() && self.is_tick_due(core) {
+            self.tick(primary, core);
+        }
+    }
+
+    /// Chooses the table that has waited longest, of those that need a sweep.
+    fn plan(&mut self, primary: &mut Primary, core: &mut Core) -> Stage {
+        let Some(shard) = core.state.shard() else { return Stage::Idle };
+        self.next_step = core.now + CHECK_INTERVAL;
+        self.swept.retain(|table, _| shard.catalog().table(table.owner()).is_some());
+        if shard.swept_tables().next().is_none() {
+            self.last_tick = None;
+            return Stage::Idle;
+        }
+        let due = shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now));
+        let table = due.min_by_key(|table| self.swept.get(table));
+        if table.is_some() || self.last_tick.is_none() {
+            self.tick(primary, core);
+        }
+        let Some(table) = table else { return Stage::Idle };
+        self.swept.insert(table, core.now);
+        Stage::Dating(table, core.log.tip())
+    }
+
+    fn needs_sweep(&self, shard: &Shard, table: TableId, now: Time) -> bool {
+        let ttl = shard.catalog().table(table.owner()).and_then(|it| it.retention.time_to_live());
+        let is_time = |ttl: Duration| self.swept.get(&table).is_none_or(|&at| now - at >= ttl / SWEEPS_A_TTL);
+        shard.is_over_limit(table) || ttl.is_some_and(is_time)
+    }
+
+    fn is_tick_due(&self, core: &Core) -> bool {
+        let interval = |index| if index < core.log.tip() { BUSY_TICK } else { IDLE_TICK };
+        self.last_tick.is_some_and(|(index, at)| core.now - at >= interval(index))
+    }
+
+    fn tick(&mut self, primary: &mut Primary, core: &mut Core) {
+        let since = self.last_tick.map_or(core.now, |(_, at)| at);
+        let elapsed_ms = (core.now - since).as_millis().try_into().unwrap_or(u32::MAX);
+        let index = primary.log(&LogEntry::Tick { elapsed_ms }, core);
+        self.last_tick = Some((index, since + Duration::from_millis(elapsed_ms.into())));
+    }
+}
+
+/// Logs and counts entries that remove rows.
+pub(crate) fn log_removals(entries: &[LogEntry], primary: &mut Primary, core: &mut Core) {
+    for entry in entries {
+        primary.log(entry, core);
+        if let LogEntry::Remove { table, ids, cause } = entry
+            && !table.is_candidates()
+        {
+            core.out.stats.retention.add_removed(*cause, ids.len());
+        }
+    }
+}

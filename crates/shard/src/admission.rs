@@ -1,0 +1,148 @@
+//! Admission: in a table with a `min_count`, an id gets a row only once it has occurred that often.
+//!
+//! Until then it is a *candidate*: a row with a count and no floats, in a [hidden table](TableId::candidates). That
+//! table is saved, copied, checkpointed and swept like any other.
+//!
+//! The primary decides, and logs a [`Verdict`] with each pushed row. Replicas could not decide for themselves, because
+//! a replay over a fuzzy scan may find a row missing that was there when the entry was first applied.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use embank_rows::{Init, Optimizer, RowId, TableId, TableSpec};
+use embank_wire::{LogIndex, PushedRows, RetentionCounts, TablePush, Verdict};
+
+use crate::entry::LogEntry;
+use crate::lease::RowUsage;
+use crate::shard::Shard;
+use crate::table::{ApplyContext, ShardTable};
+
+/// The shape of every table of candidates.
+pub(crate) const CANDIDATES: TableSpec =
+    TableSpec { dim: 0, optimizer: Optimizer::sgd(0.0), init: Init::Zeros };
+
+/// The count of an id that is admitted.
+const ADMITTED: u32 = u32::MAX;
+
+/// A primary's part in admission. It knows the counts in the entries that are logged and not yet applied.
+#[derive(Default)]
+pub struct Admission {
+    /// Each id's count, and the last entry that changed it.
+    pending: BTreeMap<(TableId, RowId), (u32, LogIndex)>,
+    /// The keys of `pending`, in the order of their entries.
+    changes: VecDeque<(LogIndex, (TableId, RowId))>,
+}
+
+/// One mention of an id that has no row.
+struct Sighting {
+    id: RowId,
+    block: usize,
+    place: usize,
+    occurrences: u32,
+    updates: u32,
+}
+
+impl Admission {
+    /// Writes its verdicts into an `entry` that has passed its checks, and is about to be logged at `index`.
+    pub fn decide(&mut self, shard: &Shard, index: LogIndex, entry: &mut LogEntry) -> RetentionCounts {
+        while let Some((changed_at, key)) = self.changes.pop_front_if(|(it, _)| *it <= shard.applied) {
+            if self.pending.get(&key).is_some_and(|&(_, last)| last == changed_at) {
+                self.pending.remove(&key);
+            }
+        }
+        let mut blocks = BTreeMap::<_, Vec<_>>::new();
+        for TablePush { table, rows } in entry.pushes_mut().iter_mut().flat_map(|push| &mut push.tables) {
+            if shard.tables.get(table).is_some_and(|it| it.retention.has_admission()) {
+                blocks.entry(*table).or_default().push(rows);
+            }
+        }
+        let counts = blocks.into_iter().map(|(id, blocks)| self.decide_table(shard, index, id, blocks));
+        counts.fold(RetentionCounts::default(), RetentionCounts::plus)
+    }
+
+    /// All of an entry's mentions of one id count together, and share their fate.
+    fn decide_table(
+        &mut self,
+        shard: &Shard,
+        index: LogIndex,
+        id: TableId,
+        blocks: Vec<&mut PushedRows>,
+    ) -> RetentionCounts {
+        let (table, candidates) = (&shard.tables[&id], &shard.tables[&id.candidates()].rows);
+        let mut sightings = find_unstored(table, &blocks);
+        sightings.sort_unstable_by_key(|it| (it.id, it.block, it.place));
+        let by_id = || sightings.chunk_by(|a, b| a.id == b.id);
+        let probe = candidates.probe(by_id().map(|mentions| mentions[0].id));
+        let (mut verdicts, mut counts) = (vec![Vec::new(); blocks.len()], RetentionCounts::default());
+
+        for (i, mentions) in by_id().enumerate() {
+            let (first, key) = (&mentions[0], (id, mentions[0].id));
+            let slot = candidates.find(&probe, i, first.id);
+            let applied =
+                slot.map_or(0, |slot| RowUsage::of(candidates.row(slot).header).occurrences() as u32);
+            let before = self.pending.get(&key).map_or(applied, |&(count, _)| count);
+            let mut count = mentions.iter().map(|it| it.occurrences).fold(before, u32::saturating_add);
+            if before == ADMITTED {
+                continue;
+            } else if Some(count) >= table.retention.min_count {
+                verdicts[first.block].push((first.place, Verdict::Admit));
+                (count, counts.rows_admitted) = (ADMITTED, counts.rows_admitted + 1);
+            } else {
+                mentions.iter().for_each(|it| verdicts[it.block].push((it.place, Verdict::Count)));
+                counts.updates_not_admitted += mentions.iter().map(|it| u64::from(it.updates)).sum::<u64>();
+            }
+            self.pending.insert(key, (count, index));
+            self.changes.push_back((index, key));
+        }
+        blocks.into_iter().zip(verdicts).for_each(|(block, verdicts)| block.set_verdicts(&verdicts));
+        counts
+    }
+}
+
+fn find_unstored(table: &ShardTable, blocks: &[&mut PushedRows]) -> Vec<Sighting> {
+    let mut sightings = Vec::new();
+    for (block, rows) in blocks.iter().enumerate() {
+        let probe = table.rows.probe(rows.ids());
+        for (place, (row, _)) in rows.iter(&table.spec).enumerate() {
+            if table.rows.find(&probe, place, row.id).is_none() {
+                // Whoever sets a row's values wants them kept.
+                let occurrences = if rows.is_overwrite() { ADMITTED } else { row.occurrences.max(1) };
+                sightings.push(Sighting { id: row.id, block, place, occurrences, updates: row.updates });
+            }
+        }
+    }
+    sightings
+}
+
+impl Shard {
+    /// Carries out the verdicts in one table's `blocks`, as far as they concern candidates and counts.
+    pub(crate) fn apply_verdicts(&mut self, at: ApplyContext, id: TableId, blocks: &[&PushedRows]) {
+        let Some(table) = self.tables.get_mut(&id) else { return };
+        let (mut counted, mut admitted, mut updates) = (Vec::new(), Vec::new(), 0);
+        for block in blocks.iter().filter(|block| block.has_verdicts()) {
+            for (place, (row, _)) in block.iter(&table.spec).enumerate() {
+                match block.verdict(place) {
+                    Verdict::Apply => {}
+                    Verdict::Admit => admitted.push(row.id),
+                    Verdict::Count => {
+                        counted.push((row.id, row.occurrences.max(1)));
+                        updates += u64::from(row.updates);
+                    }
+                }
+            }
+        }
+        if counted.is_empty() && admitted.is_empty() {
+            return;
+        }
+        let (stats, rows_admitted) = (&mut table.push_stats, admitted.len() as u64);
+        stats.updates = stats.updates.wrapping_add(updates);
+        let counts = RetentionCounts { rows_admitted, updates_not_admitted: updates, ..Default::default() };
+        stats.retention = stats.retention.plus(counts);
+
+        let Some(candidates) = self.tables.get_mut(&id.candidates()) else { return };
+        self.snapshots.guard(id.candidates(), |guard| {
+            candidates.remove(at, &admitted, |slot, row| guard.before_change(slot, row));
+            candidates.count(at, &counted, |slot, row| guard.before_change(slot, row));
+        });
+        self.tables.note_removal(id.candidates());
+    }
+}

@@ -1,0 +1,106 @@
+//! How long ago each row was last updated, at no cost in memory for a row.
+//!
+//! A row already names the log entry that last changed it. While any table has a retention, the primary logs how much
+//! time has passed, about once a second. The [`Timeline`] remembers those entries, and so dates every other.
+//! A shard's time passes only while it has a primary: an outage makes no row older.
+//!
+//! Log positions mean nothing after a restore. So a checkpoint replaces each row's position with a *stamp* of its time,
+//! and a restored row keeps that until its next update.
+
+use embank_store::RowHeader;
+use embank_wire::LogIndex;
+use serde::{Deserialize, Serialize};
+
+/// With so many marks, even a timeline of years dates an entry to within a few percent of its age.
+const MAX_MARKS: usize = 1024;
+/// Set in a stamp, and in no log index.
+const STAMP: u64 = 1 << 63;
+
+/// The entry that last changed a row. A restored row counts as having been there from the start of the log.
+#[inline]
+pub(crate) fn changed_at(header: &RowHeader) -> LogIndex {
+    if stamp_of(header).is_some() { LogIndex(1) } else { header.changed_at }
+}
+
+/// The table's time when a row was last changed, if the row has that in place of a log position.
+#[inline]
+pub(crate) fn stamp_of(header: &RowHeader) -> Option<u64> {
+    (header.changed_at.0 & STAMP != 0).then_some(header.changed_at.0 & !STAMP)
+}
+
+/// Some entries of the log, oldest first, each with the shard's time in milliseconds when it was logged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Timeline(Vec<(LogIndex, u64)>);
+
+impl Timeline {
+    pub fn now_ms(&self) -> u64 {
+        self.0.last().map_or(0, |&(_, time)| time)
+    }
+
+    /// Marks the entry `index`. The older a stretch of the log is, the fewer marks it keeps.
+    pub fn tick(&mut self, index: LogIndex, elapsed_ms: u32) {
+        let now = self.now_ms().saturating_add(elapsed_ms.into());
+        self.0.push((index, now));
+        if self.0.len() > MAX_MARKS {
+            let gap_for_its_age = |&i: &usize| {
+                let (before, after) = (self.0[i - 1].1, self.0[i + 1].1);
+                (u128::from(after.saturating_sub(before)) << 32) / (u128::from(now.saturating_sub(after)) + 1)
+            };
+            let least_missed = (1..self.0.len() - 1).min_by_key(gap_for_its_age).expect("there are many");
+            self.0.remove(least_missed);
+        }
+    }
+}
+
+/// One table's view of the timeline. A restore makes the table's time go on from where it was saved.
+#[derive(Clone, Copy)]
+pub(crate) struct Ages<'a> {
+    pub timeline: &'a Timeline,
+    /// The table's time, less the shard's.
+    pub offset_ms: i64,
+}
+
+impl Ages<'_> {
+    pub fn now_ms(self) -> u64 {
+        self.timeline.now_ms().saturating_add_signed(self.offset_ms)
+    }
+
+    /// How long a row has gone without an update: at least, and most likely.
+    #[inline]
+    pub fn idle_ms(self, header: &RowHeader) -> (u64, f64) {
+        if let Some(stamp) = stamp_of(header) {
+            let idle = self.now_ms().saturating_sub(stamp);
+            return (idle, idle as f64);
+        }
+        let (marks, index) = (&self.timeline.0, header.changed_at);
+        let place = marks.partition_point(|&(marked, _)| marked < index);
+        let Some(&(next, latest)) = marks.get(place) else { return (0, 0.0) };
+        let (previous, earliest) = place.checked_sub(1).map_or((LogIndex(0), latest), |it| marks[it]);
+        let share = next.0.saturating_sub(index.0) as f64 / next.0.saturating_sub(previous.0).max(1) as f64;
+        let least = self.timeline.now_ms().saturating_sub(latest);
+        (least, least as f64 + share * latest.saturating_sub(earliest) as f64)
+    }
+
+    /// Replaces a row's log position with its time.
+    pub fn stamp(self, header: &mut RowHeader) {
+        header.changed_at = LogIndex(STAMP | self.now_ms().saturating_sub(self.idle_ms(header).0));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_timeline_stays_small_and_never_takes_a_row_for_older_than_it_is() {
+        let (mut timeline, seconds) = (Timeline::default(), 30_000);
+        (1..=seconds).for_each(|second| timeline.tick(LogIndex(2 * second), 1000));
+        assert_eq!(timeline.0.len(), MAX_MARKS);
+        for second in 1..=seconds {
+            let header = RowHeader { changed_at: LogIndex(2 * second - 1), ..RowHeader::default() };
+            let (least, _) = Ages { timeline: &timeline, offset_ms: 0 }.idle_ms(&header);
+            let age = (seconds - second) * 1000;
+            assert!(least <= age && least >= age / 100 * 97, "{least} ms for {age}");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The ids that a table has lately lost, so that a snapshot of its changes can name them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use embank_rows::RowId;
+use embank_wire::LogIndex;
+
+/// Even an empty table remembers so many ids.
+const MIN_IDS: usize = 1 << 16;
+/// About what a batch takes besides its ids.
+const BATCH_OVERHEAD_IDS: usize = 6;
+
+/// It is only in memory. A replica that loads its rows knows of the removals that it replays, and of no earlier ones.
+#[derive(Default)]
+pub(crate) struct RemovedIds {
+    /// Oldest first.
+    batches: VecDeque<(LogIndex, Arc<[RowId]>)>,
+    size_ids: usize,
+    /// No removal after this entry is missing.
+    complete_after: LogIndex,
+}
+
+impl RemovedIds {
+    pub fn starting_after(complete_after: LogIndex) -> Self {
+        Self { complete_after, ..Self::default() }
+    }
+
+    /// Adds the ids of one entry. It keeps no more than the table has `rows`: beyond that, little of the table is
+    /// unchanged, and a whole snapshot costs about as much.
+    pub fn add(&mut self, index: LogIndex, ids: &[RowId], rows: u32) {
+        self.batches.push_back((index, ids.into()));
+        self.size_ids += ids.len() + BATCH_OVERHEAD_IDS;
+        while self.size_ids > MIN_IDS.max(rows as usize) {
+            let (index, ids) = self.batches.pop_front().expect("they have a size");
+            (self.complete_after, self.size_ids) = (index, self.size_ids - ids.len() - BATCH_OVERHEAD_IDS);
+        }
+    }
+
+    /// The ids that were removed after `position`, unless some of them are forgotten.
+    pub fn after(&self, position: LogIndex) -> Option<impl Iterator<Item = Arc<[RowId]>>> {
+        let first = self.batches.partition_point(|&(index, _)| index <= position);
+        (position >= self.complete_after).then(|| self.batches.range(first..).map(|(_, ids)| ids.clone()))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.size_ids * size_of::<RowId>()
+    }
+}

@@ -1,0 +1,172 @@
+//! Expiry and eviction: which of a table's rows should go.
+//!
+//! A primary walks over the table a slice at a time, and logs the ids that it has chosen as a [`LogEntry::Remove`].
+//! So the choice need not be the same on every replica, and nothing here is on the path of a push.
+
+use embank_rows::{RowId, TableId};
+use embank_store::{RowCursor, RowHeader};
+use embank_wire::{LogIndex, RemovalCause};
+
+use crate::ages::{Ages, changed_at};
+use crate::entry::LogEntry;
+use crate::lease::RowUsage;
+use crate::shard::Shard;
+use crate::table::ShardTable;
+
+/// A table that is over its limit loses the excess and one part in this many of the limit. Every removal makes the
+/// hosts check their copies, so it pays to remove many rows at once and then none for a while.
+const EVICTED_PART: u64 = 16;
+/// The line between the rows that go and those that stay is drawn from a sample of so many.
+const SAMPLED_ROWS: u32 = 4096;
+/// The rows that one step looks at. That takes under a millisecond.
+const SLICE_ROWS: usize = 1 << 13;
+/// About the most rows that are removed at once. A snapshot that is under way may have to hold all of them.
+const BATCH_BYTES: u64 = 4 << 20;
+/// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
+const CANDIDATES_A_ROW: u64 = 4;
+const MIN_CANDIDATES: u64 = 1 << 16;
+
+/// One walk over one table. No row of that table moves in memory until it is dropped.
+pub struct Sweep {
+    table: TableId,
+    cursor: RowCursor,
+    /// A row that has changed after this entry stays.
+    began: LogIndex,
+    /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
+    threshold: Uselessness,
+    to_evict: u64,
+    expired: Vec<RowId>,
+    evicted: Vec<RowId>,
+}
+
+/// The higher, the sooner a row goes. The second part breaks ties: it is how many entries ago the row changed.
+type Uselessness = (f64, u64);
+
+/// What a [`Sweep`] needs next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SweepState {
+    /// Another [`Shard::advance_sweep`].
+    Walking,
+    /// [`Shard::take_victims`].
+    HasVictims,
+    /// Nothing.
+    Done,
+}
+
+impl Shard {
+    /// The tables that may have rows to remove: those with a retention, and all tables of candidates.
+    pub fn swept_tables(&self) -> impl Iterator<Item = TableId> {
+        let is_live = |id: TableId| self.listed(id.owner(), false).is_ok();
+        let swept = self.tables.iter().filter(|(id, it)| !it.retention.keeps_all() || id.is_candidates());
+        swept.map(|(&id, _)| id).filter(move |&id| is_live(id))
+    }
+
+    /// Whether one of [`Self::swept_tables`] has more rows on this shard than it may keep.
+    pub fn is_over_limit(&self, table: TableId) -> bool {
+        self.limit(table).is_some_and(|limit| u64::from(self.tables[&table].rows.count()) > limit)
+    }
+
+    /// Starts a sweep of one of [`Self::swept_tables`]. Ages are as of the latest [`LogEntry::Tick`].
+    pub fn begin_sweep(&self, id: TableId) -> Sweep {
+        let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
+        let rows = u64::from(table.rows.count());
+        let exceeded = self.limit(id).filter(|&limit| rows > limit);
+        let to_evict = exceeded.map_or(0, |limit| rows - limit + limit / EVICTED_PART);
+        let sample = table.rows.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
+        let mut sample = Vec::from_iter(sample.map(|row| uselessness(table, ages, began, row.header)));
+        sample.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
+        let last = to_evict * sample.len() as u64 / rows.max(1);
+        let threshold = sample.get(last as usize).copied().unwrap_or_default();
+        let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
+        Sweep { table: id, cursor, began, threshold, to_evict, expired, evicted }
+    }
+
+    /// Looks at the next slice of the rows.
+    pub fn advance_sweep(&self, sweep: &mut Sweep) -> SweepState {
+        let table = self.tables.get(&sweep.table).filter(|table| table.rows.has_made(&sweep.cursor));
+        let Some(table) = table else { return SweepState::Done };
+        let (ages, ttl) = (self.ages(sweep.table), table.retention.time_to_live());
+        let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
+        for (_, row) in table.rows.resume(&mut sweep.cursor).take(SLICE_ROWS) {
+            if changed_at(row.header) > sweep.began {
+                continue;
+            } else if ttl.is_some_and(|ttl| u128::from(ages.idle_ms(row.header).0) > ttl.as_millis()) {
+                sweep.expired.push(row.header.id);
+            } else if sweep.to_evict > 0
+                && uselessness(table, ages, sweep.began, row.header) >= sweep.threshold
+            {
+                sweep.evicted.push(row.header.id);
+            } else {
+                continue;
+            }
+            sweep.to_evict = sweep.to_evict.saturating_sub(1);
+            if sweep.expired.len() + sweep.evicted.len() >= batch_rows {
+                return SweepState::HasVictims;
+            }
+        }
+        match (sweep.cursor.is_done(), sweep.expired.len() + sweep.evicted.len()) {
+            (false, _) => SweepState::Walking,
+            (true, 0) => SweepState::Done,
+            (true, _) => SweepState::HasVictims,
+        }
+    }
+
+    /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.
+    ///
+    /// They must be the very next in the log, so that each of their ids has a row, and the counts are exact.
+    pub fn take_victims(&self, sweep: &mut Sweep) -> Vec<LogEntry> {
+        let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
+        let batches = [(RemovalCause::Expired, expired), (RemovalCause::Evicted, evicted)].into_iter();
+        batches.filter_map(|(cause, ids)| self.removal(sweep.table, ids, cause, sweep.began)).collect()
+    }
+
+    /// The entries that delete whichever of these ids are rows or candidates. They too must be the very next.
+    pub fn deletion(&self, table: TableId, ids: &[RowId]) -> Vec<LogEntry> {
+        let mut ids = ids.to_vec();
+        ids.sort_unstable();
+        ids.dedup();
+        let from = |table| self.removal(table, ids.clone(), RemovalCause::Deleted, self.applied);
+        [table, table.candidates()].into_iter().filter_map(from).collect()
+    }
+
+    fn removal(
+        &self,
+        table: TableId,
+        ids: Vec<RowId>,
+        cause: RemovalCause,
+        unchanged_after: LogIndex,
+    ) -> Option<LogEntry> {
+        let rows = &self.tables.get(&table)?.rows;
+        let probe = rows.probe(ids.iter().copied());
+        let is_victim = |&(i, id): &(usize, RowId)| {
+            rows.find(&probe, i, id).is_some_and(|slot| changed_at(rows.row(slot).header) <= unchanged_after)
+        };
+        let ids = Vec::from_iter(ids.into_iter().enumerate().filter(is_victim).map(|(_, id)| id));
+        (!ids.is_empty() && self.check_removal(table).is_ok()).then_some(LogEntry::Remove {
+            table,
+            ids,
+            cause,
+        })
+    }
+
+    /// The most rows that a table may keep on this shard.
+    fn limit(&self, id: TableId) -> Option<u64> {
+        let ShardTable { retention, rows, .. } = &self.tables[&id.owner()];
+        match (id.is_candidates(), retention.has_admission()) {
+            (false, _) => retention.max_rows.map(|all| (all / u64::from(self.config.shards)).max(1)),
+            (true, true) => Some(MIN_CANDIDATES.max(CANDIDATES_A_ROW * u64::from(rows.count()))),
+            (true, false) => Some(0),
+        }
+    }
+}
+
+/// The least that the time between a row's uses can be, going by its last update.
+///
+/// A host may be holding back as many updates as the row has had occurrences, up to the write bound. Dividing by that
+/// keeps a row that is in steady use from looking idle, and favours frequent rows over those that were seen once.
+#[inline]
+fn uselessness(table: &ShardTable, ages: Ages<'_>, now: LogIndex, header: &RowHeader) -> Uselessness {
+    let held = RowUsage::of(header).occurrences().min(table.staleness.write_bound as f32).max(1.0);
+    // The added millisecond tells apart rows whose ages are not known yet.
+    ((ages.idle_ms(header).1 + 1.0) / f64::from(held), now.0.saturating_sub(changed_at(header).0))
+}

@@ -1,0 +1,116 @@
+//! Which rows a table keeps, and the counts of those that it did not, as plain data.
+
+use std::time::Duration;
+
+use embank_rows::{Invalid, require};
+use serde::{Deserialize, Serialize};
+
+/// Which rows a table keeps. The default keeps all of them for ever. It can be changed while the table trains.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Retention {
+    /// A row is stored once its id has occurred this often in updates. `None` is 1.
+    pub min_count: Option<u32>,
+    /// A row is removed once it has had no update for so many seconds.
+    pub ttl: Option<f64>,
+    /// The least useful rows are removed when the table has more than this. Each shard keeps an equal share.
+    pub max_rows: Option<u64>,
+}
+
+impl Retention {
+    /// Counts are floats on the shards, and exact well beyond this.
+    const MAX_MIN_COUNT: u32 = 1_000_000;
+    /// A shard looks through a table several times in each `ttl`.
+    const MIN_TTL_SECONDS: f64 = 0.1;
+
+    /// Whether it keeps all rows for ever.
+    pub fn keeps_all(&self) -> bool {
+        !self.has_admission() && self.ttl.is_none() && self.max_rows.is_none()
+    }
+
+    /// Whether an id must be seen more than once before it gets a row.
+    pub fn has_admission(&self) -> bool {
+        self.min_count > Some(1)
+    }
+
+    /// The `ttl`, unless there is none or it is longer than any clock.
+    pub fn time_to_live(&self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.ttl?).ok()
+    }
+
+    /// Refuses settings under which a table would keep nothing.
+    pub fn check(&self) -> Result<(), Invalid> {
+        let (min_count, most) = (self.min_count.unwrap_or(1), Self::MAX_MIN_COUNT);
+        require!((1..=most).contains(&min_count), "min_count must be from 1 to {most}; got {min_count}");
+        let (ttl, least) = (self.ttl.unwrap_or(f64::MAX), Self::MIN_TTL_SECONDS);
+        require!(
+            ttl.is_finite() && ttl >= least,
+            "ttl must be at least {least} seconds, or None for rows that never expire; got {ttl}"
+        );
+        require!(self.max_rows != Some(0), "max_rows must be at least 1, or None for no limit");
+        Ok(())
+    }
+}
+
+/// Why rows are removed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RemovalCause {
+    /// Somebody asked for it.
+    #[default]
+    Deleted,
+    /// They had no update for [`Retention::ttl`].
+    Expired,
+    /// The table had more than [`Retention::max_rows`].
+    Evicted,
+}
+
+/// What admission and removal have done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RetentionCounts {
+    /// Rows that were stored on reaching a [`Retention::min_count`] above 1.
+    pub rows_admitted: u64,
+    /// Updates that changed no row, because their id had not reached it.
+    pub updates_not_admitted: u64,
+    /// See [`RemovalCause::Expired`].
+    pub rows_expired: u64,
+    /// See [`RemovalCause::Evicted`].
+    pub rows_evicted: u64,
+    /// See [`RemovalCause::Deleted`].
+    pub rows_deleted: u64,
+}
+
+impl RetentionCounts {
+    /// Counts so many removed `rows`.
+    pub fn add_removed(&mut self, cause: RemovalCause, rows: usize) {
+        let count = match cause {
+            RemovalCause::Deleted => &mut self.rows_deleted,
+            RemovalCause::Expired => &mut self.rows_expired,
+            RemovalCause::Evicted => &mut self.rows_evicted,
+        };
+        *count = count.wrapping_add(rows as u64);
+    }
+
+    /// Both together.
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            rows_admitted: self.rows_admitted.wrapping_add(other.rows_admitted),
+            updates_not_admitted: self.updates_not_admitted.wrapping_add(other.updates_not_admitted),
+            rows_expired: self.rows_expired.wrapping_add(other.rows_expired),
+            rows_evicted: self.rows_evicted.wrapping_add(other.rows_evicted),
+            rows_deleted: self.rows_deleted.wrapping_add(other.rows_deleted),
+        }
+    }
+}
+
+/// What a primary has decided about one row of a push. It goes into the log with the push.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The update is applied.
+    Apply,
+    /// The update is applied, and its id has just reached [`Retention::min_count`].
+    Admit,
+    /// The id has no row and gets none yet. Only its occurrences are counted.
+    Count,
+}

@@ -1,0 +1,78 @@
+"""Checkpoints and failovers bring back no removed row, and lose no count or age."""
+
+import time
+
+import numpy as np
+import pytest
+
+import embank
+from harness import Cluster, wait_until
+
+IDS = np.arange(3000)
+
+
+def open_table(client, **retention):
+    settings = {"dim": 2, "optimizer": embank.Sgd(lr=1.0), "init": embank.Zeros()}
+    return client.table("ads", **settings, retention=embank.Retention(**retention))
+
+
+def update(table, ids):
+    table.update(ids, np.ones((len(ids), 2), np.float32))
+    table.flush()
+
+
+@pytest.mark.parametrize("direct", [False, True])
+def test_a_chain_of_checkpoints_holds_deletions_and_candidates(tmp_path, direct):
+    url, flags = tmp_path / "saved", ["--checkpoint-root", tmp_path] if direct else []
+    with (
+        Cluster(tmp_path / "a", 2, 4, server_flags=flags) as cluster,
+        embank.connect(cluster.address) as client,
+    ):
+        table = open_table(client, min_count=2)
+        update(table, np.concatenate([IDS, IDS[:2000]]))
+        first = client.checkpoint(url)
+        table.delete([*range(100), 2999])
+        client.checkpoint(url)
+        update(table, [*range(10), *range(10), 2000])
+        table.delete([5])
+        last = client.checkpoint(url)
+        assert last.bytes - first.bytes < first.bytes / 10, "only the changes were written"
+        expected, counts = table.read(IDS)[0], table.stats(shards=True).shards
+    assert (counts.rows, counts.candidates, counts.rows_deleted) == (1910, 998, 101)
+
+    embank.verify_checkpoint(url)
+    with (
+        Cluster(tmp_path / "b", 2, 3, server_flags=flags) as cluster,
+        embank.connect(cluster.address) as client,
+    ):
+        client.restore(url)
+        table = client.table("ads")
+        assert (table.info.retention, table.stats(shards=True).shards) == (embank.Retention(2), counts)
+        np.testing.assert_array_equal(table.read(IDS)[0], expected)
+        update(table, [5, 50, 2001, 2999])
+        assert table.read([5, 50, 2001, 2999])[0][:, 0].tolist() == [0, 0, -1, 0]
+
+
+def test_rows_keep_their_ages_through_a_failover_and_a_restore(tmp_path):
+    with Cluster(tmp_path / "cluster", 3, 2) as cluster, embank.connect(cluster.address) as client:
+        table = open_table(client, ttl=3600)
+        update(table, IDS[:1000])
+        for _ in range(12):
+            update(table, IDS[1000:2000])
+            time.sleep(1)
+        cluster.holders(0)[0].kill()
+        update(table, IDS[1000:2000])
+        client.checkpoint(tmp_path / "saved")
+        client.restore(tmp_path / "saved", overwrite=True)
+
+        # Had the rows lost their ages, those of both kinds would now expire together.
+        table = open_table(client, ttl=9)
+        wait_until(lambda: table.stats(shards=True).shards.rows_expired >= 1000, "the old rows expire")
+        assert (table.read(IDS[:2000])[0][:, 0] != 0).tolist() == [False] * 1000 + [True] * 1000
+
+        wait_until(lambda: "1.0 k expired" in cluster.run("top", "--once", "--interval", 0.1), "top shows it")
+        pages = [cluster.get(server, "/metrics")[1] for server in cluster.servers if server.running]
+        lines = [
+            line for page in pages for line in page.splitlines() if line.startswith("embank_rows_expired")
+        ]
+        assert sum(float(line.split()[-1]) for line in lines) >= 1000
