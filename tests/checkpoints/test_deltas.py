@@ -361,7 +361,7 @@ def test_lookups_get_whole_rows_that_only_get_newer_while_servers_die(tmp_path: 
 def test_a_shard_starts_its_delta_again_if_its_primary_dies_halfway(tmp_path: Path) -> None:
     ids, folder = np.arange(12_000), tmp_path / "wide"
     with (
-        Cluster(tmp_path / "cluster", servers=2, shards=1) as cluster,
+        Cluster(tmp_path / "cluster", servers=3, shards=1) as cluster,
         embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
         table, primary = client.table("wide", dim=4096, **SGD), cluster.holders()[0]

@@ -216,6 +216,7 @@ impl Export<'_> {
         let mut bytes = 0;
         loop {
             let chunk = job.take()?;
+            chunk.removed.into_iter().flat_map(|(_, ids)| ids).try_for_each(|id| writer.add_removed(id))?;
             for (_, block) in chunk.blocks {
                 bytes += block.len() as u64;
                 for row in

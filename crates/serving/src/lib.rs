@@ -136,7 +136,10 @@ impl Reader {
     }
 
     fn advance(&self, cursor: &mut Cursor, location: &Location, name: &str) -> Result<()> {
-        let (delta, path) = (ExportIndex::read(location, name)?, location.path(name));
+        let advise = |error: Error| {
+            error.reword_file_error(|why| format!("{why}. Copy it again, or {}", self.how_to_catch_up()))
+        };
+        let (delta, path) = (ExportIndex::read(location, name).map_err(advise)?, location.path(name));
         if let Some((fault, why)) = self.fault(cursor, &delta) {
             return Err(Cause::Delta { detail: format!("{path} {why}"), path, fault }.into());
         }
@@ -146,9 +149,7 @@ impl Reader {
             let file = location.read(&listed.name, 0..location.size(&listed.name)?)?;
             Part::parse(&file, &delta, listed).map_err(|why| location.damaged(&listed.name, why))
         });
-        let parts = parts.collect::<Result<Vec<_>>>().map_err(|error| {
-            error.reword_file_error(|why| format!("{why}. Copy it again, or {}", self.how_to_catch_up()))
-        })?;
+        let parts = parts.collect::<Result<Vec<_>>>().map_err(advise)?;
 
         self.change_rows(&parts);
         for (position, &until) in cursor.positions.iter_mut().zip(&delta.cursor.positions) {

@@ -203,7 +203,7 @@ impl ShardTable {
                 "row {id} is in bounds"
             );
         }
-        assert!(self.rows.knows_all_changes(), "a snapshot would find every changed row");
+        assert!(self.rows.knows_all_changes(changed_at), "a snapshot would find every changed row");
         assert_eq!(versions, self.versions, "the table knows the sum of its rows' versions");
     }
 

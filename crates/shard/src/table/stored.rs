@@ -149,7 +149,7 @@ impl ShardTable {
 
     #[inline]
     fn overwrite(&mut self, slot: Slot, header: RowHeader, floats: &[u8]) {
-        self.rows.note_change(slot, header.changed_at);
+        self.rows.note_change(slot, changed_at(&header));
         let row = self.rows.row_mut(slot);
         self.versions =
             self.versions.wrapping_sub(row.header.version.age()).wrapping_add(header.version.age());

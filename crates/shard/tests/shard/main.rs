@@ -1,5 +1,6 @@
 //! A shard, driven through its log as a replica would drive it.
 
+mod changes;
 mod extents;
 mod formats;
 mod leases;

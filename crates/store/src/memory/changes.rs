@@ -7,7 +7,7 @@
 use embank_rows::prefetch_at;
 use embank_wire::LogIndex;
 
-use super::{RowCursor, RowStore, Slot};
+use super::{RowCursor, RowHeader, RowStore, Slot};
 
 /// Smaller groups make a sparse delta cheaper, and every push dearer.
 const GROUP_SLOTS: u32 = 64;
@@ -19,6 +19,11 @@ const MAX_GROUPS_SKIPPED: usize = 1024;
 pub(super) struct Changes(Vec<LogIndex>);
 
 impl Changes {
+    /// The row in `slot` has not changed after this entry.
+    pub fn latest(&self, slot: u32) -> LogIndex {
+        self.0.get(group_of(slot)).copied().unwrap_or_default()
+    }
+
     #[inline(always)]
     pub fn prefetch(&self, slot: u32) {
         prefetch_at(self.0.as_ptr().wrapping_add(group_of(slot)).cast(), 1);
@@ -30,7 +35,7 @@ impl Changes {
 }
 
 impl RowStore {
-    /// Must be called whenever the row in `slot` gets `changed_at` into its header.
+    /// Must be told of every change to the row in `slot`, and of the entry that made it.
     #[inline(always)]
     pub fn note_change(&mut self, slot: Slot, changed_at: LogIndex) {
         let (latest, group) = (&mut self.changes.0, group_of(slot.0));
@@ -52,15 +57,13 @@ impl RowStore {
             slots
                 .clone()
                 .take(GROUP_SLOTS as usize)
-                .for_each(|slot| prefetch_at(self.rows.address(slot), size_of::<super::RowHeader>()));
+                .for_each(|slot| prefetch_at(self.rows.address(slot), size_of::<RowHeader>()));
         }
     }
 
-    /// Whether [`Self::note_change`] has been told of every row. It reads them all, so it is for tests and simulations.
-    pub fn knows_all_changes(&self) -> bool {
-        self.resume(&mut self.scan()).all(|(slot, row)| {
-            self.changes.0.get(group_of(slot.0)).is_some_and(|&latest| latest >= { row.header.changed_at })
-        })
+    /// Whether a walk would miss no row, given when each last changed. It is for tests and simulations.
+    pub fn knows_all_changes(&self, changed_at: impl Fn(&RowHeader) -> LogIndex) -> bool {
+        self.resume(&mut self.scan()).all(|(slot, row)| self.changes.latest(slot.0) >= changed_at(row.header))
     }
 }
 

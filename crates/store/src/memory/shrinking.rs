@@ -67,7 +67,7 @@ impl RowStore {
                 self.index.remove(self.tag(header.id), last.0);
                 self.index.insert(self.tag(header.id), to.0);
                 self.homes.set(to.0, self.homes.get(last.0));
-                self.note_change(to, header.changed_at);
+                self.note_change(to, self.changes.latest(last.0));
                 self.raw(last).clone_into(&mut moved);
                 self.rows.get_mut(to.0).copy_from_slice(&moved);
             }
