@@ -226,20 +226,25 @@ def test_nothing_crosses_over_from_another(other: str, client: embank.Client, tm
     assert raised.value.reason == "foreign" and rows_of(reader) == before and files(ours) == written
 
 
-def test_a_cursor_from_before_too_many_removals_is_refused(
+def test_a_cursor_from_before_too_many_removals_is_refused_but_a_follower_sends_whole_shards(
     cluster: Cluster, client: embank.Client, tmp_path: Path
 ) -> None:
     table, ids = client.table("counts", dim=1, **SGD), np.arange(300_000)
+    table.update(ids[:100], np.ones((100, 1), np.float32))
     client.export("counts", tmp_path)
-    written = files(tmp_path)
+    reader, written = Reader(tmp_path), files(tmp_path)
     for life in range(3):
         table.update(ids + life * len(ids), np.ones((len(ids), 1), np.float32))
         table.flush()
-        table.delete(ids + life * len(ids))
+        table.delete(ids[50:] + life * len(ids))
     with pytest.raises(embank.CursorExpired, match="too old"):
         client.export("counts", tmp_path, since=tmp_path)
-    done = run_embank("export", cluster.address, "counts", tmp_path, "--follow")
+    done = run_embank("export", cluster.address, "counts", tmp_path, "--since", tmp_path)
     assert done.returncode == 1 and "take a full export" in done.stderr and files(tmp_path) == written
+
+    with following(cluster, "counts", tmp_path):
+        catch_up(reader)
+    assert reader.rows == 150 and (reader.lookup(ids) == table.read(ids)[0]).all()
 
 
 def test_a_bad_export_says_why_and_writes_nothing(client: embank.Client, tmp_path: Path) -> None:
@@ -384,3 +389,26 @@ def test_a_shard_starts_its_delta_again_if_its_primary_dies_halfway(tmp_path: Pa
     assert reader.rows == len(ids) - 10 and (reader.lookup(ids[10:]) == -gradients[10:]).all()
     listed = [it["name"] for it in json.loads((folder / "delta-000001.json").read_text())["parts"]]
     assert len(listed) > 3 and sorted(folder.glob("delta-000001/*")) == [folder / it for it in listed]
+
+
+def test_a_follower_outlives_a_primary_that_is_newer_than_its_cursor(tmp_path: Path) -> None:
+    """A replica that has just been copied knows nothing of the removals before that."""
+    with (
+        Cluster(tmp_path / "cluster", servers=3, shards=3) as cluster,
+        embank.connect(cluster.address, cache=NO_CACHE) as client,
+    ):
+        train(client, 0)
+        client.export("ads", folder := tmp_path / "ads")
+        reader = Reader(folder)
+        with following(cluster, "ads", folder) as exporter:
+            catch_up(reader)
+            pause(exporter.pid)
+            open_table(client).delete(IDS[::3])
+            for server in cluster.holders():
+                server.destroy()
+                server.start()
+                cluster.wait_until_redundant()
+            exporter.send_signal(signal.SIGCONT)
+            catch_up(reader)
+        assert rows_of(reader) == rows_of(client) and reader.rows == len(IDS) - len(IDS[::3])
+    assert any(0 in json.loads(it.read_text())["since"]["positions"] for it in folder.glob("delta-*.json"))

@@ -10,7 +10,7 @@ use embank_checkpoint::export::{
 use embank_checkpoint::row_file::OnProgress;
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
-use embank_wire::transfer::Progress;
+use embank_wire::transfer::{Progress, SnapshotInfo};
 use embank_wire::{Cause, LogIndex};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
@@ -28,12 +28,20 @@ pub struct ExportOptions {
     pub dtype: Option<Dtype>,
 }
 
+/// What a delta does about a shard that cannot name the rows which it has removed since the cursor.
+#[derive(Clone, Copy)]
+enum IfTooOld {
+    Fail,
+    /// For a follower. Its cursor is recent, but a replica that was rebuilt a moment ago finds even that too old.
+    SendWholeShard,
+}
+
 impl Transfers {
     /// Writes the ids and weights of the table called `name` to `location`, while training goes on.
     ///
     /// As in a checkpoint, each shard's rows are those of one log position. A failure leaves no file behind.
     pub fn export(&self, name: &str, location: &Location, options: &ExportOptions) -> Result<ExportIndex> {
-        self.export_after(name, location, options.dtype, options.previous()?.as_ref())
+        self.export_after(name, location, options.dtype, options.previous()?.as_ref(), IfTooOld::Fail)
     }
 
     /// Adds a delta to `location` at every `interval`, and shows each to `on_export` with the time that it took.
@@ -54,7 +62,13 @@ impl Transfers {
         }
         loop {
             let began = Instant::now();
-            match self.export_after(name, location, options.dtype, previous.as_ref()) {
+            match self.export_after(
+                name,
+                location,
+                options.dtype,
+                previous.as_ref(),
+                IfTooOld::SendWholeShard,
+            ) {
                 Ok(exported) => on_export(previous.insert(exported), began.elapsed()),
                 Err(Error::Unavailable(why)) => {
                     tracing::warn!(%why, "the next delta will make up for this one")
@@ -76,6 +90,7 @@ impl Transfers {
         location: &Location,
         dtype: Option<Dtype>,
         previous: Option<&ExportIndex>,
+        if_too_old: IfTooOld,
     ) -> Result<ExportIndex> {
         let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
         let catalog = self.catalog()?;
@@ -97,18 +112,20 @@ impl Transfers {
         check_vacant(location, &index)?;
 
         let folder = index.since.as_ref().map(|_| index.name().replace(".json", "/")).unwrap_or_default();
-        let export = Export {
-            location,
-            index: &index,
-            prefix: format!("{folder}part-{:08x}-", rand::random::<u32>()),
-        };
+        let prefix = format!("{folder}part-{:08x}-", rand::random::<u32>());
+        let export = Export { location, index: &index, prefix: &prefix, if_too_old };
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
             export.write_shard(self, shard, on_progress)
         });
-        let Export { prefix, .. } = export;
-        let (positions, parts): (_, Vec<_>) =
-            shards.inspect_err(|_| discard(location, &prefix))?.into_iter().unzip();
-        (index.cursor.positions, index.parts) = (positions, parts.concat());
+        for (shard, (snapshot, parts)) in
+            shards.inspect_err(|_| discard(location, &prefix))?.into_iter().enumerate()
+        {
+            index.cursor.positions[shard] = snapshot.position;
+            if let Some(since) = index.since.as_mut().filter(|_| snapshot.is_whole) {
+                since.positions[shard] = LogIndex(0);
+            }
+            index.parts.extend(parts);
+        }
         index.rows = index.parts.iter().map(|part| part.rows).sum();
         index.removed = index.parts.iter().map(|part| part.removed).sum();
         if !location.publish(&index.name(), index.text().into())? {
@@ -177,33 +194,36 @@ struct Export<'a> {
     /// It has no parts or positions yet.
     index: &'a ExportIndex,
     /// How the paths of its parts start.
-    prefix: String,
+    prefix: &'a str,
+    if_too_old: IfTooOld,
 }
 
 impl Export<'_> {
-    /// Returns the position at which the shard was cut, and its parts.
+    /// Returns where the shard was cut, and its parts.
     fn write_shard(
         &self,
         transfers: &Transfers,
         shard: ShardId,
         on_progress: OnProgress<'_>,
-    ) -> Result<(LogIndex, Vec<ExportPart>)> {
+    ) -> Result<(SnapshotInfo, Vec<ExportPart>)> {
         let ExportIndex { spec, dtype, cursor, since, .. } = self.index;
         let since = since.as_ref().map(|since| since.positions[shard.0 as usize]);
         let prefix = format!("{}{:05}-", self.prefix, shard.0);
         let wanted = [(cursor.table, since.unwrap_or_default())];
         transfers.with_snapshot(shard, cursor.history, &wanted, |job, snapshot| {
             if since.is_some() && snapshot.is_whole {
-                let why = format!(
-                    "is too old, and shard {shard} no longer knows all rows that it has removed since"
-                );
-                return Err(Cause::CursorExpired(why).into());
+                let why =
+                    format!("is too old, as shard {shard} no longer knows all that it has removed since");
+                match self.if_too_old {
+                    IfTooOld::Fail => return Err(Cause::CursorExpired(why).into()),
+                    IfTooOld::SendWholeShard => tracing::warn!("the cursor {why}: sending all of its rows"),
+                }
             }
             let rows = since.is_none().then_some(snapshot.tables[0].rows);
             let writer = PartWriter::new(self.location, &prefix, shard, (*dtype, spec.dim), rows);
             let parts =
                 self.relay(job, writer, on_progress).inspect_err(|_| discard(self.location, &prefix))?;
-            Ok((snapshot.position, parts))
+            Ok((snapshot, parts))
         })
     }
 

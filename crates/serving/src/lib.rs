@@ -12,8 +12,8 @@ use embank_checkpoint::Location;
 use embank_checkpoint::export::{
     Cursor, Dtype, ExportIndex, INDEX, Part, delta_index, delta_numbers, split_index_url,
 };
-use embank_rows::{RowId, TableSpec};
-use embank_wire::{Cause, DeltaFault, Error, Result};
+use embank_rows::{RowId, ShardSalt, TableSpec};
+use embank_wire::{Cause, DeltaFault, Error, LogIndex, Result};
 use hashbrown::HashSet;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
@@ -151,7 +151,10 @@ impl Reader {
         });
         let parts = parts.collect::<Result<Vec<_>>>().map_err(advise)?;
 
-        self.change_rows(&parts);
+        let since = &delta.since.as_ref().expect("it fits, so it is a delta").positions;
+        let is_whole =
+            Vec::from_iter((0..since.len()).map(|shard| since[shard] == LogIndex(0) && is_ahead(shard)));
+        self.change_rows(&parts, &is_whole);
         for (position, &until) in cursor.positions.iter_mut().zip(&delta.cursor.positions) {
             *position = until.max(*position);
         }
@@ -186,9 +189,14 @@ impl Reader {
         format!("catch up with a delta from `embank export --since {}`", self.latest().url)
     }
 
-    fn change_rows(&self, parts: &[Part]) {
-        // A row that was removed and has come back is only changed, so that no lookup finds it missing.
+    /// `is_whole` says for each shard whether `parts` have all of its rows.
+    fn change_rows(&self, parts: &[Part], is_whole: &[bool]) {
+        // Those of these that are among the new rows are only changed, so that no lookup finds them missing.
         let mut removed: HashSet<RowId> = parts.iter().flat_map(Part::removed).collect();
+        if is_whole.contains(&true) {
+            let (salt, shards) = (ShardSalt::of_table(&self.table), is_whole.len() as u32);
+            removed.extend(self.rows.read().ids().filter(|id| is_whole[id.shard(salt, shards).0 as usize]));
+        }
         let (mut rows, mut turns) = (self.rows.write(), (0..ROWS_PER_TURN).cycle());
         let mut take_turns = |rows: &mut RwLockWriteGuard<'_, Rows>| {
             if turns.next() == Some(0) {

@@ -55,6 +55,10 @@ impl Rows {
         self.stripes.iter().map(|stripe| stripe.places.len() as u64).sum()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = RowId> {
+        self.stripes.iter().flat_map(|stripe| stripe.places.keys().copied())
+    }
+
     pub fn contains(&self, id: RowId) -> bool {
         self.stripes[stripe_of(id)].places.contains_key(&id)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embank_checkpoint::Location;
 use embank_checkpoint::export::{Cursor, Dtype, ExportIndex, PartWriter, Since};
-use embank_rows::{Init, Optimizer, RowId, ShardId, TableId, TableSpec};
+use embank_rows::{Init, Optimizer, RowId, ShardId, ShardSalt, TableId, TableSpec};
 use embank_serving::Reader;
 use embank_wire::{Cause, ClusterId, DeltaFault, Error, History, LogIndex, Staleness};
 use rand::rngs::SmallRng;
@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use zerocopy::IntoBytes;
 
 const SHARDS: usize = 3;
-const IDS_A_SHARD: u64 = 8;
+const IDS: u64 = 24;
 const ENTRIES: usize = 200;
 
 type Positions = [usize; SHARDS];
@@ -39,7 +39,7 @@ impl Logs {
             let mut writer =
                 PartWriter::new(location, &prefix, ShardId(shard as u32), (Dtype::F32, 1), count);
             rows.iter().for_each(|(&id, value)| writer.add_row(id, value.as_bytes()).unwrap());
-            let removals = self.0[shard][start..until[shard]].iter().filter(|it| it.1 && since.is_some());
+            let removals = self.0[shard][start..until[shard]].iter().filter(|it| it.1 && start > 0);
             removals.for_each(|it| writer.add_removed(it.0).unwrap());
             parts.extend(writer.finish().unwrap());
         }
@@ -69,10 +69,11 @@ impl Logs {
 #[test]
 fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
     let (mut rng, mut outcomes) = (SmallRng::seed_from_u64(0), BTreeSet::new());
+    let ids = Vec::from_iter((0..IDS).map(RowId));
     let logs = Logs(std::array::from_fn(|shard| {
-        let entry =
-            |_| (RowId(rng.random_range(0..IDS_A_SHARD) + shard as u64 * IDS_A_SHARD), rng.random_bool(0.3));
-        (0..ENTRIES).map(entry).collect()
+        let is_here = |id: &RowId| id.shard(ShardSalt::of_table("t"), SHARDS as u32).0 as usize == shard;
+        let here = Vec::from_iter(ids.iter().copied().filter(is_here));
+        (0..ENTRIES).map(|_| (here[rng.random_range(..here.len())], rng.random_bool(0.3))).collect()
     }));
     let folder = tempfile::tempdir().unwrap();
     let url = folder.path().to_str().unwrap();
@@ -81,8 +82,9 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
     let reader = Reader::open(url, url, || false).unwrap();
 
     for number in 1..150 {
-        let since = at.map(|at| (at + 2 - rng.random_range(0..12)).min(ENTRIES));
+        let since = at.map(|at| (at + 2 - rng.random_range(0..12)).max(1).min(ENTRIES));
         let until = since.map(|since| (since + rng.random_range(0..8)).min(ENTRIES));
+        let since = since.map(|since| if rng.random_bool(0.2) { 0 } else { since }); // A whole shard.
         let count_ahead =
             |positions: Positions| (0..SHARDS).filter(|&shard| positions[shard] > at[shard]).count();
         let (starts_ahead, ends_ahead) = (count_ahead(since), count_ahead(until));
@@ -100,7 +102,6 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
             other => panic!("{since:?} to {until:?} at {at:?}: {other:?}"),
         };
         let expected = BTreeMap::from_iter((0..SHARDS).flat_map(|shard| logs.rows_at(shard, at[shard])));
-        let ids = Vec::from_iter((0..SHARDS as u64 * IDS_A_SHARD).map(RowId));
         let mut values = vec![f32::NAN; ids.len()];
         reader.lookup(&ids, &mut values);
         assert_eq!(

@@ -55,7 +55,8 @@ pub struct Cursor {
 pub struct Since {
     /// The delta's number, which is 1 after a full export. It only names files: the positions decide what fits.
     pub number: u64,
-    /// For each shard, the last log entry that is left out.
+    /// For each shard, the last log entry that is left out. At 0 the delta has the *whole* shard and names no removed
+    /// ids: any row of that shard which it lacks has gone.
     pub positions: Vec<LogIndex>,
 }
 
@@ -127,6 +128,7 @@ impl ExportIndex {
                 && since.positions.iter().zip(until).all(|(since, until)| since <= until)
         };
         (total(|part| part.rows), total(|part| part.removed)) == (Some(self.rows), Some(self.removed))
+            && !until.is_empty()
             && self.parts.iter().all(|part| (part.shard.0 as usize) < until.len())
             && self.since.as_ref().map_or(self.removed == 0, starts_well)
     }
