@@ -33,6 +33,10 @@ CASES = {
         "rebuild": "How long a rebuild takes, and what it costs training",
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
+    "retention": {
+        "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
+        "admission": "The rows that `min_count` saves, and the loss that it costs",
+    },
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 

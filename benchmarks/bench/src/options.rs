@@ -9,7 +9,7 @@ use embank_cli::LogArgs;
 use embank_client::CacheConfig;
 use embank_link::SecurityArgs;
 use embank_rows::{Init, Optimizer, TableSpec};
-use embank_wire::Staleness;
+use embank_wire::{Retention, Staleness};
 use serde::{Deserialize, Serialize};
 
 use crate::units;
@@ -194,6 +194,15 @@ pub(crate) struct TableArgs {
     /// Give every row the longest lease that R and S allow, from the start
     #[arg(long)]
     pub no_adaptive: bool,
+    /// Store a row only once its id has occurred this often
+    #[arg(long, value_name = "N", conflicts_with_all = ["peer", "fill"])]
+    pub min_count: Option<u32>,
+    /// Remove a row that has had no update for this long
+    #[arg(long, value_name = "SECONDS", conflicts_with = "peer")]
+    pub ttl: Option<f64>,
+    /// Evict the least useful rows when there are more than this
+    #[arg(long, value_name = "N", value_parser = units::count, conflicts_with = "peer")]
+    pub max_rows: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum, Serialize, Deserialize)]
@@ -223,6 +232,10 @@ impl TableArgs {
     pub(crate) fn staleness(&self) -> Staleness {
         let Self { slack, read_bound, write_bound, .. } = *self;
         Staleness { slack, read_bound, write_bound, adaptive: !self.no_adaptive }
+    }
+
+    pub(crate) fn retention(&self) -> Retention {
+        Retention { min_count: self.min_count, ttl: self.ttl, max_rows: self.max_rows }
     }
 }
 

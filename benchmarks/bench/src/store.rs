@@ -41,7 +41,12 @@ impl EmbankStore {
         Ok(Self {
             training: None,
             is_first_on_host: true,
-            table: client.table(&job.table_name, job.spec(), job.table.staleness())?,
+            table: client.table_with_retention(
+                &job.table_name,
+                job.spec(),
+                Some(job.table.staleness()),
+                Some(job.table.retention()),
+            )?,
             client,
             operator: Operator::new(&job.address, options)?,
             name: job.table_name.clone(),

@@ -4,7 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use anyhow::Result;
-use embank_rows::{Batch, RowId, mix};
+use embank_rows::{Batch, RowId, Version, mix};
+use embank_wire::RetentionCounts;
 use embank_wire::transfer::TableStats;
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -29,8 +30,12 @@ pub(crate) struct Check {
     pub updates_acknowledged: u64,
     /// Killed workers' updates, any number of which may have been applied.
     pub updates_in_doubt: u64,
+    /// Those that were not admitted count too.
     pub updates_applied: u64,
     pub rows_in_table: Option<u64>,
+    /// Ids that are counted, and have no row yet.
+    pub candidates: u64,
+    pub retention: RetentionCounts,
     /// The rows whose versions were also read back and compared with their own counts of updates.
     pub rows_read_back: u64,
     pub rows_wrong: u64,
@@ -45,12 +50,21 @@ impl Check {
 
     /// Compares the totals, and the counted rows one by one.
     pub(crate) fn of_table(record: &Record, table: &mut EmbankStore) -> Result<Self> {
-        let TableStats { rows, updates: updates_applied, .. } = table.table_stats()?;
-        let mut check = Self { rows_in_table: Some(rows), ..Self::of_totals(record, updates_applied) };
+        let TableStats { rows, updates: updates_applied, candidates, retention, .. } = table.table_stats()?;
+        let mut check = Self {
+            rows_in_table: Some(rows),
+            candidates,
+            retention,
+            ..Self::of_totals(record, updates_applied)
+        };
+        // A row that was not admitted or was removed has had no step, and a later one counts from its own start.
+        let allows = |id, version: Version| match retention == RetentionCounts::default() {
+            true => record.expected.allows(id, version.0),
+            false => version.age() == 0 || record.expected.allows(id, version.age()),
+        };
         for ids in record.expected.ids().chunks(IDS_PER_READ / 16) {
             let versions = table.read(&Arc::new(Batch::new(ids)))?.1;
-            let wrong =
-                ids.iter().zip(versions).filter(|&(&id, version)| !record.expected.allows(id, version.0));
+            let wrong = ids.iter().zip(versions).filter(|&(&id, version)| !allows(id, version));
             check.rows_wrong += wrong.count() as u64;
             check.rows_read_back += ids.len() as u64;
         }
@@ -70,6 +84,9 @@ impl fmt::Display for Check {
         write!(f, "{applied} updates applied for {acknowledged} acknowledged")?;
         if self.updates_in_doubt > 0 {
             write!(f, " and up to {} by killed workers", HumanCount(self.updates_in_doubt))?;
+        }
+        if self.retention.updates_not_admitted > 0 {
+            write!(f, " ({} not admitted)", HumanCount(self.retention.updates_not_admitted))?;
         }
         if self.rows_read_back > 0 {
             write!(

@@ -83,7 +83,7 @@ impl WorkerService {
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if shard.catalog().revision >= self.catalog.revision {
-                self.writes.sweeper.advance(primary, core);
+                self.writes.sweep(primary, core);
                 self.writes.advance_rounds(primary, core);
                 // Reads before plain pushes: they keep a worker waiting, and no write admitted now could change them.
                 self.reads.answer(primary, &mut self.writes.rounds, reserve_reply, core);

@@ -50,8 +50,10 @@ impl Sweeper {
         matches!(self.stage, Stage::Removing(_))
     }
 
-    pub fn advance(&mut self, primary: &mut Primary, core: &mut Core) {
-        let Some(shard) = core.state.shard() else { return };
+    /// Returns the entries that remove rows, which must be logged before any other write.
+    pub fn advance(&mut self, primary: &mut Primary, core: &mut Core) -> Vec<LogEntry> {
+        let Some(shard) = core.state.shard() else { return Vec::new() };
+        let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
         self.stage = match std::mem::take(&mut self.stage) {
             Stage::Idle if is_due => self.plan(primary, core),
@@ -71,7 +73,7 @@ impl Sweeper {
                 }
             }
             Stage::Removing(mut sweep) if is_quiet => {
-                log_removals(&shard.take_victims(&mut sweep), primary, core);
+                removals = shard.take_victims(&mut sweep);
                 self.next_step = core.now + SLICE_PAUSE;
                 Stage::Walking(sweep)
             }
@@ -86,6 +88,7 @@ impl Sweeper {
         if !self.needs_quiet_log() && self.is_tick_due(core) {
             self.tick(primary, core);
         }
+        removals
     }
 
     /// Chooses the table that has waited longest, of those that need a sweep.
@@ -110,7 +113,8 @@ impl Sweeper {
     fn needs_sweep(&self, shard: &Shard, table: TableId, now: Time) -> bool {
         let ttl = shard.catalog().table(table.owner()).and_then(|it| it.retention.time_to_live());
         let is_time = |ttl: Duration| self.swept.get(&table).is_none_or(|&at| now - at >= ttl / SWEEPS_A_TTL);
-        shard.is_over_limit(table) || ttl.is_some_and(is_time)
+        let has_rows = || shard.table_stats(table).is_some_and(|stats| stats.rows > 0);
+        shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows())
     }
 
     fn is_tick_due(&self, core: &Core) -> bool {
@@ -123,17 +127,5 @@ impl Sweeper {
         let elapsed_ms = (core.now - since).as_millis().try_into().unwrap_or(u32::MAX);
         let index = primary.log(&LogEntry::Tick { elapsed_ms }, core);
         self.last_tick = Some((index, since + Duration::from_millis(elapsed_ms.into())));
-    }
-}
-
-/// Logs and counts entries that remove rows.
-pub(crate) fn log_removals(entries: &[LogEntry], primary: &mut Primary, core: &mut Core) {
-    for entry in entries {
-        primary.log(entry, core);
-        if let LogEntry::Remove { table, ids, cause } = entry
-            && !table.is_candidates()
-        {
-            core.out.stats.retention.add_removed(*cause, ids.len());
-        }
     }
 }

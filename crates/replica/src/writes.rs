@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
+use embank_rows::{RowId, TableId};
 use embank_shard::{Admission, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
 
@@ -20,7 +21,7 @@ use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
-use crate::sweeper::{Sweeper, log_removals};
+use crate::sweeper::Sweeper;
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile.
@@ -37,7 +38,7 @@ pub(crate) struct Writes {
     arrived_bytes: usize,
     pub rounds: Rounds,
     admission: Admission,
-    pub sweeper: Sweeper,
+    sweeper: Sweeper,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -116,6 +117,11 @@ impl Writes {
         if let Some(writer) = self.writers.get_mut(&writer) {
             writer.last_seen = now;
         }
+    }
+
+    /// Goes on with the search for rows that have expired, or are too many.
+    pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
+        self.sweeper.advance(primary, core).into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     /// Stages the parts that have come, and logs the rounds that are due.
@@ -201,7 +207,10 @@ impl Writes {
                     write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
                 }
                 Ok(Decision::Log) => {
-                    self.log(write.entry, primary, core);
+                    match &write.entry {
+                        LogEntry::Remove { table, ids, .. } => self.delete(*table, ids, primary, core),
+                        _ => self.log(write.entry, primary, core),
+                    }
                     self.growth.add(core.log.tip(), growth);
                     self.wait(write.caller, write.bytes, core.log.tip());
                 }
@@ -281,12 +290,6 @@ impl Writes {
 
     fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
         let shard = core.state.shard().expect("the entry was checked against it");
-        if let LogEntry::Remove { table, ids, .. } = &entry {
-            // Even if there is nothing to remove, only a commit proves that this is still the primary.
-            let mut entries = shard.deletion(*table, ids);
-            entries.extend(entries.is_empty().then_some(LogEntry::Epoch));
-            return log_removals(&entries, primary, core);
-        }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
         primary.log(&entry, core);
@@ -299,10 +302,22 @@ impl Writes {
             // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
             self.rounds.unstage(push.writer);
         }
+        if let LogEntry::Remove { table, ids, cause } = &entry
+            && !table.is_candidates()
+        {
+            core.out.stats.retention.add_removed(*cause, ids.len());
+        }
         if let LogEntry::Close { writer } = entry {
             self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
             self.rounds.forget(writer);
         }
+    }
+
+    fn delete(&mut self, table: TableId, ids: &[RowId], primary: &mut Primary, core: &mut Core) {
+        let mut entries = core.state.shard().map(|shard| shard.deletion(table, ids)).unwrap_or_default();
+        // Even if there is nothing to remove, only a commit proves that this is still the primary.
+        entries.extend(entries.is_empty().then_some(LogEntry::Epoch));
+        entries.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     fn wait(&mut self, caller: Caller, bytes: usize, index: LogIndex) {

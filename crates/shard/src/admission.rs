@@ -30,6 +30,8 @@ pub struct Admission {
     pending: BTreeMap<(TableId, RowId), (u32, LogIndex)>,
     /// The keys of `pending`, in the order of their entries.
     changes: VecDeque<(LogIndex, (TableId, RowId))>,
+    /// The latest entry that removes rows. Until it is applied, `pending` has rows that still seem to be stored.
+    last_removal: LogIndex,
 }
 
 /// One mention of an id that has no row.
@@ -42,12 +44,19 @@ struct Sighting {
 }
 
 impl Admission {
-    /// Writes its verdicts into an `entry` that has passed its checks, and is about to be logged at `index`.
+    /// Writes its verdicts into an `entry` that has passed its checks, and is about to be logged at `index`. It must
+    /// see every push, round and removal.
     pub fn decide(&mut self, shard: &Shard, index: LogIndex, entry: &mut LogEntry) -> RetentionCounts {
         while let Some((changed_at, key)) = self.changes.pop_front_if(|(it, _)| *it <= shard.applied) {
             if self.pending.get(&key).is_some_and(|&(_, last)| last == changed_at) {
                 self.pending.remove(&key);
             }
+        }
+        if let LogEntry::Remove { table, ids, .. } = entry
+            && shard.catalog.table(*table).is_some_and(|it| it.retention.has_admission())
+        {
+            ids.iter().for_each(|&id| self.set_count((*table, id), 0, index));
+            self.last_removal = index;
         }
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         for TablePush { table, rows } in entry.pushes_mut().iter_mut().flat_map(|push| &mut push.tables) {
@@ -68,7 +77,8 @@ impl Admission {
         blocks: Vec<&mut PushedRows>,
     ) -> RetentionCounts {
         let (table, candidates) = (&shard.tables[&id], &shard.tables[&id.candidates()].rows);
-        let mut sightings = find_unstored(table, &blocks);
+        let is_removed = |row| self.last_removal > shard.applied && self.pending.contains_key(&(id, row));
+        let mut sightings = find_unstored(table, &blocks, is_removed);
         sightings.sort_unstable_by_key(|it| (it.id, it.block, it.place));
         let by_id = || sightings.chunk_by(|a, b| a.id == b.id);
         let probe = candidates.probe(by_id().map(|mentions| mentions[0].id));
@@ -90,20 +100,28 @@ impl Admission {
                 mentions.iter().for_each(|it| verdicts[it.block].push((it.place, Verdict::Count)));
                 counts.updates_not_admitted += mentions.iter().map(|it| u64::from(it.updates)).sum::<u64>();
             }
-            self.pending.insert(key, (count, index));
-            self.changes.push_back((index, key));
+            self.set_count(key, count, index);
         }
         blocks.into_iter().zip(verdicts).for_each(|(block, verdicts)| block.set_verdicts(&verdicts));
         counts
     }
+
+    fn set_count(&mut self, key: (TableId, RowId), count: u32, index: LogIndex) {
+        self.pending.insert(key, (count, index));
+        self.changes.push_back((index, key));
+    }
 }
 
-fn find_unstored(table: &ShardTable, blocks: &[&mut PushedRows]) -> Vec<Sighting> {
+fn find_unstored(
+    table: &ShardTable,
+    blocks: &[&mut PushedRows],
+    is_removed: impl Fn(RowId) -> bool,
+) -> Vec<Sighting> {
     let mut sightings = Vec::new();
     for (block, rows) in blocks.iter().enumerate() {
         let probe = table.rows.probe(rows.ids());
         for (place, (row, _)) in rows.iter(&table.spec).enumerate() {
-            if table.rows.find(&probe, place, row.id).is_none() {
+            if table.rows.find(&probe, place, row.id).is_none() || is_removed(row.id) {
                 // Whoever sets a row's values wants them kept.
                 let occurrences = if rows.is_overwrite() { ADMITTED } else { row.occurrences.max(1) };
                 sightings.push(Sighting { id: row.id, block, place, occurrences, updates: row.updates });

@@ -113,14 +113,14 @@ impl Shard {
 
     /// The entries that remove the rows that a sweep has chosen, but for those that were updated meanwhile.
     ///
-    /// They must be the very next in the log, so that each of their ids has a row, and the counts are exact.
+    /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
     pub fn take_victims(&self, sweep: &mut Sweep) -> Vec<LogEntry> {
         let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
         let batches = [(RemovalCause::Expired, expired), (RemovalCause::Evicted, evicted)].into_iter();
         batches.filter_map(|(cause, ids)| self.removal(sweep.table, ids, cause, sweep.began)).collect()
     }
 
-    /// The entries that delete whichever of these ids are rows or candidates. They too must be the very next.
+    /// The entries that delete whichever of these ids are rows or candidates. The same holds for them.
     pub fn deletion(&self, table: TableId, ids: &[RowId]) -> Vec<LogEntry> {
         let mut ids = ids.to_vec();
         ids.sort_unstable();

@@ -17,6 +17,7 @@ use crate::oracle::Oracle;
 use crate::plan::{Plan, Trace, Training};
 use crate::promises::Caller;
 use crate::removals::Removals;
+use crate::retention::RetentionWatch;
 use crate::transcript::{Kind, Rows, Transcript};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
@@ -77,6 +78,7 @@ pub(crate) struct Env {
     pub now: Time,
     pub oracle: Oracle,
     pub removals: Option<Removals>,
+    pub retention: Option<RetentionWatch>,
     pub counters: Counters,
     pub transcript: Transcript,
     /// The attempt at a synchronous job that a host joins when it starts again.
@@ -129,6 +131,7 @@ impl Env {
             transcript: Transcript::default(),
             next_attempt: 0,
             removals: None,
+            retention: None,
             counters: Counters::new(),
             cuts: BTreeSet::new(),
             mishaps: plan.mishaps,

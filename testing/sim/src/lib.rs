@@ -20,6 +20,7 @@ mod oracle;
 mod plan;
 mod promises;
 mod removals;
+mod retention;
 mod server;
 mod trainer;
 mod transcript;

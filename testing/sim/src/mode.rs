@@ -3,11 +3,14 @@
 use std::panic::catch_unwind;
 
 use embank_rows::mix;
+use embank_wire::Retention;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use crate::env::Counters;
 use crate::plan::{Plan, Trace, Training};
 use crate::world::World;
-use crate::{nemesis, old_map};
+use crate::{nemesis, old_map, retention};
 
 /// A solo host adds up its steps in another order than a plain process, so the two agree only to rounding.
 const SOLO_TOLERANCE: f32 = 1e-4;
@@ -33,8 +36,12 @@ pub enum Mode {
     TableChanges,
     /// Undeclared clients, while rows of another table are removed and come back.
     Removals,
-    /// Any kind of job, while rows of its last table are removed too. Of that table only the count of updates is checked.
+    /// Any kind of job, while rows of its last table are removed too.
     RemovalsInUse,
+    /// The same, while all of its tables admit, expire and evict rows, under limits that change, and are checkpointed.
+    Retention,
+    /// A synchronous job whose tables have a `min_count`, which must give the bits of a calm run.
+    Admission,
     /// Each run ends with a power cut, after which the map's store is empty or holds an old map.
     OldMap,
     /// The servers have too little memory for most copies.
@@ -70,6 +77,17 @@ impl Mode {
             Self::TableChanges | Self::RemovalsInUse => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
+            Self::Retention => {
+                let plan = Self::RemovalsInUse.draw(seed);
+                Plan {
+                    retention: retention::draw(plan.rows, &mut SmallRng::seed_from_u64(mix(seed))),
+                    ..plan
+                }
+            }
+            Self::Admission => {
+                let retention = Retention { min_count: Some(2 << (mix(seed) % 4)), ..Retention::default() };
+                Plan { retention, ..Plan::draw_scripted(seed, Synchronous) }
+            }
         }
     }
 
@@ -80,6 +98,7 @@ impl Mode {
             Self::TableChanges => nemesis::attack_with_table_changes(&mut world),
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
+            Self::Retention => nemesis::attack_with_retention(&mut world),
             Self::OldMap => old_map::attack(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             _ => nemesis::attack(&mut world),
@@ -92,9 +111,8 @@ impl Mode {
             transcript.compare(&World::new(plan.calmed()).finish_with_transcript().1);
             counters.insert("runs compared with a calm one to the end", (!transcript.is_cut).into());
         }
-        for table in
-            tables.iter().filter(|it| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(it)))
-        {
+        let is_exact = |table: &&_| !plan.has_rounds() || (plan.is_lossless() && plan.is_exact(table));
+        for table in tables.iter().filter(is_exact).filter(|table| table.retention.keeps_all()) {
             transcript
                 .compare_with_plain_training(table, if plan.has_rounds() { 0.0 } else { SOLO_TOLERANCE });
             *counters.entry("tables compared with plain training").or_default() += 1;

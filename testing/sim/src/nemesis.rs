@@ -14,6 +14,7 @@ use crate::env::Event;
 use crate::fault::{DiskFault, Fault, Host, Stop};
 use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
+use crate::retention::{self, RetentionWatch};
 use crate::world::World;
 
 const ATTACK_DURATION: Duration = Duration::from_secs(20);
@@ -96,13 +97,27 @@ pub(crate) fn attack_with_little_memory(world: &mut World) {
 
 /// Attacks while rows are removed and written again, and also some that are `in_use` by the workers.
 pub(crate) fn attack_with_removals(world: &mut World, in_use: bool) {
+    begin_removals(world, in_use);
+    attack(world);
+}
+
+/// The same, while the workers' tables admit, expire and evict rows, are checkpointed, and have their retention changed.
+pub(crate) fn attack_with_retention(world: &mut World) {
+    world.env.oracle.forgetful_tables.extend(world.map.catalog.tables.iter().map(|table| table.id));
+    world.env.retention = Some(RetentionWatch::default());
+    begin_removals(world, true);
+    let is_job = world.env.plan.training != Training::Undeclared;
+    attack_with(world, if is_job { &[change_retention, kill_trainer] } else { &[change_retention] });
+}
+
+fn begin_removals(world: &mut World, in_use: bool) {
     let tables = world.map.catalog.tables.len();
     open_table(world, removals::TABLE, &world.map.catalog.tables[tables - 1].clone());
     let last = in_use.then(|| world.map.catalog.tables[tables - 1].clone());
-    world.env.oracle.table_with_removals = last.as_ref().map(|table| table.id);
+    let losing_rows = last.iter().chain(world.map.catalog.named(removals::TABLE));
+    world.env.oracle.forgetful_tables.extend(losing_rows.map(|table| table.id));
     let (shards, until) = (world.env.plan.settings.shards, world.now() + ATTACK_DURATION);
     world.env.removals = Some(Removals::new(world.env.cluster(), shards, last, until));
-    attack(world);
 }
 
 /// Asks for a table like `model` until there is one of that name.
@@ -302,6 +317,13 @@ fn change_bounds(world: &mut World, _: usize) {
     let (read_bound, write_bound) = (pick(rng, &[0, 3, 16, 64]), pick(rng, &[1, 2, 3, 8, 16]));
     let staleness = Some(Staleness { read_bound, write_bound, adaptive: rng.random(), ..staleness });
     world.inject(Fault::Change(Change::OpenTable { name, spec, staleness, retention: None }));
+}
+
+fn change_retention(world: &mut World, _: usize) {
+    let table = choose_table(world).filter(|table| world.env.oracle.is_forgetful(table.id));
+    let Some(TableInfo { name, spec, .. }) = table else { return };
+    let retention = Some(retention::draw(world.env.plan.rows, &mut world.env.rng));
+    world.inject(Fault::Change(Change::OpenTable { name, spec, staleness: None, retention }));
 }
 
 /// The step of a restore that workers see: a new history, in which one table is replaced and the others stay.

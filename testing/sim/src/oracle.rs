@@ -11,8 +11,8 @@ use embank_placement::Position;
 use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::Shard;
 use embank_wire::{
-    Catalog, Epoch, Found, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody, RequestId,
-    Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder, WriterId,
+    Catalog, Epoch, Found, FoundRows, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody,
+    RequestId, Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder, WriterId,
 };
 
 #[derive(Default)]
@@ -29,8 +29,8 @@ pub(crate) struct Oracle {
     specs: BTreeMap<TableId, TableSpec>,
     /// Whether tables are dropped while they are in use, so that a retry may lack their rows.
     pub expects_drops: bool,
-    /// The table whose rows are removed at any time.
-    pub table_with_removals: Option<TableId>,
+    /// The tables whose rows may be removed at any time, and whose updates may not be admitted.
+    pub forgetful_tables: BTreeSet<TableId>,
     /// Whether every update is an optimizer step of its own.
     pub counts_versions: bool,
     /// A scenario has destroyed every copy of something, so that acknowledgements are void.
@@ -45,6 +45,8 @@ struct RowUpdates {
     accepted: BTreeMap<usize, u64>,
     /// Each acknowledgement that a shard has sent: when, to which worker, and of how many updates.
     acknowledged: Vec<(Time, usize, u64)>,
+    /// The row's version on the shard at each of those, if known. No later life of the row may hold those updates.
+    acknowledged_at: Vec<Option<Version>>,
     /// Each rise of the version that a shard has acknowledged, and when.
     versions: Vec<(Time, u64)>,
     steps_sent: Steps,
@@ -117,10 +119,10 @@ pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Vers
     let answer =
         state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables }, None).ok()?;
     let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
-    decode(rows.iter(Format::F32, spec).next()?, spec, id)
+    decode(rows.iter(Format::F32, spec).next()?, rows, spec, id)
 }
 
-fn decode(found: Found, spec: &TableSpec, id: RowId) -> Option<(Version, Vec<f32>)> {
+fn decode(found: Found, among: &FoundRows, spec: &TableSpec, id: RowId) -> Option<(Version, Vec<f32>)> {
     let mut floats = vec![0.0; spec.dim];
     match found {
         Found::Row { version, values, .. } => {
@@ -129,7 +131,7 @@ fn decode(found: Found, spec: &TableSpec, id: RowId) -> Option<(Version, Vec<f32
         }
         Found::Unwritten { .. } => {
             spec.init.fill(id, &mut floats);
-            Some((Version(0), floats))
+            Some((among.first_version(), floats))
         }
         Found::Deferred | Found::Unchanged { .. } => None,
     }
@@ -162,11 +164,23 @@ impl Oracle {
 
     pub fn note_table(&mut self, table: &TableInfo) {
         self.specs.insert(table.id, table.spec);
+        self.forgetful_tables.extend((!table.retention.keeps_all()).then_some(table.id));
     }
 
-    /// Whether a table's rows may go back to an earlier state.
-    pub fn is_exempt(&self, table: TableId) -> bool {
-        self.expects_loss || self.table_with_removals == Some(table)
+    /// Whether a table's rows may lack updates that were acknowledged. Its versions must still only rise.
+    pub fn is_forgetful(&self, table: TableId) -> bool {
+        self.forgetful_tables.contains(&table)
+    }
+
+    /// How many steps a row of this version has taken in its present life.
+    pub fn steps(&self, table: TableId, version: Version) -> u64 {
+        if self.is_forgetful(table) { version.age() } else { version.0 }
+    }
+
+    /// Notes the version of a row on a primary that serves. So a removal counts as acknowledged once it is applied.
+    pub fn note_version(&mut self, now: Time, table: TableId, id: RowId, Version(version): Version) {
+        let versions = &mut self.rows.entry((table, id)).or_default().versions;
+        versions.extend(versions.last().is_none_or(|it| it.1 < version).then_some((now, version)));
     }
 
     /// Notes a push as it leaves its worker, and returns its rows.
@@ -245,11 +259,13 @@ impl Oracle {
                 let known = self.rows.entry((row.table, row.id)).or_default();
                 known.acknowledged.push((now, pushes.worker, row.updates));
                 // Only the shard knows which free-running parts have shared a round.
-                if sent.push.tag.as_ref().is_none_or(|tag| tag.part != Part::Free) {
+                let is_own_step = sent.push.tag.as_ref().is_none_or(|tag| tag.part != Part::Free);
+                if is_own_step && !self.forgetful_tables.contains(&row.table) {
                     known.steps_acknowledged.add(&sent.push, row);
                 }
-                let applied =
-                    state.and_then(|state| read_row(state, row.table, row.id)).map_or(0, |it| it.0.0);
+                let applied = state.and_then(|state| read_row(state, row.table, row.id)).map(|it| it.0);
+                known.acknowledged_at.push(applied);
+                let applied = applied.unwrap_or_default().0;
                 let before = known.versions.last().map_or(0, |it| it.1);
                 known.versions.push((now, known.steps_acknowledged.count().max(applied).max(before)));
             }
@@ -280,7 +296,7 @@ impl Oracle {
             let (TableRows::Found { rows, .. }, spec) = (found, self.specs[table]) else { continue };
             for (row, found) in wanted.iter().zip(rows.iter(wanted.format(), &spec)) {
                 let is_exact = wanted.format() == Format::F32;
-                match (found, decode(found, &spec, row.id)) {
+                match (found, decode(found, rows, &spec, row.id)) {
                     (Found::Unchanged { .. }, _) => {
                         self.check_version(*table, row.id, row.held.expect("a copy was named"), asked);
                     }
@@ -293,7 +309,7 @@ impl Oracle {
                         if matches!(read.kind, ReadKind::Peek { .. } | ReadKind::Free { .. }) =>
                     {
                         self.check_version(*table, row.id, version, asked);
-                        self.check_cells(*table, row.id, &values, asked);
+                        self.check_cells(*table, row.id, version, &values, asked);
                     }
                     (_, Some((version, values))) => self.check_row(*table, row.id, version, &values, asked),
                 }
@@ -303,16 +319,13 @@ impl Oracle {
 
     /// Checks a committed row, as a shard gave it to a read that was made at `asked`.
     pub fn check_row(&mut self, table: TableId, id: RowId, version: Version, values: &[f32], asked: Time) {
-        if self.table_with_removals == Some(table) {
-            return;
-        }
         self.check_version(table, id, version, asked);
         if self.specs.get(&table).is_some_and(|spec| spec.optimizer.is_linear()) {
-            let updates = values.iter().sum::<f32>() as u64;
-            let fits = updates == version.0 || (updates > version.0 && !self.counts_versions);
+            let (updates, steps) = (values.iter().sum::<f32>() as u64, self.steps(table, version));
+            let fits = updates == steps || (updates > steps && !self.counts_versions);
             assert!(fits, "half-applied: row {id} is {values:?} at version {version}");
         }
-        self.check_cells(table, id, values, asked);
+        self.check_cells(table, id, version, values, asked);
         let known =
             self.rows.entry((table, id)).or_default().values.entry(version).or_insert(values.to_vec());
         assert!(
@@ -321,26 +334,23 @@ impl Oracle {
         );
     }
 
-    fn check_version(&self, table: TableId, id: RowId, Version(version): Version, asked: Time) {
-        if self.table_with_removals == Some(table) {
-            return;
-        }
+    fn check_version(&self, table: TableId, id: RowId, version: Version, asked: Time) {
         let least = self.acknowledged_version(table, id, asked);
         assert!(
-            version >= least || self.expects_loss,
+            version.0 >= least || self.expects_loss,
             "lost: row {id} has {version} of {least} acknowledged steps"
         );
         let sent = self.rows.get(&(table, id)).map_or(0, |row| row.steps_sent.count());
         let most = sent.min(self.accepted(table, id, None));
-        assert!(version <= most, "repeated: row {id} has {version} steps, of {most} sent");
+        assert!(self.steps(table, version) <= most, "repeated: row {id} has {version} steps, of {most} sent");
     }
 
-    fn check_cells(&self, table: TableId, id: RowId, cells: &[f32], asked: Time) {
+    fn check_cells(&self, table: TableId, id: RowId, version: Version, cells: &[f32], asked: Time) {
         let is_counting = self.specs.get(&table).is_some_and(|spec| spec.optimizer.is_linear());
         for (worker, count) in cells.iter().map(|&cell| cell as u64).enumerate().filter(|_| is_counting) {
             let least = self.acknowledged(table, id, worker, asked);
             assert!(
-                count >= least || self.expects_loss,
+                count >= least || self.expects_loss || self.is_forgetful(table),
                 "lost: worker {worker}'s cell of row {id} has {count} of {least} acknowledged updates"
             );
             let most = self.accepted(table, id, Some(worker));
@@ -348,7 +358,21 @@ impl Oracle {
                 count <= most,
                 "repeated: worker {worker}'s cell of row {id} has {count} updates, of {most} accepted"
             );
+            let of_this_life = most - self.in_earlier_lives(table, id, worker, version);
+            assert!(
+                count <= of_this_life,
+                "resurrected: worker {worker}'s cell of row {id} has {count} updates, of {of_this_life} since its removal"
+            );
         }
+    }
+
+    /// How many of a worker's updates to a row were acknowledged before the generation of this `version` began.
+    fn in_earlier_lives(&self, table: TableId, id: RowId, worker: usize, version: Version) -> u64 {
+        let (row, first) = (self.rows.get(&(table, id)), Version(version.0 - version.age()));
+        let acks = row.into_iter().flat_map(|row| row.acknowledged.iter().zip(&row.acknowledged_at));
+        acks.filter(|(ack, at)| ack.1 == worker && at.is_some_and(|at| at < first))
+            .map(|(ack, _)| ack.2)
+            .sum()
     }
 
     pub fn check_committed(&mut self, shard: ShardId, Position { epoch, index }: Position) {

@@ -7,7 +7,7 @@ use embank_cache::CacheConfig;
 use embank_placement::{ClusterSettings, Durability};
 use embank_replica::ReplicaConfig;
 use embank_rows::{Format, Init, Optimizer, TableSpec, mix};
-use embank_wire::{Staleness, TableInfo};
+use embank_wire::{Retention, Staleness, TableInfo};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -83,6 +83,8 @@ pub struct Plan {
     pub think: Duration,
     /// The tables' bounds.
     pub staleness: Staleness,
+    /// Which rows they keep at first.
+    pub retention: Retention,
     /// The workers' caches.
     pub cache: CacheConfig,
     /// The replicas' bounds and paces.
@@ -133,6 +135,7 @@ impl Plan {
             rows: 24 * u64::from(shards),
             think: Duration::from_millis(30),
             staleness: Staleness { read_bound: 16, write_bound: 4, adaptive: false, slack: None },
+            retention: Retention::default(),
             cache: CacheConfig {
                 max_read_delay: Duration::from_millis(200),
                 flush_interval: Duration::from_millis(500),

@@ -165,7 +165,7 @@ impl Promises {
     pub fn check_lookup(&mut self, caller: Caller, rows: &Rows, may_see_more: bool, env: &mut Env) {
         env.count("lookups checked", 1);
         self.check_rising(caller, false, rows, env);
-        if env.oracle.is_exempt(self.table) {
+        if env.oracle.expects_loss {
             return;
         }
         let (worker, table) = (self.worker, self.table);
@@ -187,14 +187,14 @@ impl Promises {
             let lost = row.in_doubt + self.lost.min(row.unacknowledged.len() as u64);
             let most = if may_see_more { accepted } else { accepted - since(caller.step) };
             let least = (accepted - since(first_unseen)).saturating_sub(lost);
+            let least = if env.oracle.is_forgetful(table) { 0 } else { least };
             let is_each_once = (least..=most).contains(&own);
             assert!(
                 is_each_once,
                 "own updates: worker {worker} sees {own} in row {id}, and not {least} to {most}"
             );
-            let all = cells.iter().sum::<f32>() as u64;
-            let fits =
-                version.0 <= all && (!self.is_solo || version.0 * env.plan.most_trainers() >= all - own);
+            let (all, steps) = (cells.iter().sum::<f32>() as u64, env.oracle.steps(table, version));
+            let fits = steps <= all && (!self.is_solo || steps * env.plan.most_trainers() >= all - own);
             assert!(fits, "wrong row: {cells:?} cannot be version {version} of row {id}");
         }
     }
@@ -210,7 +210,7 @@ impl Promises {
         for (id, version, _) in rows.iter() {
             let row = self.rows.entry(id).or_default();
             let before = row.shown.insert((caller.rank, is_apart), version).unwrap_or_default();
-            let rises = version >= before || env.oracle.is_exempt(self.table);
+            let rises = version >= before || env.oracle.expects_loss;
             assert!(rises, "version fell: worker {} got row {id} at {version} after {before}", self.worker);
             if row.told.last().is_none_or(|&(_, highest)| highest < version) {
                 row.told.push((env.now, version));

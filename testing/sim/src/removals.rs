@@ -1,7 +1,7 @@
 //! Rows that come, go and come back while the cluster is attacked, and the check that none returns from the dead.
 //!
 //! These rows have a table of their own, and are written and removed by a caller that sits beside whichever replica
-//! serves. It may also remove rows of the workers' last table, of which only the count of updates is checked.
+//! serves. It may also remove rows of the workers' last table.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -98,6 +98,7 @@ impl Removals {
         let Some(table) = table_of(state) else { return };
         for id in Vec::from_iter(self.ids(shard, table)) {
             let (version, _) = read_row(state, table.id, id).expect("the table is listed");
+            let version = if version.age() == 0 { Version(0) } else { version };
             let seen = self.seen.entry((state.catalog().history, id)).or_default();
             let known = *seen.entry(state.applied()).or_insert(version);
             assert_eq!(known, version, "resurrected or lost: row {id} has two states after one entry");

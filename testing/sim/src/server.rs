@@ -453,6 +453,7 @@ impl Hosted {
             if mix(applied.0).is_multiple_of(8) {
                 env.oracle.check_digest(shard, state.catalog().history, applied, state.digest());
             }
+            crate::retention::watch(shard, &mut self.replica, env);
         }
     }
 
@@ -460,6 +461,10 @@ impl Hosted {
         let stats = self.replica.stats();
         env.count("pushes logged", stats.pushes);
         env.count("rounds logged", stats.rounds);
+        env.count("rows admitted", stats.retention.rows_admitted);
+        env.count("updates not admitted", stats.retention.updates_not_admitted);
+        env.count("rows expired", stats.retention.rows_expired);
+        env.count("rows evicted by shards", stats.retention.rows_evicted);
         env.count("duplicate pushes", stats.duplicates);
         env.count("writes refused as full", stats.refused_full);
         env.count("writers expired", stats.writers_expired);

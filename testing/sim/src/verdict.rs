@@ -7,7 +7,7 @@ use embank_placement::{Change, Pair, ReplicaReport, ServerState};
 use embank_replica::Headroom;
 use embank_rows::ShardId;
 use embank_shard::Shard;
-use embank_wire::ServerId;
+use embank_wire::{RetentionCounts, ServerId};
 
 use crate::coordinator::summary;
 use crate::env::Counters;
@@ -209,14 +209,27 @@ impl World {
                 continue;
             }
             let stats = self.pairs().filter_map(|(shard, _)| self.state_of(shard).table_stats(table.id));
-            let (applied, oracle) = (stats.map(|stats| stats.updates).sum::<u64>(), &self.env.oracle);
+            let (applied, counts) = stats.fold((0, RetentionCounts::default()), |sum, stats| {
+                (sum.0 + stats.updates, sum.1.plus(stats.retention))
+            });
+            let (oracle, in_any_row) = (&self.env.oracle, applied - counts.updates_not_admitted);
+            let has_lost_rows = counts.rows_expired + counts.rows_evicted + counts.rows_deleted > 0;
+            assert!(
+                counts == RetentionCounts::default()
+                    || oracle.is_forgetful(table.id)
+                    || !table.retention.keeps_all(),
+                "lost: a table that keeps everything has {counts:?}"
+            );
             let in_rows = match table.spec.optimizer.is_linear() {
                 true => Some(rows.values.iter().map(|&cell| cell as u64).sum()),
-                false => oracle.counts_versions.then(|| rows.versions.iter().map(|version| version.0).sum()),
+                false => {
+                    oracle.counts_versions.then(|| rows.versions.iter().map(|version| version.age()).sum())
+                }
             };
             assert!(
-                in_rows.is_none_or(|in_rows: u64| in_rows == applied) || oracle.is_exempt(table.id),
-                "lost: the shards count {applied} updates, but the rows have {in_rows:?}"
+                in_rows.is_none_or(|it: u64| it == in_any_row || (it < in_any_row && has_lost_rows))
+                    || oracle.expects_loss,
+                "lost: the shards count {in_any_row} updates, but the rows have {in_rows:?}"
             );
             assert!(applied <= accepted, "repeated: {applied} updates are applied, of {accepted} accepted");
             let losses = self.workers.iter().flat_map(Worker::lost).filter(|(id, _)| *id == table.id);

@@ -200,7 +200,7 @@ fn first_map(plan: &Plan) -> ClusterMap {
         staleness: plan.staleness,
         revision: id.into(),
         loading: false,
-        retention: Default::default(),
+        retention: plan.retention,
     });
     let tables = Vec::from_iter(tables);
     let (revision, last_table) = (tables.len() as u64, TableId(tables.len() as u32));

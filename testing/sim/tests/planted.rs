@@ -127,3 +127,23 @@ fn a_round_that_is_dropped_or_half_applied_is_caught() {
         assert_caught_in(Mode::Repeatable, bug, &["half-applied:", "lost:"]);
     }
 }
+
+#[test]
+fn a_row_that_expired_and_returns_after_a_restart_is_caught() {
+    assert_caught_in(Mode::Retention, Bug::RemovedRowReturns, &["resurrected"]);
+}
+
+#[test]
+fn a_checkpoint_that_would_bring_removed_rows_back_is_caught() {
+    assert_caught_in(Mode::Retention, Bug::CheckpointKeepsRemovedRows, &["resurrected"]);
+}
+
+#[test]
+fn a_copy_that_outlives_its_row_is_caught() {
+    assert_caught_in(Mode::Retention, Bug::CopyOutlivesRow, &["read bound:"]);
+}
+
+#[test]
+fn a_removed_row_that_is_back_at_version_zero_is_caught() {
+    assert_caught_in(Mode::Retention, Bug::RemovedRowLosesVersion, &["version fell:"]);
+}

@@ -124,6 +124,24 @@ fn every_update_counts_once_though_its_row_is_removed_while_in_use() {
     run_removals(Mode::RemovalsInUse);
 }
 
+#[test]
+fn every_promise_holds_while_rows_are_admitted_expire_and_return() {
+    let events = ["updates not admitted", "rows expired", "rows evicted by shards", "checkpoints of changes"];
+    let run = |seed| Mode::Retention.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    let runs = Vec::from_iter((0..50).map(run));
+    for event in events {
+        assert!(runs.iter().filter_map(|counters| counters.get(event)).sum::<u64>() > 1000, "{event}");
+    }
+}
+
+#[test]
+fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
+    let run = |seed| Mode::Admission.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    assert!(
+        (0..50).map(run).filter_map(|counters| counters.get("rows admitted").copied()).sum::<u64>() > 1000
+    );
+}
+
 fn run_removals(mode: Mode) {
     let mut removals = 0;
     for seed in 0..100 {
