@@ -34,6 +34,10 @@ CASES = {
         "restart": "Peak disk, disk writes, and a restart of all servers",
     },
     "deltas": {"serving": "What a delta every 10 s costs training, and whether its reader ends exact"},
+    "retention": {
+        "bounded": "Memory, disk and speed under `max_rows` while ids drift, with a failover and a restore",
+        "admission": "The rows that `min_count` saves, and the loss that it costs",
+    },
     "scale": {"scale": "Hot-row storms, waves of flushes and dead workers, at 500 workers"},
 }
 
