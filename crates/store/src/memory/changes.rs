@@ -7,7 +7,7 @@
 use embank_rows::prefetch_at;
 use embank_wire::LogIndex;
 
-use super::{RowCursor, RowHeader, RowStore, Slot};
+use super::{MAX_PREFETCH_BYTES, RowCursor, RowHeader, RowStore, Slot};
 
 /// Smaller groups make a sparse delta cheaper, and every push dearer.
 const GROUP_SLOTS: u32 = 64;
@@ -54,10 +54,12 @@ impl RowStore {
             let unchanged =
                 ahead.iter().take(MAX_GROUPS_SKIPPED).take_while(|&&latest| latest <= since).count();
             slots.start = slots.end.min(slots.start + unchanged as u32 * GROUP_SLOTS);
-            slots
-                .clone()
-                .take(GROUP_SLOTS as usize)
-                .for_each(|slot| prefetch_at(self.rows.address(slot), size_of::<RowHeader>()));
+            let group = slots.clone().take(GROUP_SLOTS as usize);
+            group.clone().for_each(|slot| prefetch_at(self.rows.address(slot), size_of::<RowHeader>()));
+            let changed = group.filter(|&slot| since < { self.row(Slot(slot)).header.changed_at });
+            changed.for_each(|slot| {
+                prefetch_at(self.rows.address(slot), self.rows.slot_bytes().min(MAX_PREFETCH_BYTES))
+            });
         }
     }
 
