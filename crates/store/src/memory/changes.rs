@@ -54,6 +54,7 @@ impl RowStore {
             let unchanged =
                 ahead.iter().take(MAX_GROUPS_SKIPPED).take_while(|&&latest| latest <= since).count();
             slots.start = slots.end.min(slots.start + unchanged as u32 * GROUP_SLOTS);
+            // First the group's headers and then its changed rows are asked for together, so that their misses overlap.
             let group = slots.clone().take(GROUP_SLOTS as usize);
             group.clone().for_each(|slot| prefetch_at(self.rows.address(slot), size_of::<RowHeader>()));
             let changed = group.filter(|&slot| since < { self.row(Slot(slot)).header.changed_at });
