@@ -42,16 +42,18 @@ def serving():
     parser.add("--step-ms", 0.0, "how long the model computes; with 0, the rows alone set the pace")
     parser.add("--every", 10.0, "seconds from one delta to the next")
     parser.add("--rounds", 3, "windows with the exporter")
-    parser.add("--data", None, "where the servers and the exporter keep their files")
+    parser.add("--data", None, "where the servers keep their files")
+    parser.add("--exports", None, "where the exporter writes, such as /dev/shm in place of another machine")
     args = parser.parse()
     with (
         tempfile.TemporaryDirectory(dir=args.data) as folder,
+        tempfile.TemporaryDirectory(dir=args.exports) as exports,
         Cluster(Path(folder), servers=4, shards=8) as cluster,
         embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
         sizes = {"small": args.rows // 10, "ads": args.rows}
-        print_table([time_deltas(client, name, rows, Path(folder, name)) for name, rows in sizes.items()])
-        row = train_and_serve(args, cluster, client, Path(folder, "ads"))
+        print_table([time_deltas(client, name, rows, Path(exports, name)) for name, rows in sizes.items()])
+        row = train_and_serve(args, cluster, client, Path(exports, "ads"))
     save("serving", row)
     return row["speed_kept"] < MARK
 
@@ -109,6 +111,7 @@ def train_and_serve(args, cluster, client, url):
         "rows": args.rows,
         "hosts": args.hosts,
         "step_ms": args.step_ms,
+        "exports": args.exports,
         "every_s": args.every,
         "k_samples_per_s": round(statistics.mean(calm) / 1e3, 1),
         "speed_kept": round(statistics.mean(followed) / statistics.mean(calm), 3),
@@ -192,8 +195,8 @@ def serving_from(reader, rows):
     def refresh():
         while is_serving:
             began = time.monotonic()
-            if reader.refresh():
-                seconds["refresh"].append(time.monotonic() - began)
+            if deltas := reader.refresh():
+                seconds["refresh"].append((time.monotonic() - began) / deltas)
             time.sleep(0.2)
 
     with ThreadPoolExecutor() as pool:
