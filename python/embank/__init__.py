@@ -7,7 +7,8 @@
 ...     table.lookup([7, 8]).tolist()
 [[-1.0, -2.0], [0.0, 0.0]]
 
-The PyTorch modules are in `embank.torch`, which is imported when it is first used.
+The PyTorch modules are in `embank.torch`, and the reader of exports is in `embank.serving`. Each is imported
+when it is first used.
 """
 
 import importlib
@@ -22,6 +23,7 @@ from embank._config import (
     CacheConfig,
     Ftrl,
     Normal,
+    Retention,
     RowwiseAdagrad,
     Sgd,
     Staleness,
@@ -36,6 +38,8 @@ from embank._errors import (
     CheckpointNotFound,
     ClusterReplaced,
     Conflict,
+    CursorExpired,
+    DeltaMismatch,
     Denied,
     Error,
     FileDamaged,
@@ -58,7 +62,7 @@ from embank._errors import (
 from embank._job import Job
 from embank._local import local
 from embank._native import __version__
-from embank._stats import AgentStats, Histogram, Stats
+from embank._stats import AgentStats, Histogram, ShardStats, Stats
 from embank._table import Table
 
 __all__ = [
@@ -75,6 +79,8 @@ __all__ = [
     "Client",
     "ClusterReplaced",
     "Conflict",
+    "CursorExpired",
+    "DeltaMismatch",
     "Denied",
     "Error",
     "FileDamaged",
@@ -89,8 +95,10 @@ __all__ = [
     "JobEnded",
     "Normal",
     "Refused",
+    "Retention",
     "RowwiseAdagrad",
     "Sgd",
+    "ShardStats",
     "Staleness",
     "StalenessChanged",
     "StalenessWarning",
@@ -115,6 +123,6 @@ __all__ = [
 
 
 def __getattr__(name: str) -> ModuleType:
-    if name == "torch":
-        return importlib.import_module("embank.torch")
+    if name in ("serving", "torch"):
+        return importlib.import_module(f"embank.{name}")
     raise AttributeError(f"module 'embank' has no attribute {name!r}")

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from types import TracebackType
-from typing import Any
+from typing import Any, Literal
 
 from numpy.typing import ArrayLike
 
@@ -17,9 +17,20 @@ from embank import _checkpoints, _native
 from embank._batch import Ids, Values, Versions, as_batch, as_ids, as_weights
 from embank._checkpoints import Checkpoint, Url
 from embank._closing import Connection
-from embank._config import DEFAULTS, CacheConfig, Init, Normal, Optimizer, Staleness, TableInfo, Uniform
+from embank._config import (
+    DEFAULTS,
+    CacheConfig,
+    Init,
+    Normal,
+    Optimizer,
+    Retention,
+    Staleness,
+    TableInfo,
+    Uniform,
+)
 from embank._errors import Error
 from embank._job import Job, Updates
+from embank._stats import parse_shard_stats
 from embank._table import Output, Table
 
 _Path = str | os.PathLike[str]
@@ -116,13 +127,14 @@ class Client:
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        retention: Retention | None = None,
     ) -> Table:
         """Open a table, creating it if need be. Every worker may make the same call.
 
         If the table exists, the arguments that are left out keep their values. `dim`, `optimizer` and
         `init` can never change, except that another `lr` becomes the default rate of this handle's updates.
-        `staleness` can change between training runs. Opening a table again on the same client gives the
-        same cache.
+        `staleness` can change between training runs, and `retention` at any time. Opening a table again on
+        the same client gives the same cache.
 
         Args:
             name: Letters, digits, `_`, `-` and `.`.
@@ -131,11 +143,12 @@ class Client:
                 `lr=0.125 / sqrt(dim)`, which suits click models with ten or more ids in a sample.
             init: The values of a row that was never updated. By default `Normal(std=0.01)`.
             staleness: How stale cached rows may get. By default `Staleness()`.
+            retention: Which rows the table keeps. By default all of them, for ever.
 
         Raises:
             ValueError: The settings are impossible, or differ from those that cannot change.
         """
-        return self._open_table(self._existing(name), name, dim, optimizer, init, staleness)
+        return self._open_table(self._existing(name), name, dim, optimizer, init, staleness, retention)
 
     def _open_table(
         self,
@@ -145,6 +158,7 @@ class Client:
         optimizer: Optimizer | None = None,
         init: Init | None = None,
         staleness: Staleness | None = None,
+        retention: Retention | None = None,
     ) -> Table:
         """`table`, for a caller who has listed the tables already, and found this `info` or none."""
         lr = None
@@ -161,9 +175,17 @@ class Client:
             info = _native.default_table(name, dim)
         if isinstance(init, Normal | Uniform) and init.seed is None:
             init = replace(init, seed=getattr(info.init, "seed", None))
-        settings = {"dim": dim, "optimizer": optimizer, "init": init, "staleness": staleness}
+        settings = {
+            "dim": dim,
+            "optimizer": optimizer,
+            "init": init,
+            "staleness": staleness,
+            "retention": retention,
+        }
         given: dict[str, Any] = {key: it for key, it in settings.items() if it is not None}
-        opened = self._connect().table(replace(info, **given), set_staleness=staleness is not None)
+        opened = self._connect().table(
+            replace(info, **given), set_staleness=staleness is not None, set_retention=retention is not None
+        )
         table = Table(self, opened.info(), lr)
         table._opened = opened
         return table
@@ -226,8 +248,9 @@ class Client:
         return status
 
     def table_stats(self, name: str) -> tuple[int, int]:
-        """Return a table's rows, and the updates applied to them. This needs the operator's token."""
-        return self._connect().table_stats(name)
+        """Return a table's rows, and the updates that it has taken. This needs the operator's token."""
+        stats = parse_shard_stats(self._connect().table_stats(name))
+        return stats.rows, stats.updates
 
     def drop_table(self, name: str) -> None:
         """Delete a table and all its rows. This needs the operator's token."""
@@ -275,10 +298,31 @@ class Client:
             self._transfers(progress).restore(os.fspath(url), checkpoint, tables, overwrite)
         )
 
-    def export(self, name: str, url: Url, *, progress: bool = True) -> int:
-        """Flush this client, write a table's ids and weights as safetensors, and return how many rows."""
+    def export(
+        self,
+        name: str,
+        url: Url,
+        *,
+        since: Url | None = None,
+        dtype: Literal["f32", "f16", "int8"] | None = None,
+        progress: bool = True,
+    ) -> int:
+        """Flush this client, write a table's ids and weights as safetensors, and return how many rows.
+
+        Args:
+            name: The table's name.
+            url: A folder, or `s3://bucket/prefix`. For a full export it must hold none yet.
+            since: Write a delta, with only the rows that changed after an earlier export and the ids
+                that were removed. Give that export's index, or a folder for the latest one in it.
+            dtype: How the weights are stored. A delta has the type of the export that it follows, and
+                the default is `f32`.
+
+        Raises:
+            CursorExpired: No delta can follow `since` any more. Take a full export.
+        """
         self.flush()
-        return self._transfers(progress).export(name, os.fspath(url))
+        cursor = None if since is None else os.fspath(since)
+        return self._transfers(progress).export(name, os.fspath(url), cursor, dtype)
 
     def import_table(
         self,

@@ -13,6 +13,7 @@ use embank_store::{ExtentId, RowCursor, RowStore, Selection, Slot};
 use embank_wire::{Catalog, LogIndex, frame};
 use serde::{Deserialize, Serialize};
 
+use crate::ages::Timeline;
 use crate::block::RowBlock;
 use crate::overlaps::Overlaps;
 use crate::shard::Shard;
@@ -35,6 +36,7 @@ pub(crate) struct ScanHeader {
     pub writers: Writers,
     pub push_stats: Vec<(TableId, PushStats)>,
     pub overlaps: Overlaps,
+    pub timeline: Timeline,
 }
 
 /// How far a fuzzy scan has come.
@@ -73,6 +75,7 @@ impl Shard {
             writers: self.writers.clone(),
             overlaps: self.overlaps.clone(),
             push_stats: self.tables.iter().map(|(&id, table)| (id, table.push_stats.clone())).collect(),
+            timeline: self.timeline.clone(),
         };
         Block::Header(header).encode()
     }

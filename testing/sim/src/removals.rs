@@ -1,7 +1,7 @@
 //! Rows that come, go and come back while the cluster is attacked, and the check that none returns from the dead.
 //!
 //! These rows have a table of their own, and are written and removed by a caller that sits beside whichever replica
-//! serves. It may also remove rows of the workers' last table, of which only the count of updates is checked.
+//! serves. It may also remove rows of the workers' last table.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,12 +55,20 @@ impl Removals {
         self.next_turn.insert(shard, time + PAUSE);
         let ids = self.ids(shard, table).filter(|id| mix(id.0 ^ time.0).is_multiple_of(8));
         if mix(time.0).is_multiple_of(3) {
-            replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: ids.collect() });
+            replica.submit(
+                now,
+                0,
+                LogEntry::Remove { table: table.id, ids: ids.collect(), cause: Default::default() },
+            );
             let id = row(mix(!time.0) % WORKERS_ROWS_REMOVED);
             if let Some(table) = &self.workers_table
                 && id.shard(table.shard_salt(), self.shards) == shard
             {
-                replica.submit(now, 0, LogEntry::Remove { table: table.id, ids: vec![id] });
+                replica.submit(
+                    now,
+                    0,
+                    LogEntry::Remove { table: table.id, ids: vec![id], cause: Default::default() },
+                );
             }
             return true;
         }
@@ -90,6 +98,7 @@ impl Removals {
         let Some(table) = table_of(state) else { return };
         for id in Vec::from_iter(self.ids(shard, table)) {
             let (version, _) = read_row(state, table.id, id).expect("the table is listed");
+            let version = if version.age() == 0 { Version(0) } else { version };
             let seen = self.seen.entry((state.catalog().history, id)).or_default();
             let known = *seen.entry(state.applied()).or_insert(version);
             assert_eq!(known, version, "resurrected or lost: row {id} has two states after one entry");

@@ -8,6 +8,7 @@
 //! that follows it, so with one for each row the misses come one by one. Hence pages are asked for in *bursts*:
 //! tight loops that prefetch one line of many rows, and whose misses overlap (`journal/shard-hot-path.md`).
 
+mod changes;
 mod cursor;
 mod freeing;
 mod homes;
@@ -22,6 +23,7 @@ use embank_rows::{RowId, Version, mix, prefetch_at};
 use embank_wire::LogIndex;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use self::changes::Changes;
 pub use self::cursor::RowCursor;
 pub use self::freeing::drop_in_background;
 pub use self::homes::{ExtentId, Selection};
@@ -54,7 +56,8 @@ pub struct RowHeader {
     pub version: Version,
     /// What the shard remembers of how the row is used. The store only keeps it.
     pub usage: [u8; 12],
-    /// The log entry that last changed it.
+    /// The log entry that last changed it. In a checkpoint, and from a restore until its next change, the shard may
+    /// keep the time of that change here instead.
     pub changed_at: LogIndex,
 }
 
@@ -104,6 +107,7 @@ pub struct RowStore {
     rows: Slab,
     index: Index,
     homes: Homes,
+    changes: Changes,
     free: FreeSlots,
     /// Every cursor has a clone.
     walks: Arc<()>,
@@ -121,6 +125,7 @@ impl RowStore {
             rows: Slab::new(Self::row_bytes(floats)),
             index: Index::new(),
             homes: Homes::default(),
+            changes: Changes::default(),
             free: FreeSlots::default(),
             walks: Arc::default(),
             hash_key: mix(seed),
@@ -139,12 +144,25 @@ impl RowStore {
 
     /// The memory that rows and index take, with the slots that wait to be reused.
     pub fn bytes(&self) -> u64 {
-        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + self.free.bytes()
+        self.rows.bytes() + self.index.bytes() + self.homes.bytes() + self.changes.bytes() + self.free.bytes()
     }
 
     /// Starts a walk over the rows, which may be taken a little at a time.
     pub fn scan(&self) -> RowCursor {
-        RowCursor { slots: 0..self.rows.len(), _walk: self.walks.clone() }
+        RowCursor { slots: 0..self.rows.len(), walk: self.walks.clone() }
+    }
+
+    /// Whether `cursor` was made by this store.
+    pub fn has_made(&self, cursor: &RowCursor) -> bool {
+        Arc::ptr_eq(&self.walks, &cursor.walk)
+    }
+
+    /// About so many rows, or all if there are fewer, from slots that are spread evenly at random.
+    pub fn sample(&self, rows: u32, seed: u64) -> impl Iterator<Item = Row<'_>> {
+        let stride = (self.count() / rows).max(1);
+        let slots = (0..self.rows.len() / stride)
+            .map(move |i| i * stride + (mix(seed ^ mix(i.into())) % u64::from(stride)) as u32);
+        slots.filter(|&slot| self.homes.get(slot) != Home::FREE).map(|slot| self.row(Slot(slot)))
     }
 
     /// The rows that `cursor` has still to visit. It moves past each one that is taken.
@@ -292,6 +310,7 @@ impl RowStore {
 
     fn prefetch_burst_for_change(&self, tags: &[Tag], slots: &[u32]) {
         slots.iter().for_each(|&slot| self.homes.prefetch(or_first(slot)));
+        slots.iter().for_each(|&slot| self.changes.prefetch(or_first(slot)));
         let new = slots.iter().zip(0..).map(|(&slot, i)| (i, slot == NO_SLOT));
         for_each_wanted(new, |i| self.index.prefetch_bucket(tags[i as usize]));
     }
