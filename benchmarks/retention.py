@@ -28,12 +28,12 @@ def bounded():
 
     Four synchronous hosts train one table without a limit, and then another whose `max_rows` is a tenth of
     the rows that the first came to. In the second half of each run a server is killed and started again, and
-    a checkpoint is taken and restored. Memory is what the servers' processes really hold. Then `embank bench`
-    times pairs of such runs without faults, since its workers are fast enough to show the servers' cost.
-    The defaults need 8 cores, 8 GB of memory and 10 GB of disk.
+    a checkpoint is taken and restored. Memory is given for the tables, and for the whole processes.
+    Then `embank bench` times pairs of such runs without faults, since its workers are fast enough to show the
+    servers' cost. The defaults need 8 cores, 8 GB of memory and 10 GB of disk.
     """
     parser = Options(bounded)
-    parser.add("--steps", 3000)
+    parser.add("--steps", 2000)
     parser.add("--pairs", 3, "of timed runs")
     parser.add("--data", None, "where the servers keep their files")
     options = parser.parse()
@@ -85,24 +85,23 @@ def drift(options, max_rows):
                 if share >= FAILOVER_AT and not failover:
                     failover = nemesis.submit(restart_a_primary, cluster)
                 elif not FAILOVER_AT <= share < RESTORE_AT:
-                    servers = cluster.servers
-                    samples.append((share, sum(map(resident_bytes, servers)), sum(map(disk_bytes, servers))))
+                    samples.append((share, sizes(cluster, client)))
             updates += sum(host.result()[0] for host in hosts)
             seconds += hosts[0].result()[1]
         shards = table.stats(shards=True).shards
     assert shards.updates == updates, "not exactly once"
 
-    def megabytes(column, start):
-        return round(statistics.median(it[column] for it in samples if start <= it[0] <= start + 0.1) / 1e6)
+    def megabytes(name, start):
+        return round(statistics.median(it[name] for at, it in samples if start <= at <= start + 0.1) / 1e6)
 
+    spans = {"half": 0.5, "end": 0.9}
     return {
         "max_rows": max_rows,
         "rows": shards.rows,
         "rows_evicted": shards.rows_evicted,
-        "memory_at_half": megabytes(1, 0.5),
-        "memory_at_end": megabytes(1, 0.9),
-        "disk_at_half": megabytes(2, 0.5),
-        "disk_at_end": megabytes(2, 0.9),
+        **{
+            f"{name}_at_{at}": megabytes(name, start) for name in samples[0][1] for at, start in spans.items()
+        },
         "samples_per_s": round(options.steps * HOSTS * BATCH / seconds),
     }
 
@@ -142,8 +141,14 @@ def restart_a_primary(cluster):
     cluster.wait_until_redundant()
 
 
-def resident_bytes(server):
-    return 1024 * int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{server.pid}/status").read_text())[1])
+def sizes(cluster, client):
+    """The bytes of all servers together."""
+    statuses = [Path(f"/proc/{server.pid}/status").read_text() for server in cluster.servers]
+    return {
+        "tables": sum(it["usage"]["memory_bytes"] for it in client.status()["servers"] if it["usage"]),
+        "processes": sum(1024 * int(re.findall(r"VmRSS:\s+(\d+)", it)[0]) for it in statuses),
+        "disk": sum(map(disk_bytes, cluster.servers)),
+    }
 
 
 def admission():

@@ -21,6 +21,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 
 - [storage](storage.md): the index and rows in memory, the log and segments on disk.
 - [extents](extents.md): saving only the rows that changed, what that costs in writes, and why no library does it for us.
+- [retention](retention.md): admission, expiry and eviction with no byte added to a row, and why the primary decides them all.
 - [rebuild](rebuild.md): a copy that gives way to training and replays as it arrives, and why extents are not sent.
 - [replication](replication.md): why two copies and a coordinator, and what the simulator found.
 - [control-plane](control-plane.md): where the map lives, and how long a failover takes.

@@ -97,5 +97,6 @@ def test_the_wheel_installs_and_the_documents_run(tmp_path: Path) -> None:
         "docs/tuning.md",
         "docs/converting.md",
         "docs/jobs.md",
+        "docs/retention.md",
     ):
         assert str(packages) in run_code(*python_blocks(document), "print(embank.__file__)")

@@ -5,7 +5,7 @@ import json
 import sys
 from pathlib import Path
 
-from testing.audit import background, chaos, clocks, oracle, remote, workers
+from testing.audit import background, chaos, clocks, fleeting, oracle, remote, workers
 from testing.audit.episodes import SCENARIOS
 from testing.audit.jobs import episodes, trainers
 from testing.audit.jobs.kinds import KINDS, Attempt
@@ -23,6 +23,7 @@ def main() -> bool:
                 options.declare,
                 options.load_factor,
                 options.background_workers,
+                options.retention,
             )
             return True
         case "background":
@@ -30,8 +31,9 @@ def main() -> bool:
             return True
         case "work":
             recorder = Recorder(options.out, options.name, options.beacon)
-            role = workers.ROLES[options.role]
-            worker = workers.Worker(recorder, role, options.writer, options.seed, options.load_factor)
+            role = (workers.ROLES | fleeting.ROLES)[options.role]
+            kind = fleeting.Worker if options.role in fleeting.ROLES else workers.Worker
+            worker = kind(recorder, role, options.writer, options.seed, options.load_factor)
             worker.run(options.address, options.bounds)
             return True
         case "train":
@@ -61,12 +63,13 @@ def _judge(options: argparse.Namespace) -> bool:
                     options.load_factor,
                     options.background_workers,
                     jobs=options.declare,
+                    retention=options.retention,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
             return campaign.chaos(plans, options.jobs)
         case "planted":
-            bugs = options.bugs or [*campaign.PLANTED, *campaign.PLANTED_IN_JOBS]
+            bugs = options.bugs or list(campaign.ALL_PLANTED)
             return campaign.planted(options.out, bugs, options.jobs)
     outcome = campaign.judge(options.out)
     print(outcome.report)
@@ -106,7 +109,7 @@ def _parser() -> argparse.ArgumentParser:
     command("check", "judge records made earlier, or on other machines", loaded=False)
 
     work = command("work", "be one recording worker, until SIGTERM")
-    work.add_argument("role", choices=workers.ROLES)
+    work.add_argument("role", choices=[*workers.ROLES, *fleeting.ROLES])
     work.add_argument("--name", required=True, help="unique in the run")
     work.add_argument("--writer", type=int, help="a trainer's columns, unique in the run")
 
@@ -130,6 +133,12 @@ def _parser() -> argparse.ArgumentParser:
     for each in (runs, sandbox):
         each.add_argument(
             "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
+        )
+        each.add_argument(
+            "--retention",
+            action=argparse.BooleanOptionalAction,
+            default=True,
+            help="a table that forgets rows",
         )
         each.add_argument(
             "--background-workers", type=int, default=0, help="more workers, which record nothing"

@@ -7,12 +7,12 @@ import sys
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
 
-from testing.audit import hosts, liveness, record, remote, safety, timeline
+from testing.audit import fleeting, forgetting, hosts, liveness, record, remote, safety, timeline
 from testing.audit.history import History, by_table
 from testing.audit.jobs import counting, exactness, waiting
 from testing.audit.verdict import PROMISES, Verdict, headline
@@ -50,6 +50,16 @@ PLANTED_IN_JOBS = {
 }
 """The same for bugs that the records of one job must show, whatever the other workers' do."""
 
+PLANTED_IN_RETENTION = {
+    "checkpoint-keeps-removed-rows:fleeting": ("8", ["kill_server"]),
+    "copy-outlives-row:fleeting": ("4", ["kill_server"]),
+    "no-dedup:fleeting": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    "removed-row-loses-version:fleeting": ("7", ["kill_server"]),
+}
+"""The same for the table whose rows come and go."""
+
+ALL_PLANTED = PLANTED | PLANTED_IN_JOBS | PLANTED_IN_RETENTION
+
 _SECONDS_PER_SCENARIO = 200
 
 
@@ -63,6 +73,8 @@ class Plan:
     planted: str | None = None
     jobs: Sequence[str] = ()
     """The declared jobs that train beside the other workers."""
+    retention: bool = False
+    """Whether the table of `fleeting.py` is trained too."""
 
 
 @dataclass
@@ -107,6 +119,8 @@ def verdict_on(histories: dict[str | None, History]) -> Verdict:
         if table is None:
             safety.check(history, verdict)
             liveness.check(history, verdict)
+        elif table == fleeting.TABLE:
+            forgetting.check(history, verdict.about(table, history))
         else:
             attempt = history.attempts[0]
             part = verdict.about(attempt.job, history)
@@ -163,6 +177,7 @@ def run_plan(plan: Plan) -> Outcome:
         str(plan.load_factor),
         "--background-workers",
         str(plan.background_workers),
+        "--retention" if plan.retention else "--no-retention",
         "--declare",
         *plan.jobs,
     ]
@@ -205,8 +220,9 @@ def chaos(plans: Sequence[Plan], jobs: int) -> bool:
 
 def plan_for(out: Path, bug: str) -> tuple[Plan, str, str]:
     """How to show a planted bug; and the job whose records must refute a promise, and that promise."""
-    (name, _, job), (promise, scenarios) = bug.partition(":"), (PLANTED | PLANTED_IN_JOBS)[bug]
-    return Plan(out / bug.replace(":", "-in-"), 0, scenarios, planted=name, jobs=job.split()), job, promise
+    (name, _, job), (promise, scenarios) = bug.partition(":"), ALL_PLANTED[bug]
+    plan = Plan(out / bug.replace(":", "-in-"), 0, scenarios, planted=name, retention=job == fleeting.TABLE)
+    return plan if plan.retention else replace(plan, jobs=job.split()), job, promise
 
 
 def planted(out: Path, bugs: Sequence[str], jobs: int) -> bool:

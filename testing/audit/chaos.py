@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from testing.audit import clocks, oracle, workers
+from testing.audit import clocks, fleeting, oracle, workers
 from testing.audit.cluster import BEACON, SHARDS, Cluster
 from testing.audit.episodes import SCENARIOS, Episode
 from testing.audit.faults import Faults
@@ -49,6 +49,7 @@ def run(
     jobs: Sequence[str],
     load_factor: float,
     background_workers: int,
+    retention: bool,
 ) -> None:
     """Leaves records and logs in `out`. Must be the first process of a sandbox."""
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -56,7 +57,7 @@ def run(
     clocks.start_beacon(BEACON)
     recorder, bounds = Recorder(out, "operator", BEACON), bounds_for(seed)
     with recorder.call("run", name=f"of seed {seed}"):
-        cluster = Cluster(out, network, recorder, bounds, seed, load_factor, jobs)
+        cluster = Cluster(out, network, recorder, bounds, seed, load_factor, jobs, retention)
         cluster.start()
         if background_workers:
             cluster.start_background_workers(background_workers)
@@ -76,6 +77,11 @@ def run(
 
 
 def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
+    if cluster.retention:
+        # So the last checkpoint is one of changes, with rows that have gone since this one.
+        cluster.operator.checkpoint()
+        time.sleep(SLACK_S)
+        fleeting.set_retention(cluster.recorder, cluster.operator.address, bounds, fleeting.SETTLED)
     if not cluster.operator.checkpoint():
         raise RuntimeError("a calm cluster failed to save a checkpoint")
     for crew in cluster.crews.values():
@@ -87,12 +93,17 @@ def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
     cluster.operator.read_everything(bounds)
     cluster.stop_workers(*workers.TRAINERS, "bulk")
     cluster.operator.read_everything(bounds)
+    if cluster.retention:
+        cluster.stop_workers(*fleeting.ROLES)
+        fleeting.read_everything(cluster.recorder, cluster.operator.address)
     for crew in cluster.crews.values():
         crew.close(crew.team)
 
 
 def _read_restored(cluster: Cluster, bounds: oracle.Bounds, restored: int | str) -> None:
     cluster.operator.read_everything(bounds, restored=restored)
+    if cluster.retention:
+        fleeting.read_everything(cluster.recorder, cluster.operator.address, name=restored)
     for crew in cluster.crews.values():
         crew.read_restored(restored)
 

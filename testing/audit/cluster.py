@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from dataclasses import asdict
 from pathlib import Path
 
-from testing.audit import oracle, workers
+from testing.audit import fleeting, oracle, workers
 from testing.audit.hosts import OPERATOR, Disk, Host, Network, Process, await_ready
 from testing.audit.jobs.crew import Crew, Site
 from testing.audit.jobs.kinds import Attempt
@@ -33,12 +33,16 @@ class Cluster:
         seed: int,
         load_factor: float,
         jobs: Sequence[str],
+        retention: bool,
     ) -> None:
         self._out, self._logs, self._network = out, out / "logs", network
         self._logs.mkdir()
         self._workload = ["--bounds", json.dumps(asdict(bounds)), "--load-factor", str(load_factor)]
-        self._seed = seed
+        self._seed, self._bounds = seed, bounds
+        self.retention = retention
+        """Whether the table of `fleeting.py` is trained too."""
         self._writers = 0
+        self._fleeting_writers = iter(range(oracle.WRITERS))
         self._lives = 0
         self.recorder = recorder
         self.scratch = Disk(out / "disks" / "scratch").data
@@ -55,7 +59,8 @@ class Cluster:
         self.servers = [self._server(host) for host in self._hosts("server", SERVERS)]
         self.workers: dict[str, Process] = {}
         """The living worker in each role."""
-        self._worker_hosts = {role: self._network.add_host(role) for role in workers.ROLES}
+        self._roles = [*workers.ROLES, *(fleeting.ROLES if retention else [])]
+        self._worker_hosts = {role: self._network.add_host(role) for role in self._roles}
         site = Site(out, recorder, address, f"{BEACON[0]}:{BEACON[1]}")
         self.crews = {job: Crew(site, network, Attempt(job, 0, seed, load_factor)) for job in jobs}
 
@@ -80,7 +85,9 @@ class Cluster:
         for node in self.nodes:
             node.start()
         self.operator.await_redundancy()
-        self.start_workers(*workers.ROLES)
+        if self.retention:
+            fleeting.set_retention(self.recorder, self.operator.address, self._bounds, fleeting.RETENTION)
+        self.start_workers(*self._roles)
         for crew in self.crews.values():
             crew.start()
             crew.team.await_ready()
@@ -104,6 +111,8 @@ class Cluster:
                 assert self.spare_writers, "the counter table has no columns left for another trainer"
                 command += ["--writer", str(self._writers)]
                 self._writers += 1
+            elif role in fleeting.TRAINERS:
+                command += ["--writer", str(next(self._fleeting_writers))]
             self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
             self.workers[role].start()
         await_ready([self.workers[role] for role in roles])

@@ -168,7 +168,7 @@ class History:
 
     def _served(self, wanted: Callable[[Call], bool]) -> Served:
         chosen = [i for i, call in enumerate(self.calls) if call.error is None and wanted(call)]
-        call, row, version = self._entries(chosen, "rows", "versions")
+        call, row, version = self.entries(chosen, "rows", "versions")
         nothing = np.zeros((0, 2 * oracle.WRITERS), np.float32)
         values = np.concatenate([nothing, *(self.calls[i].data["values"] for i in chosen)])
         values = np.nan_to_num(values, nan=-1, posinf=-1, neginf=-1)  # Negative is refuted too.
@@ -181,7 +181,7 @@ class History:
         mine = list(self._made_by(who))
         chosen = [i for i, call in mine if call.kind == "update" and call.error in (None, OPEN)]
         flushes = [i for i, call in mine if call.kind == "flush" and call.error is None]
-        call, row, tag = self._entries(chosen, "rows", "tags")
+        call, row, tag = self.entries(chosen, "rows", "tags")
         order = np.argsort(row, kind="stable")
         call, row, tag = call[order], row[order], tag[order]
         first = np.searchsorted(row, row)
@@ -201,7 +201,7 @@ class History:
             flushed=np.where(vouched & (flush >= 0), self.latest[flush], NEVER),
         )
 
-    def _entries(self, chosen: list[int], *fields: str) -> list[Array]:
+    def entries(self, chosen: list[int], *fields: str) -> list[Array]:
         """The calls' indices and `fields`, with one entry for each row of each call."""
         data = [self.calls[index].data for index in chosen]
         call = np.repeat(np.array(chosen, np.int64), [len(each["rows"]) for each in data])

@@ -50,10 +50,17 @@ ROLES = {
 TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
 
 
-def open_counter(client: embank.Client, bounds: oracle.Bounds, name: str = "counter") -> embank.Table:
+def open_counter(
+    client: embank.Client,
+    bounds: oracle.Bounds,
+    name: str = "counter",
+    retention: embank.Retention | None = None,
+) -> embank.Table:
     optimizer, dim = embank.Sgd(lr=1.0), 2 * oracle.WRITERS
     staleness = embank.Staleness(**asdict(bounds))
-    return client.table(name, dim=dim, optimizer=optimizer, init=embank.Zeros(), staleness=staleness)
+    return client.table(
+        name, dim=dim, optimizer=optimizer, init=embank.Zeros(), staleness=staleness, retention=retention
+    )
 
 
 def open_bulk(client: embank.Client) -> embank.Table:
@@ -169,12 +176,15 @@ class Worker:
         while True:
             try:
                 self._client = embank.connect(address, timeout=role.timeout, cache=cache)
-                if role.job == "train_bulk":
-                    return open_bulk(self._client)
-                return open_counter(self._client, bounds)
+                return self._open_table(bounds)
             except embank.Unavailable:
                 if time.monotonic() > deadline:
                     raise
+
+    def _open_table(self, bounds: oracle.Bounds) -> embank.Table:
+        return (
+            open_bulk(self._client) if self._role.job == "train_bulk" else open_counter(self._client, bounds)
+        )
 
     def _draw(self) -> Rows:
         return draw_rows(self._random, self._steps)

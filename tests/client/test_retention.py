@@ -117,6 +117,17 @@ def test_a_limit_that_is_set_while_training_evicts_rare_rows_and_raises_no_alarm
     assert new_table(retention=embank.Retention()).info.retention == embank.Retention()
 
 
+def test_a_young_row_is_not_evicted_while_a_cache_holds_its_updates(new_table):
+    table = new_table(retention=embank.Retention(max_rows=10_000))
+    train(table, IDS)
+    table.flush()
+    for step in range(40):
+        train(table, np.concatenate([IDS, 1000 + 1000 * step + np.arange(1000)]))
+        time.sleep(0.005)
+    wait_until(lambda: on_shards(table).rows <= 10_000, "the table is within its limit")
+    np.testing.assert_array_equal(table.read(IDS)[0], -41 * ones(IDS))
+
+
 @pytest.mark.parametrize("synchronous", [True, False])
 def test_a_job_counts_every_update_once_while_rows_come_and_go(connect, new_table, synchronous):
     retention = embank.Retention(min_count=2, max_rows=2000)

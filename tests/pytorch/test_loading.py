@@ -184,6 +184,19 @@ def test_keeping_going_needs_the_saved_rows_or_their_successors(model, other_clu
     assert resume(tmp_path, {"model": train(other)}, tables="keep going") == {}
 
 
+def test_a_save_still_fits_a_table_that_loses_rows(model, tmp_path):
+    table = model[0].table
+    table.delete([0])
+    state = copy.deepcopy(model.state_dict())
+    save(tmp_path, {"model": model})
+    resume(tmp_path, {"model": train(model)}, tables="roll back")
+    model.load_state_dict(state)
+    table.delete(range(1000))
+    assert resume(tmp_path, {"model": model}, tables="keep going") == {}
+    with pytest.raises(RowsMismatch):
+        model.load_state_dict(state)
+
+
 def test_rolling_back_refuses_a_table_that_the_save_lacks(client, model, tmp_path):
     save(tmp_path, {"model": model})
     history = client.status()["history"]

@@ -74,7 +74,7 @@ impl Caches {
         }
         let new = || OpenTable { info: info.clone(), own: None, job: None, past: Counts::default() };
         let table = state.tables.entry(key).or_insert_with(new);
-        if info.revision >= table.info.revision {
+        if info.revision > table.info.revision {
             table.info = info.clone();
         }
         let routes = state.all_routes(key);

@@ -50,6 +50,18 @@ impl Version {
         self.0 % Self::GENERATION
     }
 
+    /// Which generation it is in, from 0.
+    #[inline]
+    pub fn generation(self) -> u64 {
+        self.0 / Self::GENERATION
+    }
+
+    /// The version of this `age` in that `generation`.
+    #[inline]
+    pub fn new(generation: u64, age: u64) -> Self {
+        Self(generation.wrapping_mul(Self::GENERATION).wrapping_add(age))
+    }
+
     /// The start of the next generation, unless this is the last of the 268 million.
     pub fn next_generation(self) -> Option<Self> {
         (self.0 - self.age()).checked_add(Self::GENERATION).map(Self)

@@ -49,7 +49,7 @@ pub struct TableInfo {
     pub revision: u64,
     /// Whether a restore or an import is still filling it. Workers cannot open it until that ends.
     pub loading: bool,
-    /// Which rows it keeps. Only shards act on this, so changing it leaves `revision` alone.
+    /// Which rows it keeps. Hosts learn of a change from the shards' answers, so that leaves `revision` alone.
     #[serde(default)]
     pub retention: Retention,
 }

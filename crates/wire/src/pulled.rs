@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::found_values::{FoundValues, ValuesBuilder};
 use crate::malformed::Malformed;
+use crate::retention::Retention;
 
 /// What a read says about one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,27 @@ pub struct WantedRow {
 const WANTS_STATE: u8 = 1;
 const HOLDS_COPY: u8 = 2;
 const IS_KEPT: u8 = 4;
+/// In a question and in an answer. As one number, the version of a later generation would take at least six bytes.
+const HAS_GENERATION: u8 = 128;
+
+#[inline]
+fn generation_flag(version: Version) -> u8 {
+    HAS_GENERATION * u8::from(version.generation() > 0)
+}
+
+#[inline]
+fn put_version(counts: &mut Vec<u8>, version: Version) {
+    columns::put(counts, version.age());
+    if version.generation() > 0 {
+        columns::put(counts, version.generation());
+    }
+}
+
+#[inline]
+fn take_version(counts: &mut &[u8], flags: u8) -> Option<Version> {
+    let age = columns::take(counts)?;
+    Some(Version::new(if flags & HAS_GENERATION == 0 { 0 } else { columns::take(counts)? }, age))
+}
 
 /// The rows that a read asks for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +92,7 @@ impl WantedRows {
         let mut counts = &self.counts[..];
         self.ids().map(move |id| {
             let flags = counts.split_off_first().map_or(self.usual_flags, |&flags| flags);
-            let held = if flags & HOLDS_COPY == 0 { None } else { columns::take(&mut counts).map(Version) };
+            let held = if flags & HOLDS_COPY == 0 { None } else { take_version(&mut counts, flags) };
             WantedRow { id, held, with_state: flags & WANTS_STATE != 0, is_kept: flags & IS_KEPT != 0 }
         })
     }
@@ -105,8 +127,8 @@ impl WantedRowsBuilder {
     pub fn add(&mut self, WantedRow { id, held, with_state, is_kept }: WantedRow) {
         self.ids.extend_from_slice(&id.0.to_le_bytes());
         let flags = (WANTS_STATE * u8::from(with_state)) | (IS_KEPT * u8::from(is_kept));
-        self.counts.push(flags | (HOLDS_COPY * u8::from(held.is_some())));
-        held.inspect(|version| columns::put(&mut self.counts, version.0));
+        self.counts.push(flags | held.map_or(0, |version| HOLDS_COPY | generation_flag(version)));
+        held.inspect(|&version| put_version(&mut self.counts, version));
     }
 
     /// The rows, to be answered in `format`.
@@ -167,7 +189,7 @@ const IS_LASTING: u8 = 32;
 const IS_URGENT: u8 = 64;
 
 /// The answer to [`WantedRows`], in the same order and without the ids.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FoundRows {
     /// For each row its kind and flags; if it is due later, its lease; and if it is sent, its version and state.
     #[serde(with = "crate::zero_copy")]
@@ -176,6 +198,7 @@ pub struct FoundRows {
     #[serde(with = "crate::zero_copy")]
     values: Bytes,
     first_version: Version,
+    retention: Retention,
 }
 
 impl FoundRows {
@@ -183,6 +206,12 @@ impl FoundRows {
     /// that it does.
     pub fn first_version(&self) -> Version {
         self.first_version
+    }
+
+    /// The table's retention, which may change at any time. A host must not hold a row's gradients back for so long
+    /// that the row is taken for idle.
+    pub fn retention(&self) -> Retention {
+        self.retention
     }
 
     /// The size of the columns.
@@ -213,7 +242,7 @@ impl FoundRows {
                 DEFERRED => Found::Deferred,
                 UNCHANGED => Found::Unchanged { lease },
                 _ => Found::Row {
-                    version: Version(columns::take(&mut counts)?),
+                    version: take_version(&mut counts, flags)?,
                     lease,
                     values: FoundValues { block, at: rows.next()?, is_change: flags & IS_CHANGE != 0 },
                     state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
@@ -271,16 +300,23 @@ impl FoundRowsBuilder {
     ) {
         let is_change = self.values.add(id, values, precision, noise, self.rows_left);
         self.begin_row(
-            ROW | (HAS_STATE * u8::from(!state.is_empty())) | (IS_CHANGE * u8::from(is_change)),
+            ROW | (HAS_STATE * u8::from(!state.is_empty()))
+                | (IS_CHANGE * u8::from(is_change))
+                | generation_flag(version),
             lease,
         );
-        columns::put(&mut self.counts, version.0);
+        put_version(&mut self.counts, version);
         self.format.encode_state(state, &mut self.counts);
     }
 
     /// The rows, ready to send.
-    pub fn finish(self, first_version: Version) -> FoundRows {
-        FoundRows { counts: self.counts.into(), values: self.values.finish().into(), first_version }
+    pub fn finish(self, first_version: Version, retention: Retention) -> FoundRows {
+        FoundRows {
+            counts: self.counts.into(),
+            values: self.values.finish().into(),
+            first_version,
+            retention,
+        }
     }
 
     #[inline]
@@ -335,7 +371,7 @@ mod tests {
             Optimizer::Adagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 };
         let lease =
             RowLease { due_in: u16::MAX, is_lasting: true, is_urgent: true, max_occurrences: u32::MAX };
-        let (version, none) = (Version(300), RowLease::default());
+        let (version, none) = (Version::new(2, 300), RowLease::default());
         let (spec, row) = (TableSpec { dim: 1, optimizer, init: Init::Zeros }, (RowId(7), version));
         let mut builder = FoundRowsBuilder::new(Format::F32, &spec, 3);
         builder.unwritten(none);
@@ -343,7 +379,7 @@ mod tests {
         builder.deferred();
         builder.row(row, none, &[3.0], &[], Precision::FINEST, 0);
         builder.unchanged(lease);
-        let found = builder.finish(Version(0));
+        let found = builder.finish(Version(0), Retention::default());
         let block = Block { format: Format::F32, bytes: &[1f32, 3.0].map(f32::to_le_bytes).concat() };
         let values = |row| FoundValues { block, at: block.rows(1).nth(row).unwrap(), is_change: false };
         assert_eq!(

@@ -198,7 +198,9 @@ def _require_in_save(table: Table, saved: Fingerprint) -> None:
 def _require_same_or_trained_on(restored: _Restored, table: Table, saved: Fingerprint) -> None:
     now = _fingerprint.take_afresh(table, saved)
     is_related = now.origin in (saved.origin, restored.read().get(saved.name))
-    is_trained_on = is_related and saved.sample_updates <= now.sample_updates
+    # Sampled rows may have expired since, but the table's count of updates never falls.
+    has_more_updates = saved.counts and now.counts and saved.counts[1] <= now.counts[1]
+    is_trained_on = is_related and (has_more_updates or saved.sample_updates <= now.sample_updates)
     if not (is_trained_on or _fingerprint.is_same(saved, now)):
         raise RowsMismatch(
             f'the save belongs with {saved}, but the cluster has {now}. Resume with tables="roll back" to '

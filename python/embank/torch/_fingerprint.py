@@ -62,6 +62,7 @@ def take(table: Table, sample: Sequence[int]) -> Fingerprint:
     """Describes ``table`` as evaluation would see it."""
     flush_before_read([table])
     values, versions = table.read(list(sample))
+    versions[versions % 2**36 == 0] = 0  # The version of an id that has no row does not survive a restore.
     try:
         counts = list(table.client.table_stats(table.name))
     except embank.Denied:

@@ -70,3 +70,20 @@ def test_a_planted_bug_is_noticed_in_each_kind_of_job(
     plan = campaign.Plan(tmp_path / "run", 0, scenarios, planted=bug, jobs=[job for job in jobs if job])
     outcome = campaign.run_plan(plan)
     assert all(outcome.broken_in[job, promise] for job in jobs), outcome.report
+
+
+def test_every_promise_holds_while_rows_come_and_go(tmp_path: Path) -> None:
+    scenarios = ["lose_acknowledgements_then_fail_over", "wipe_disk", "fault_during_checkpoint"]
+    outcome = campaign.run_plan(campaign.Plan(tmp_path / "run", 0, scenarios, retention=True))
+    assert not outcome.broken.total(), outcome.report
+    assert all(outcome.checked_in["fleeting", promise] for promise in "2478"), outcome.report
+
+
+def test_a_restore_that_brings_removed_rows_back_is_noticed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert PLANTED_BUILD.exists(), "run `make planted` first"
+    monkeypatch.setenv("PYTHONPATH", str(PLANTED_BUILD))
+    plan, table, promise = campaign.plan_for(tmp_path, "checkpoint-keeps-removed-rows:fleeting")
+    outcome = campaign.run_plan(plan)
+    assert outcome.broken_in[table, promise], outcome.report

@@ -196,6 +196,10 @@ impl ShardCache {
         for gradients in &step.tables {
             if let Some(known) = state.tables.get_mut(&gradients.table.handle) {
                 known.oldest_gathered = None;
+                // A row in use must not expire because its updates are being held.
+                if let Some(ttl) = known.retention.time_to_live() {
+                    self.flush_timer.shorten(ttl / 2);
+                }
             }
         }
         let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
@@ -231,10 +235,6 @@ impl ShardCache {
         match order {
             Order::Open(table) => {
                 self.history = table.history;
-                // A row in use must not expire because its updates are being held.
-                if let Some(ttl) = table.info.retention.time_to_live() {
-                    self.flush_timer.shorten(ttl / 2);
-                }
                 if state.tables.contains_key(&table.handle) {
                     writing::drop_copies(&[table.handle], state);
                 }

@@ -161,7 +161,7 @@ impl Plan {
             if entry.held.exists() || (is_current && (is_hot || stays)) {
                 if is_hot { &mut self.hot } else { &mut self.held }.push(row);
                 let steps = held.note(entry.held).steps.steps() + 1;
-                if !stays || steps >= known.table.most_held_steps {
+                if !stays || u64::from(steps) >= known.most_held_steps(entry.version) {
                     self.last.push(Row::without_gradients(row.slot, entry));
                 }
             } else {

@@ -143,7 +143,7 @@ impl Reader {
             let (handle, revision) = (section.table.handle, section.table.info.revision);
             let found = match answer.get(i) {
                 Some(TableRows::Found { clock, rows }) => {
-                    state.hear_clock(handle, *clock, rows.first_version(), as_of).map(|it| (it, rows))
+                    state.hear_clock(handle, *clock, rows, as_of).map(|it| (it, rows))
                 }
                 Some(refusal) => {
                     let is_dropped = *refusal == TableRows::Dropped;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_rows::{ShardId, TypicalGradient, Version};
-use embank_wire::Time;
+use embank_wire::{FoundRows, Retention, Time};
 
 use super::copies::Copies;
 use super::reports::Reports;
@@ -37,6 +37,8 @@ pub(super) struct TableState {
     pub own_clock: u64,
     /// The version of the ids that have no row. When it rises, rows were removed, which makes the clock jump.
     first_version: Version,
+    /// As the shard last told it.
+    pub retention: Retention,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
     /// The shard's clock at which the oldest copy that was gathered in this step was current. The group may be keeping
@@ -89,18 +91,13 @@ impl State {
     }
 
     /// Takes a table's `clock` from an answer that holds `as_of` some time, and returns it without the host's own share.
-    pub fn hear_clock(
-        &mut self,
-        table: Handle,
-        clock: u64,
-        first_version: Version,
-        as_of: Time,
-    ) -> Option<u64> {
+    pub fn hear_clock(&mut self, table: Handle, clock: u64, rows: &FoundRows, as_of: Time) -> Option<u64> {
         let known = self.tables.get_mut(&table)?;
         let clock = clock.saturating_sub(known.own_clock).max(known.clock);
         let rise = clock - std::mem::replace(&mut known.clock, clock);
-        let has_lost_rows = known.heard.is_some() && first_version > known.first_version;
-        known.first_version = first_version.max(known.first_version);
+        let has_lost_rows = known.heard.is_some() && rows.first_version() > known.first_version;
+        (known.first_version, known.retention) =
+            (rows.first_version().max(known.first_version), rows.retention());
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
             Mode::Solo => rise > 0,
             // One round may have been open when the clock was last heard.
@@ -129,6 +126,7 @@ impl TableState {
             clock: 0,
             own_clock: 0,
             first_version: Version(0),
+            retention: table.info.retention,
             heard: None,
             oldest_gathered: None,
             void_reads: ReadNumber::default(),
@@ -139,6 +137,14 @@ impl TableState {
             dirty_rows: 0,
             table,
         }
+    }
+
+    /// How many steps a solo host may hold on a row of this `version`. Under a `max_rows` that is no more than the
+    /// row has taken, since the shard allows for just so many when it judges how idle the row is.
+    #[inline]
+    pub fn most_held_steps(&self, version: Version) -> u64 {
+        let most = u64::from(self.table.most_held_steps);
+        if self.retention.max_rows.is_some() { most.min(version.age()) } else { most }
     }
 
     /// The oldest clock at which a copy may have been read, once the shard's is known to be at `clock`.

@@ -75,7 +75,7 @@ impl ShardTable {
                 }
             }
         }
-        found.finish(first_version)
+        found.finish(first_version, self.retention)
     }
 
     /// The step that a read's leases begin with, and how many rounds before it the rows may lack.
