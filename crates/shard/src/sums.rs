@@ -52,10 +52,6 @@ impl Sums {
             let (sums, rest) = floats.split_at_mut(rows.len() * dim);
             let term = &mut rest[..dim];
             block.decode_gradient(at, term);
-            // Experiment: the update that admits a row also stands for the one that was dropped. Only for a count of 2.
-            if block.verdict(place) == Verdict::Admit && pushed.occurrences == 1 {
-                term.iter_mut().for_each(|x| *x *= 2.0);
-            }
             let id_at = |&place: &u32| rows[place as usize].0;
             match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
             {
