@@ -463,13 +463,13 @@ def training(args, cluster, updates, fill=False):
         assert worker.exitcode == 0
 
 
-def files_of(server):
-    return list(server.data.glob("shard-*/*"))
+def files_of(server, pattern="*"):
+    return list(server.data.glob(f"shard-*/{pattern}"))
 
 
-def disk_bytes(server):
+def disk_bytes(server, pattern="*"):
     total = 0
-    for path in files_of(server):
+    for path in files_of(server, pattern):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size
     return total

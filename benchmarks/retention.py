@@ -147,6 +147,7 @@ def sizes(cluster, client):
     return {
         "tables": sum(it["usage"]["memory_bytes"] for it in client.status()["servers"] if it["usage"]),
         "processes": sum(1024 * int(re.findall(r"VmRSS:\s+(\d+)", it)[0]) for it in statuses),
+        "extents": sum(disk_bytes(server, "extent-*") for server in cluster.servers),
         "disk": sum(map(disk_bytes, cluster.servers)),
     }
 

@@ -27,7 +27,7 @@ use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"embank rows 1\n";
 
-const REMOVED: u32 = 1 << 30;
+const REMOVED: u32 = TableId::MAX.0 + 1;
 
 /// The size of the log entries that a restore or an import makes.
 pub const LOAD_BYTES: usize = 1 << 20;

@@ -1,6 +1,6 @@
 //! Changes that people ask for. Asking twice does no harm, so a caller may retry after a lost reply.
 
-use embank_rows::{ShardId, TableSpec};
+use embank_rows::{ShardId, TableId, TableSpec};
 use embank_wire::{Catalog, Cause, Epoch, Full, Retention, ServerId, Staleness, TableInfo};
 
 use crate::map::{ClusterMap, Member, Pair, ServerState};
@@ -82,7 +82,7 @@ fn open_table(
             return Ok(());
         }
     } else {
-        if catalog.tables.len() >= MAX_TABLES {
+        if catalog.tables.len() >= MAX_TABLES || catalog.last_table >= TableId::MAX {
             return Err(Full::Tables.into());
         }
         catalog.last_table = catalog.last_table.next();
@@ -113,7 +113,7 @@ fn replace_catalog(catalog: &mut Catalog, next: &Catalog) -> Result<(), Cause> {
         None => catalog.last_table < table.id && table.id <= next.last_table,
     };
     let is_valid = next.history >= catalog.history
-        && next.last_table >= catalog.last_table
+        && (catalog.last_table..=TableId::MAX).contains(&next.last_table)
         && next.tables.len() <= MAX_TABLES
         && next.tables.is_sorted_by(|one, other| one.id < other.id)
         && next.tables.iter().all(keeps_its_spec);

@@ -74,6 +74,8 @@ number! {
 }
 
 impl TableId {
+    /// The highest that a catalog may give out. The two bits above it mark candidates, and removed ids in a checkpoint.
+    pub const MAX: Self = Self((1 << 30) - 1);
     const CANDIDATES: u32 = 1 << 31;
 
     /// The hidden table in which a shard counts the ids that this one has not admitted yet. No catalog lists it.

@@ -8,7 +8,8 @@ use std::sync::LazyLock;
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{LogEntry, Round, Shard, ShardConfig, WriterState};
 use embank_wire::{
-    Catalog, Push, PushedRow, PushedRowsBuilder, Sequence, Staleness, Step, TableInfo, TablePush, WriterId,
+    Catalog, Push, PushedRow, PushedRowsBuilder, Retention, Sequence, Staleness, Step, TableInfo, TablePush,
+    WriterId,
 };
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
@@ -24,7 +25,8 @@ pub fn values<T: DeserializeOwned>(mut data: &[u8]) -> impl Iterator<Item = T> {
     })
 }
 
-/// One narrow table for each optimizer, so that short inputs can be whole rows. The last is being loaded.
+/// One narrow table for each optimizer, so that short inputs can be whole rows. The last two have a retention, and
+/// the last is being loaded.
 pub fn catalog() -> Catalog {
     let optimizers = [
         Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-10, initial_accumulator: 0.0, weight_decay: 0.0 },
@@ -33,6 +35,7 @@ pub fn catalog() -> Catalog {
         Optimizer::sgd(0.1),
         Optimizer::sgd(0.1),
     ];
+    let bounded = Retention { min_count: Some(2), ttl: Some(1.0), max_rows: Some(3) };
     let tables = (0..).zip(optimizers).map(|(id, optimizer)| TableInfo {
         id: TableId(id),
         name: format!("table-{id}"),
@@ -40,6 +43,7 @@ pub fn catalog() -> Catalog {
         staleness: Staleness { read_bound: 8, write_bound: 6, adaptive: id != 1, ..Staleness::default() },
         revision: 0,
         loading: id == 4,
+        retention: if id < 3 { Retention::default() } else { bounded },
     });
     Catalog { revision: 1, last_table: TableId(4), tables: tables.collect(), ..Catalog::default() }
 }

@@ -3,7 +3,7 @@
 
 use embank_fuzz::{Row, catalog, push, round, settings, values};
 use embank_rows::{Format, TableId};
-use embank_shard::{Loader, LogEntry, Preview, RowBlock, Shard};
+use embank_shard::{Admission, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
 use embank_wire::{LogIndex, Push, Read, RoundTag, TableRows};
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
@@ -16,11 +16,14 @@ enum Step {
     Load([[u8; 20]; 2]),
     Write(LogEntry),
     Read(Read),
+    Sweep,
 }
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
     // Only the coordinator, which checks it, can change the catalog.
     if !matches!(entry, LogEntry::Catalog(_)) && shard.check(entry).is_ok() {
+        let mut entry = entry.clone();
+        Admission::default().decide(shard, shard.applied().next(), &mut entry);
         shard.apply(shard.applied().next(), &LogEntry::decode(&entry.encode()).unwrap());
     }
 }
@@ -54,6 +57,14 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 );
             }
             Step::Write(entry) => write(&mut shard, &entry),
+            Step::Sweep => {
+                for table in Vec::from_iter(shard.swept_tables()) {
+                    let mut sweep = shard.begin_sweep(table);
+                    while shard.advance_sweep(&mut sweep) != SweepState::Done {
+                        shard.take_victims(&mut sweep).iter().for_each(|entry| write(&mut shard, entry));
+                    }
+                }
+            }
             Step::Read(read) => {
                 let answers =
                     shard.read(&read, preview.as_mut()).into_iter().flat_map(|answer| answer.tables);
