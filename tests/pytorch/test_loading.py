@@ -186,12 +186,12 @@ def test_keeping_going_needs_the_saved_rows_or_their_successors(model, other_clu
 
 def test_a_save_still_fits_a_table_that_loses_rows(model, tmp_path):
     table = model[0].table
-    table.delete([0])
+    table.delete(IDS[0].numpy())
     state = copy.deepcopy(model.state_dict())
     save(tmp_path, {"model": model})
     resume(tmp_path, {"model": train(model)}, tables="roll back")
     model.load_state_dict(state)
-    table.delete(range(1000))
+    table.delete(IDS.numpy())
     assert resume(tmp_path, {"model": model}, tables="keep going") == {}
     with pytest.raises(RowsMismatch):
         model.load_state_dict(state)
