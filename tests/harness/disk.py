@@ -24,7 +24,7 @@ ssize_t read(int fd, void *to, size_t bytes) {
 }
 
 static int dawdle(long call, int fd) {
-    if (!access(getenv("SLOW_FLAG"), F_OK)) sleep(2);
+    if (!access(getenv("SLOW_FLAG"), F_OK)) usleep(atoi(getenv("SLOW_SYNC_MS")) * 1000);
     return syscall(call, fd);
 }
 int fsync(int fd) { return dawdle(SYS_fsync, fd); }
@@ -35,11 +35,11 @@ int fdatasync(int fd) { return dawdle(SYS_fdatasync, fd); }
 class FaultyDisk:
     """The disk of `server` from its next start on. It is sound until it is told otherwise."""
 
-    def __init__(self, server: Node) -> None:
+    def __init__(self, server: Node, slow_sync_ms: int = 2000) -> None:
         library, self._unreadable, self._slow = map(server.data.with_suffix, [".so", ".unreadable", ".slow"])
         compiler = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
         subprocess.run(compiler, input=_SOURCE, text=True, check=True)
-        server.env["LD_PRELOAD"] = str(library)
+        server.env |= {"LD_PRELOAD": str(library), "SLOW_SYNC_MS": str(slow_sync_ms)}
         server.env |= {"UNREADABLE_FILE": str(self._unreadable), "SLOW_FLAG": str(self._slow)}
 
     def lose_sectors_of(self, file: Path) -> None:
@@ -47,5 +47,5 @@ class FaultyDisk:
         self._unreadable.hardlink_to(file)
 
     def slow_down(self) -> None:
-        """Make every sync take two seconds."""
+        """Make every sync take `slow_sync_ms`."""
         self._slow.touch()

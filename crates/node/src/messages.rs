@@ -8,7 +8,7 @@ use std::sync::Arc;
 use embank_placement::{ClusterMap, HeartbeatAck, Incarnation, Report};
 use embank_rows::ShardId;
 use embank_wire::status::Usage;
-use embank_wire::{ClusterId, ServerId};
+use embank_wire::{ClusterId, RoundTimes, ServerId};
 use serde::{Deserialize, Serialize};
 
 /// Whose a data folder is.
@@ -37,7 +37,7 @@ pub(crate) struct Joined {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ServerMessage {
-    Heartbeat(Box<Report>, Usage),
+    Heartbeat(Box<Report>, Usage, Option<RoundTimes>),
     /// Answers a map that is older than the server's own, or conflicts with it.
     OwnMap(#[serde(deserialize_with = "embank_wire::strict")] Arc<ClusterMap>),
 }

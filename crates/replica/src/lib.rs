@@ -32,13 +32,14 @@ mod scrubbing;
 mod service;
 mod short_ids;
 mod state;
+mod timing;
 mod writes;
 
 use embank_placement::{ClusterMap, ClusterSettings, Member, Position, ReplicaReport, RowsHeld};
 use embank_planted::planted;
 use embank_shard::{LogEntry, Shard};
 use embank_store::{Completion, Recovered};
-use embank_wire::{Epoch, Refusal, Request, ServerId, Time};
+use embank_wire::{Epoch, Refusal, Request, RoundTimes, ServerId, Time};
 
 use crate::caller::Caller;
 use crate::follower::Follower;
@@ -88,6 +89,8 @@ struct Core {
     log: Log,
     state: AppliedState,
     out: Outbox,
+    /// What has been timed since the driver last asked.
+    round_times: Option<RoundTimes>,
     /// The epoch of the last lease that we granted, and when that ends.
     granted_lease: Option<(Epoch, Time)>,
     /// How many reads have arrived.
@@ -120,6 +123,7 @@ impl Replica {
             log,
             state,
             out,
+            round_times: None,
             granted_lease: None,
             reads: 0,
             serial: 0,
@@ -352,6 +356,11 @@ impl Replica {
             unapplied_entries: log.tip().0 - self.shard().map_or(log.base(), Shard::applied).0,
             ..self.core.out.stats
         }
+    }
+
+    /// Where its rounds have spent their time since the last call. It has no clock, so the driver times its work.
+    pub fn take_round_times(&mut self) -> Option<RoundTimes> {
+        self.core.round_times.take()
     }
 
     /// Whether it is the primary, has its lease, and holds all that was acknowledged.

@@ -10,6 +10,7 @@ use embank_wire::{History, MAX_ROUND_BYTES, Part, Push, RoundTag, Sequence, Step
 
 use crate::caller::Caller;
 use crate::interface::ConnectionId;
+use crate::timing::Stopwatch;
 
 /// The rows that hosts may send, and half as much again for what surrounds them. A message to the backup must hold it.
 const MAX_ENTRY_BYTES: usize = MAX_ROUND_BYTES * 3 / 2;
@@ -27,6 +28,7 @@ pub(crate) struct OpenRound {
     hosts: u32,
     history: History,
     pub opened_at: Time,
+    pub stopwatch: Stopwatch,
     /// In order of arrival.
     parts: Vec<StagedPart>,
     members: BTreeMap<u32, Member>,
@@ -74,6 +76,7 @@ impl OpenRound {
             hosts,
             history,
             opened_at,
+            stopwatch: Stopwatch::start(opened_at),
             parts,
             members,
             rates,
@@ -159,6 +162,7 @@ impl OpenRound {
     /// Removes a host's parts.
     pub fn remove(&mut self, host: u32) {
         let old = std::mem::replace(self, Self::empty(self.step, self.hosts, self.history, self.opened_at));
+        self.stopwatch = old.stopwatch;
         for part in old.parts.into_iter().filter(|part| tag_of(&part.push).host != host) {
             self.add(StagedPart { connection: old.members[&tag_of(&part.push).host].connection, ..part });
         }

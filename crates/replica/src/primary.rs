@@ -180,6 +180,11 @@ impl Primary {
         backup.fold((core.spare_bytes(), core.me.server), Ord::min)
     }
 
+    /// The backup, and how far it has saved the log.
+    pub fn saved_by_backup(&self) -> Option<(ServerId, LogIndex)> {
+        self.backup.as_ref().map(|backup| (backup.member.server, backup.saved))
+    }
+
     /// How far a backup that is ready has applied the log. One that is catching up is not waited for.
     pub fn applied_by_backup(&self) -> Option<LogIndex> {
         self.backup.as_ref().filter(|backup| backup.keeps_up()).map(|backup| backup.reached)

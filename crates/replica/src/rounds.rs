@@ -102,8 +102,11 @@ impl Rounds {
             step_time,
         });
         self.staged.insert(writer, (job, host));
-        self.progress +=
-            u64::from(part == Part::Free || (part == Part::First && round.has_all_first_parts()));
+        let ends_first_parts = part == Part::First && round.has_all_first_parts();
+        self.progress += u64::from(part == Part::Free || ends_first_parts);
+        if ends_first_parts || (part == Part::Last && round.is_complete()) {
+            round.stopwatch.count_wait_for(host, ends_first_parts, core);
+        }
         Ok(())
     }
 
@@ -175,6 +178,11 @@ impl Rounds {
                 round.release_frames();
             }
             let missing = round.missing_hosts();
+            // A host that never comes must show too.
+            if let Some(&host) = missing.first().filter(|_| round.step.is_some()) {
+                let is_first_part = !round.has_all_first_parts();
+                round.stopwatch.count_wait_for(host, is_first_part, core);
+            }
             round.members().values().for_each(|member| notify(round, member, missing.clone(), &mut core.out));
         }
     }

@@ -20,6 +20,7 @@ use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
+use crate::timing::CommitTimer;
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile.
@@ -35,6 +36,7 @@ pub(crate) struct Writes {
     arrived: VecDeque<(Caller, Push, Time)>,
     arrived_bytes: usize,
     pub rounds: Rounds,
+    commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -160,8 +162,9 @@ impl Writes {
                 // One acknowledgement covers all of a host's parts.
                 let share = round.bytes.div_ceil(round.members().len());
                 round.members().values().for_each(|it| self.wait(round.caller(it, it.staged), share, index));
-                if round.step.is_none() {
-                    self.rounds.last_free_round = index;
+                match round.step {
+                    Some(_) => self.commit_timer.start(index, round.stopwatch, core),
+                    None => self.rounds.last_free_round = index,
                 }
                 self.log(&round.close(), primary, core);
                 self.growth.add(index, growth);
@@ -328,6 +331,7 @@ impl Writes {
     }
 
     pub fn answer_applied(&mut self, primary: &Primary, core: &mut Core) {
+        self.commit_timer.advance(primary, core);
         let Some(applied) = core.state.shard().map(Shard::applied) else { return };
         self.growth.forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
         while let Some(waiter) = self.waiting.pop_front_if(|waiter| waiter.index <= applied) {

@@ -30,6 +30,8 @@ pub struct Activity {
     pub bytes_received: u64,
     pub rows_moved: Vec<u64>,
     pub wait_us: Histogram,
+    /// For each trainer and step, its time in prefetches, lookups and the handing over of its gradients.
+    pub step_wait_us: Histogram,
 }
 
 /// Amounts that rise and fall.
@@ -75,6 +77,7 @@ impl Activity {
             bytes_received: join(self.bytes_received, other.bytes_received),
             rows_moved: shards.map(|shard| join(moved(self, shard), moved(other, shard))).collect(),
             wait_us: histograms(&self.wait_us, &other.wait_us),
+            step_wait_us: histograms(&self.step_wait_us, &other.step_wait_us),
         }
     }
 }

@@ -4,6 +4,7 @@ use embank_rows::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo};
+use crate::round_times::RoundTimes;
 
 /// What one coordinator knows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub struct ServerStatus {
     pub replicas: u32,
     /// What it last said of its room, if it is reporting.
     pub usage: Option<Usage>,
+    /// Where the rounds of its primaries have spent their time since it started, if it has reported.
+    pub round_times: Option<RoundTimes>,
 }
 
 /// How full a server is.

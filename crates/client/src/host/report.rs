@@ -23,7 +23,7 @@ impl Reporter {
             return None;
         }
         self.due = shared.now() + REPORT_INTERVAL;
-        let mut total = Activity::default();
+        let mut total = Activity { step_wait_us: shared.step_wait_us.lock().clone(), ..Activity::default() };
         shared.traffic.lock().add_to(&mut total);
         let workers = shared.config.job.as_ref().map_or(1, |job| job.trainers.into());
         let mut held = Holdings { workers, caches: 1, ..Holdings::default() };

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
-use embank_wire::{Cause, ClusterId, Outage, Time};
+use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -25,6 +25,8 @@ pub(super) struct Shared {
     pub state: Mutex<State>,
     pub partitions: Partitions,
     pub traffic: Mutex<NetworkStats>,
+    /// See `Activity::step_wait_us`.
+    pub step_wait_us: Mutex<Histogram>,
     pub stop_router: Notify,
     wake_callers: Condvar,
     origin: Instant,
@@ -62,6 +64,7 @@ impl Shared {
             }),
             partitions,
             traffic: Mutex::default(),
+            step_wait_us: Mutex::default(),
             stop_router: Notify::new(),
             wake_callers: Condvar::new(),
             origin: Instant::now(),

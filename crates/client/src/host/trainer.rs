@@ -1,7 +1,7 @@
 //! One trainer's blocking calls on a cache in this process.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_cache::{Call, Gradients, Handle, Outcome, Rank};
@@ -19,12 +19,14 @@ pub(crate) struct Trainer {
     host: Arc<RunningHost>,
     rank: Rank,
     is_closed: AtomicBool,
+    /// Its time in the calls of its current step.
+    waited_us: AtomicU64,
 }
 
 impl Trainer {
     /// One of the trainers of a shared cache.
     pub fn new(host: Arc<RunningHost>, rank: Rank) -> Self {
-        Self { host, rank, is_closed: AtomicBool::new(false) }
+        Self { host, rank, is_closed: AtomicBool::new(false), waited_us: AtomicU64::new(0) }
     }
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
@@ -47,6 +49,17 @@ impl Trainer {
         Counts { table, traffic: *shared.traffic.lock(), agent }
     }
 
+    fn count_wait(&self, operation: &Operation, wait: Duration) {
+        let wait_us = wait.as_micros() as u64;
+        match operation {
+            Operation::Prefetch { .. } | Operation::Lookup => _ = self.waited_us.fetch_add(wait_us, Relaxed),
+            Operation::Step => {
+                self.host.shared.step_wait_us.lock().record(self.waited_us.swap(0, Relaxed) + wait_us)
+            }
+            _ => {}
+        }
+    }
+
     fn close(&self, timeout: Duration) -> Result<()> {
         let (shared, is_alone) = (&self.host.shared, self.trainers() == 1);
         let failure = shared.call(self.rank, Call::Leave, timeout).err();
@@ -66,7 +79,7 @@ impl Trainer {
 
 impl Session for Trainer {
     fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
-        let shared = &self.host.shared;
+        let (shared, began) = (&self.host.shared, self.host.shared.now());
         let batches = || operands.iter().map(|it| (it.table, it.batch.clone())).collect();
         let call = match operation.clone() {
             Operation::Counts(table) => return Ok(Answer::Counts(self.counts(table).into())),
@@ -93,7 +106,7 @@ impl Session for Trainer {
             Operation::Settle => Call::Settle,
             Operation::Abandon { table, successor } => Call::Abandon { table, successor },
         };
-        Ok(match shared.call(self.rank, call, timeout)? {
+        let answer = match shared.call(self.rank, call, timeout)? {
             Outcome::Done => Answer::Done,
             Outcome::Opened(handle) => Answer::Opened(handle),
             Outcome::Accepted { pending } => Answer::Accepted { pending },
@@ -105,7 +118,9 @@ impl Session for Trainer {
                 }
                 Answer::Done
             }
-        })
+        };
+        self.count_wait(operation, shared.now() - began);
+        Ok(answer)
     }
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use embank_link::Link;
 use embank_placement::{ClusterMap, Incarnation, Member, Relation};
 use embank_wire::status::Usage;
-use embank_wire::{Cause, Error};
+use embank_wire::{Cause, Error, RoundTimes};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,6 +30,7 @@ pub(super) struct Registration {
     /// Alive while that process has a connection open.
     connections: Weak<()>,
     pub usage: Usage,
+    pub round_times: Option<RoundTimes>,
 }
 
 /// Why servers were lately turned away. Their data is out of use, which an operator must hear of.
@@ -108,8 +109,8 @@ async fn exchange_messages(
             biased;
             _ = maps.changed() => CoordinatorMessage::Map(maps.borrow_and_update().clone()),
             received = tokio::time::timeout_at(heard + silence_timeout, link.receiver.receive()) => {
-                let (report, usage) = match received?? {
-                    ServerMessage::Heartbeat(report, usage) => (*report, usage),
+                let (report, usage, round_times) = match received?? {
+                    ServerMessage::Heartbeat(report, usage, round_times) => (*report, usage, round_times),
                     ServerMessage::OwnMap(map) => {
                         compare_maps(coordinator, &coordinator.map(), &map)?;
                         continue;
@@ -117,7 +118,9 @@ async fn exchange_messages(
                 };
                 ensure!(report.member == member, "a server reported under another's name");
                 heard = Instant::now();
-                coordinator.registrations.lock().entry(member.server).and_modify(|registration| registration.usage = usage);
+                if let Some(registration) = coordinator.registrations.lock().get_mut(&member.server) {
+                    (registration.usage, registration.round_times) = (usage, round_times);
+                }
                 let mut placement = coordinator.placement.lock();
                 ensure!(placement.map().cluster == identity.cluster, "the cluster that it joined was replaced");
                 placement.handle_report(host::now(), report);
@@ -189,8 +192,12 @@ fn register_server(
         return (registration.incarnation == incarnation).then_some(connections);
     }
     let connection = Arc::new(());
-    let registration =
-        Registration { incarnation, connections: Arc::downgrade(&connection), usage: Usage::default() };
+    let registration = Registration {
+        incarnation,
+        connections: Arc::downgrade(&connection),
+        usage: Usage::default(),
+        round_times: None,
+    };
     registrations.insert(identity.server, registration);
     Some(connection)
 }

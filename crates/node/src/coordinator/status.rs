@@ -81,7 +81,8 @@ impl Coordinator {
         // An old copy may be the only whole one until its successor has all the rows.
         let is_needed = replicas > 0 || count(&|_, placement| !placement.fully_replicated) > 0;
         let contact = entry.contact.clone();
-        let usage = self.registrations.lock().get(&id).map(|registration| registration.usage);
+        let (usage, round_times) =
+            self.registrations.lock().get(&id).map(|it| (it.usage, it.round_times.clone())).unzip();
         ServerStatus {
             id,
             address: contact.address,
@@ -99,6 +100,7 @@ impl Coordinator {
             primaries: count(&|shard, _| map.primary(shard) == Some(id)),
             replicas,
             usage: usage.filter(|usage| entry.state != ServerState::Dead && usage.memory_budget_bytes > 0),
+            round_times: round_times.flatten(),
         }
     }
 }

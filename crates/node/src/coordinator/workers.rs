@@ -44,6 +44,8 @@ impl Workers {
         page.counter("embank_worker_rows_pushed", "Gradients sent, after merging.", done.rows_pushed)?;
         page.counter("embank_worker_updates_lost", "Refused, or of unknown outcome.", done.updates_lost)?;
         page.counter("embank_worker_retries", "Requests sent again.", done.retries)?;
+        let help = "A trainer's time in all of a step's calls.";
+        page.histogram("embank_worker_step_wait_seconds", help, &done.step_wait_us, 1e6)?;
         page.histogram("embank_worker_wait_seconds", "A lookup's wait for its rows.", &done.wait_us, 1e6)
     }
 }

@@ -121,7 +121,8 @@ impl HostedReplica {
         running.follow_map();
         running.replica.set_headroom(self.server.capacity.headroom());
         running.replica.set_memory_share(self.memory_share());
-        let result = input(running, host::now());
+        let began = host::now();
+        let result = input(running, began);
         let mut reservations = Vec::new();
         // The lease is judged by this reading, so it has to be taken after the input arrived.
         running.replica.advance(host::now(), &mut |connection, bytes| {
@@ -131,6 +132,10 @@ impl HostedReplica {
         let has_retired = self.handle_outputs(running);
         drop(reservations);
         let mut summary = Summary::of(&running.replica);
+        if summary.is_serving {
+            self.server.metrics.count_work(host::now() - began);
+        }
+        running.replica.take_round_times().inspect(|times| self.server.metrics.count_rounds(times));
         if running.replica.next_wake() < running.timer_set_for || has_retired {
             running.timer_set_for = running.replica.next_wake();
             self.sooner.notify_one();

@@ -3,8 +3,11 @@
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use embank_placement::{ClusterMap, Member};
+use embank_wire::RoundTimes;
+use parking_lot::Mutex;
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 
@@ -47,6 +50,8 @@ pub(super) struct ServerMetrics {
     pub peers: LinkCounters,
     pub frame_seconds: Histogram,
     pub sync_seconds: Histogram,
+    round_times: Mutex<RoundTimes>,
+    work_us: AtomicU64,
     connections_refused: AtomicU64,
     has_caught_up: AtomicBool,
     is_leaving: AtomicBool,
@@ -68,6 +73,8 @@ impl Default for ServerMetrics {
             peers,
             frame_seconds: durations(),
             sync_seconds: durations(),
+            round_times: Mutex::default(),
+            work_us: 0.into(),
             connections_refused: 0.into(),
             has_caught_up,
             is_leaving,
@@ -80,6 +87,19 @@ impl ServerMetrics {
     /// shard anywhere is short of a copy. After that, another's failure does not make it unready.
     pub fn note_map(&self, map: &ClusterMap, me: Member) {
         self.has_caught_up.fetch_or(map.is_running(me) && map.is_redundant(), Relaxed);
+    }
+
+    pub fn count_rounds(&self, times: &RoundTimes) {
+        self.round_times.lock().add(times);
+    }
+
+    /// Counts one turn of a primary.
+    pub fn count_work(&self, time: Duration) {
+        self.work_us.fetch_add(time.as_micros() as u64, Relaxed);
+    }
+
+    pub fn round_times(&self) -> RoundTimes {
+        RoundTimes { work_us: self.work_us.load(Relaxed), ..self.round_times.lock().clone() }
     }
 
     pub fn count_refused_connection(&self) {
@@ -142,6 +162,8 @@ impl Observable for Server {
         traffic("embank_sent_frames", "Frames sent.", |it| &it.frames_sent)?;
         traffic("embank_sent_bytes", "Bytes in those frames.", |it| &it.bytes_sent)?;
 
+        describe_rounds(metrics.round_times(), page)?;
+
         let summaries: Vec<_> = self.all_replicas().iter().map(|hosted| hosted.summary()).collect();
         PER_SHARD.iter().try_for_each(|&(kind, name, help, value)| {
             page.family(kind, (name, help), "shard", summaries.iter().map(|it| (it.report.shard, value(it))))
@@ -159,4 +181,24 @@ impl Observable for Server {
             Ok(())
         }
     }
+}
+
+fn describe_rounds(times: RoundTimes, page: &mut MetricsPage) -> fmt::Result {
+    fn in_seconds<K>((key, microseconds): (K, u64)) -> (K, f64) {
+        (key, microseconds as f64 / 1e6)
+    }
+    let stages = [
+        ("first_parts", times.first_parts_us),
+        ("last_parts", times.last_parts_us),
+        ("held", times.held_us),
+        ("commit", times.commit_us),
+    ];
+    let by_stage = ("embank_round_seconds", "Synchronous rounds' time in each of their stages.");
+    page.family(Counter, by_stage, "stage", stages.map(in_seconds))?;
+    let by_host = ("embank_round_late_host_seconds", "Their waits for parts, by the host that came last.");
+    page.family(Counter, by_host, "host", times.hosts_us.into_iter().map(in_seconds))?;
+    page.family(Counter, ("embank_round_saves", "Those rounds, by who saved them."), "holder", times.saves)?;
+    let by_holder = ("embank_round_save_seconds", "From their logging until that server had saved them.");
+    page.family(Counter, by_holder, "holder", times.saves_us.into_iter().map(in_seconds))?;
+    page.counter("embank_primary_work_seconds", "The primaries' own work.", times.work_us as f64 / 1e6)
 }

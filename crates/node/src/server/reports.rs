@@ -76,6 +76,7 @@ pub(super) async fn run(
             heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
                 report.into(),
                 server.capacity.usage(),
+                Some(server.metrics.round_times()),
             ))));
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {

@@ -1,5 +1,7 @@
 //! `embank top`.
 
+mod rounds;
+
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -18,7 +20,7 @@ use crate::print_line;
 const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█'];
 const TREND_LENGTH: usize = 30;
 
-/// Watch throughput, waits, skew between shards, replica lag and memory, live
+/// Watch throughput, waits and whom they are for, skew between shards, replica lag and memory, live
 ///
 /// Each worker reports to one coordinator, so name them all. Ctrl-C ends it.
 #[derive(clap::Args)]
@@ -39,7 +41,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let (operator, terminal) = (args.cluster.operator()?, Term::stdout());
-    operator.status()?;
+    let mut earlier = operator.status()?;
     let mut sources = Source::all(&args.cluster)?;
     let mut trend = VecDeque::new();
     let mut sampled_at = Instant::now();
@@ -58,7 +60,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let (height, width) = terminal.size();
         let mut text = match operator.status() {
             Ok(status) => {
-                Screen { status, done, held, seconds, trend: &trend }.draw(height.into(), width.into())
+                let rounds = rounds::describe(&std::mem::replace(&mut earlier, status.clone()), &status);
+                Screen { status, done, held, rounds, seconds, trend: &trend }
+                    .draw(height.into(), width.into())
             }
             Err(error) if args.once => return Err(error.into()),
             Err(error) => error.to_string(),
@@ -110,6 +114,7 @@ struct Screen<'a> {
     /// In the last so many `seconds`.
     done: Activity,
     held: Holdings,
+    rounds: Vec<String>,
     seconds: f64,
     trend: &'a VecDeque<f64>,
 }
@@ -140,7 +145,6 @@ impl Screen<'_> {
             format!("{:3.0}% local", 100.0 * all.saturating_sub(moved) as f64 / all.max(1) as f64)
         };
         let bandwidth = |count: u64| size::show((count as f64 / self.seconds) as u64);
-        let wait_ms = |share| done.wait_us.quantile(share) as f64 / 1e3;
         let peak = self.trend.iter().copied().fold(0.0, f64::max);
         let trend: String = self.trend.iter().map(|&rate| bar(rate, peak)).collect();
         let mut lines = vec![
@@ -158,11 +162,14 @@ impl Screen<'_> {
                 done.updates_lost
             ),
             format!(
-                "wait     mean {:.2} ms, p50 under {:.1} ms, p99 under {:.1} ms",
+                "wait     {:.1} ms a step, p99 under {:.1} ms; {:.1} ms a lookup",
+                done.step_wait_us.mean() / 1e3,
+                done.step_wait_us.quantile(0.99) as f64 / 1e3,
                 done.wait_us.mean() / 1e3,
-                wait_ms(0.5),
-                wait_ms(0.99)
             ),
+        ];
+        lines.extend(self.rounds.iter().cloned());
+        lines.extend([
             format!(
                 "network  {}/s from workers, {}/s to them, {} retries",
                 bandwidth(done.bytes_sent),
@@ -170,7 +177,7 @@ impl Screen<'_> {
                 done.retries
             ),
             format!("memory   {}; {} in caches", self.memory(), size::show(held.cache_bytes)),
-        ];
+        ]);
         lines.extend(
             status
                 .trouble
@@ -290,7 +297,8 @@ mod tests {
         let done = Activity { lookups: 156_000_000, rows_moved: (0..120).collect(), ..Activity::default() };
         let trend = VecDeque::from([1.0; TREND_LENGTH]);
         let held = Holdings::default();
-        let text = Screen { status, done, held, seconds: 2.0, trend: &trend }.draw(24, 80);
+        let text =
+            Screen { status, done, held, rounds: Vec::new(), seconds: 2.0, trend: &trend }.draw(24, 80);
 
         let text = console::strip_ansi_codes(&text);
         assert!(text.lines().count() < 24 && text.lines().all(|line| line.chars().count() <= 80), "{text}");
