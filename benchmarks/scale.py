@@ -1,6 +1,6 @@
 """Three failures that only show at scale, each with a control in which it does show."""
 
-import sys
+import functools
 
 import numpy as np
 from runner import Options, bench, save
@@ -8,6 +8,7 @@ from runner import Options, bench, save
 SERVERS = 8
 CLUSTER = f"--servers {SERVERS} --shards {SERVERS} --data /dev/shm"
 HOT_ROWS = 10_000
+WORKERS_A_HOST = 10
 
 
 def mark(name, value, *, at_most=None, above=None):
@@ -19,72 +20,58 @@ def mark(name, value, *, at_most=None, above=None):
 
 
 def storm(workers):
-    """10,000 rows are in every batch of every worker. Do they stay off the wire?"""
+    """10,000 rows are in every batch of every worker of a synchronous job. Do they stay off the wire?"""
 
+    @functools.cache
     def run(workload, workers, flags):
-        return bench(f"--workload {workload} {CLUSTER} --workers {workers} --dim 4 --no-labels {flags}")
+        common = f"{CLUSTER} --workers {workers} --barrier --dim 4 --no-labels"
+        return bench(f"--workload {workload} {common} {flags}")
 
     def moved(report):
         return (report["rows_pulled"] + report["rows_pushed"]) / report["counters"]["steps"]
 
-    def hot_share(report, flags):
+    def hot_share(flags):
         # The rest of storm is standin, id for id. With no cache each hot row moves twice a step.
-        return (moved(report) - moved(run("standin", workers, flags))) / (2 * HOT_ROWS)
+        hot = moved(run("storm", workers, flags)) - moved(run("standin", workers, flags))
+        return hot / (2 * HOT_ROWS)
 
-    def frames(report):
-        return report["counters"]["frames_sent"] / report["counters"]["steps"] / SERVERS
+    def frames(workers):
+        counters = run("storm", workers, separate)["counters"]
+        return counters["frames_sent"] / counters["steps"] / SERVERS
 
-    cached, uncached = "--steps 360 --warmup 300 --cache-bytes 16MiB", "--steps 10 --no-cache"
-    many, few = run("storm", workers, cached), run("storm", workers // 10, cached)
-    control = run("storm", workers, uncached)
+    separate = "--steps 2064 --warmup 2000 --cache-bytes 16MiB"
+    shared, few = f"{separate} --hosts {workers // WORKERS_A_HOST}", workers // 10
     return [
-        mark("storm: hot rows moved against no cache", hot_share(many, cached), at_most=0.25),
-        mark("storm control: the same with no cache", hot_share(control, uncached), above=0.25),
-        mark(f"storm: frames a server a step at {workers // 10} workers", frames(few), above=0),
-        mark("storm: the same at all workers over that", frames(many) / frames(few), at_most=1.1),
+        mark("storm: hot rows moved against no cache, separate caches", hot_share(separate), at_most=0.25),
+        mark("storm: the same with shared caches", hot_share(shared), at_most=0.25),
+        mark("storm control: the same with no cache", hot_share("--steps 10 --no-cache"), above=0.25),
+        mark(f"storm: frames a server a step at {few} workers", frames(few), above=0),
+        mark("storm: the same at all workers over that", frames(workers) / frames(few), at_most=1.1),
     ]
 
 
 def flushes(workers):
-    """All workers start together, with equal bounds. Does their traffic come in waves?
+    """All hosts start together with empty caches. Do their leases fall due in waves?
 
-    A synchronous job sends rows as their leases end. Only free-running hosts also have a timer.
+    Every row has the longest lease from the first step, as the hot rows of a mature table have after a resume.
     """
-    common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
-    common += " --per-step --cache-bytes 2MiB"
-    common += " --steps 220 --warmup 70 --step-ms 110"
-
-    flush_interval = 36.0
-
-    def run(flags, planted):
-        """A run in which flush_interval first runs out after step 70, by when the caches are full."""
-        nonlocal flush_interval
-        for _ in range(3):
-            report = bench(f"{common} --flush-interval {flush_interval:.1f} {flags}", planted=planted)
-            warmup, measured = report["warmup_s"], report["seconds"]
-            if warmup < flush_interval * 0.85 < warmup + measured:
-                return report
-            # The run shows nothing, whatever its figures are. Fit the interval to this machine's speed.
-            flush_interval = (warmup + measured / 3) / 0.85
-            print(f"the warm-up took {warmup:.0f} s: trying a flush interval of {flush_interval:.0f} s")
-        sys.exit("this machine's speed varies too much from run to run")
+    common = f"--workload clicks {CLUSTER} --workers {workers} --barrier --batch 128 --dim 4 --no-labels"
+    common += " --per-step --no-adaptive --cache-bytes 2MiB --steps 220 --warmup 70"
+    # Rows move while the model computes. Without the sleep some would count towards the next step.
+    common += " --step-ms 110"
 
     def peak(figure, flags="", planted=None):
-        report = run(flags, planted)
+        report = bench(f"{common} {flags}", planted=planted)
         rows = np.array([step[figure] for step in report["rows_by_step"][70:]])
         return (rows.max(axis=0) / np.median(rows, axis=0)).max()
 
-    one_timer = peak("by_shard", planted="flushes-in-lockstep")
-    forgetful = peak("pulled", "--barrier --kill-server", planted="failover-forgets-copies")
+    in_phase = peak("by_shard", planted="leases-in-phase")
+    failover = peak("pulled", "--kill-server")
+    forgetful = peak("pulled", "--kill-server", planted="failover-forgets-copies")
     return [
-        mark("leases: a shard's busiest step over its median", peak("by_shard", "--barrier"), at_most=1.25),
-        mark("flushes: a shard's busiest step over its median", peak("by_shard"), at_most=1.25),
-        mark("flushes control: one timer for all rows", one_timer, above=1.25),
-        mark(
-            "failover: the step with most pulls over the median",
-            peak("pulled", "--barrier --kill-server"),
-            at_most=1.25,
-        ),
+        mark("leases: a shard's busiest step over its median", peak("by_shard"), at_most=1.25),
+        mark("leases control: all rows in the same phase", in_phase, above=1.25),
+        mark("failover: the step with most pulls over the median", failover, at_most=1.25),
         mark("failover control: copies are forgotten", forgetful, above=1.25),
     ]
 

@@ -12,6 +12,7 @@
 //! due when `(step + hash(id)) % period == 0`. All of this follows from the log and the step's number: a read changes
 //! nothing, so a failover loses nothing.
 
+use embank_planted::planted;
 use embank_rows::{RowId, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
@@ -127,7 +128,9 @@ impl Calendar {
             return RowLease::default();
         }
         let period = self.period(usage);
-        let since_due = (step.0.wrapping_add(id.salted(PHASE_SALT) >> 32) % u64::from(period)) as u32;
+        let phase = id.salted(PHASE_SALT) >> 32;
+        planted!(Bug::LeasesInPhase, let phase = 0);
+        let since_due = (step.0.wrapping_add(phase) % u64::from(period)) as u32;
         let (due_in, since_earlier_due) =
             if since_due == 0 { (0, period) } else { (period - since_due, since_due) };
         let batch = if self.is_adaptive { self.batch(usage.past) } else { f32::INFINITY };

@@ -56,8 +56,6 @@ bugs! {
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// A failover empties the workers' caches, so that they all read everything again.
     FailoverForgetsCopies = "failover-forgets-copies",
-    /// A cache sends all its old gradients at one moment, instead of spreading them out.
-    FlushesInLockstep = "flushes-in-lockstep",
     /// A server starts without the map that it saved.
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.
@@ -72,6 +70,8 @@ bugs! {
     JointStepDropsGradient = "joint-step-drops-gradient",
     /// A host accepts a trainer's part in a joint step without asking for room.
     JointStepIgnoresBound = "joint-step-ignores-bound",
+    /// All rows' leases of one length end in the same step.
+    LeasesInPhase = "leases-in-phase",
     /// A host serves a trainer's next lookup before the joint step that it handed over is complete.
     LookupOvertakesStep = "lookup-overtakes-step",
     /// A push that is sent again is applied again.
