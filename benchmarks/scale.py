@@ -53,7 +53,7 @@ def storm(workers):
 def flushes(workers):
     """All hosts start together with empty caches. Do their leases fall due in waves?
 
-    Every row has the longest lease from the first step, as the hot rows of a mature table have after a resume.
+    Every row has the longest lease from the first step, as the hot rows of a mature table do on a resume.
     """
     common = f"--workload clicks {CLUSTER} --workers {workers} --barrier --batch 128 --dim 4 --no-labels"
     common += " --per-step --no-adaptive --cache-bytes 2MiB --steps 220 --warmup 70"
