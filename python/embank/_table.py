@@ -194,7 +194,10 @@ class Table:
         Raises:
             Unavailable: A shard did not answer within the timeout. Its rows may yet be removed.
         """
-        self._open().delete(as_batch(ids)._native)
+        try:
+            self._open().delete(as_batch(ids)._native)
+        finally:
+            self._client._last_write = object()
 
     def stats(self, *, shards: bool = False) -> Stats:
         """Return the counts of this client's caches for the table, since it was opened.

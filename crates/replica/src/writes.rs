@@ -22,6 +22,7 @@ use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
 use crate::sweeper::Sweeper;
+use crate::timing::CommitTimer;
 
 /// The search for silent writers looks at this many at a time, and pauses in between, because it holds up every
 /// request meanwhile.
@@ -39,6 +40,7 @@ pub(crate) struct Writes {
     pub rounds: Rounds,
     admission: Admission,
     sweeper: Sweeper,
+    commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
     waiting: VecDeque<Waiter>,
     waiting_bytes: usize,
@@ -171,8 +173,9 @@ impl Writes {
                 // One acknowledgement covers all of a host's parts.
                 let share = round.bytes.div_ceil(round.members().len());
                 round.members().values().for_each(|it| self.wait(round.caller(it, it.staged), share, index));
-                if round.step.is_none() {
-                    self.rounds.last_free_round = index;
+                match round.step {
+                    Some(_) => self.commit_timer.start(index, round.stopwatch, core),
+                    None => self.rounds.last_free_round = index,
                 }
                 self.log(round.close(), primary, core);
                 self.growth.add(index, growth);
@@ -363,6 +366,7 @@ impl Writes {
     }
 
     pub fn answer_applied(&mut self, primary: &Primary, core: &mut Core) {
+        self.commit_timer.advance(primary, core);
         let Some(applied) = core.state.shard().map(Shard::applied) else { return };
         self.growth.forget_through(primary.applied_by_backup().map_or(applied, |other| other.min(applied)));
         while let Some(waiter) = self.waiting.pop_front_if(|waiter| waiter.index <= applied) {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterId, Epoch, History, LogIndex, ServerId, TableInfo};
 use crate::retention::RetentionCounts;
+use crate::round_times::RoundTimes;
 
 /// What one coordinator knows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub struct ServerStatus {
     pub replicas: u32,
     /// What it last said of its room, if it is reporting.
     pub usage: Option<Usage>,
+    /// Where the rounds of its primaries have spent their time since it started, if it has reported.
+    pub round_times: Option<RoundTimes>,
 }
 
 /// How full a server is.

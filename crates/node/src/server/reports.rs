@@ -76,7 +76,11 @@ pub(super) async fn run(
         if let Some(report) = reporter.poll_report(host::now(), replicas) {
             let mut usage = server.capacity.usage();
             usage.retention = summaries.iter().fold(usage.retention, |sum, it| sum.plus(it.stats.retention));
-            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(report.into(), usage))));
+            heartbeats.send_replace(Some(Arc::new(ServerMessage::Heartbeat(
+                report.into(),
+                usage,
+                Some(server.metrics.round_times()),
+            ))));
         }
         if is_leaving && server.map().is_none_or(|map| map.may_stop(server.member.server)) {
             return Ok(());
