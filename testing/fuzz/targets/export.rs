@@ -1,11 +1,19 @@
 //! An export's index and, after a zero byte, its only part: as a reader's full export, and as a delta to it.
 #![no_main]
 
+use embank_checkpoint::export::{ExportIndex, Part};
 use embank_fuzz::folder_with;
 use embank_rows::RowId;
 use embank_serving::Reader;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
+    // Files are slow, so only what both decoders accept goes on to a reader.
+    let (Ok(index), part) = (ExportIndex::parse(split(data).0), split(data).1.to_vec().into()) else {
+        return;
+    };
+    if index.parts.iter().any(|listed| Part::parse(&part, &index, listed).is_err()) {
+        return;
+    }
     let folder_of = |(index, part), name| folder_with(&[(name, index), ("part", part)]).to_str().unwrap();
     let serve = |reader: Reader| reader.lookup(&[0, 1, 2].map(RowId), &mut vec![0.0; 3 * reader.dim()]);
     let open = |folder| Reader::open(folder, folder, || false);
