@@ -82,7 +82,7 @@ fn each_shard_is_always_as_it_was_at_one_position_and_never_goes_back() {
     let reader = Reader::open(url, url, || false).unwrap();
 
     for number in 1..150 {
-        let since = at.map(|at| (at + 2 - rng.random_range(0..12)).max(1).min(ENTRIES));
+        let since = at.map(|at| (at + 2 - rng.random_range(0..12)).clamp(1, ENTRIES));
         let until = since.map(|since| (since + rng.random_range(0..8)).min(ENTRIES));
         let since = since.map(|since| if rng.random_bool(0.2) { 0 } else { since }); // A whole shard.
         let count_ahead =
