@@ -75,31 +75,16 @@ fn run_requests(
                 DiskRequest::Last(last) => shutdown = Some(last),
             }
         }
-        // A round waits for its sync and nobody waits for a save, so what came before a save is answered first.
-        let first_save = commands.iter().position(|command| matches!(command, Command::Save(_)));
-        let from_save = commands.split_off(first_save.unwrap_or(commands.len()));
-        for commands in [commands, from_save] {
-            run_batch(server, hosted, disk, commands)?;
+        let began = Instant::now();
+        let completions = disk.run_batch(commands)?;
+        if completions.iter().any(|completion| matches!(completion, Completion::Synced { .. })) {
+            server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
         }
         if let Some(shutdown) = shutdown {
             return Ok(shutdown);
         }
+        if !completions.is_empty() {
+            hosted.drive(|replica, now| completions.into_iter().for_each(|it| replica.handle_disk(now, it)));
+        }
     }
-}
-
-fn run_batch(
-    server: &Server,
-    hosted: &HostedReplica,
-    disk: &mut Disk<RealFs>,
-    commands: Vec<Command>,
-) -> io::Result<()> {
-    let began = Instant::now();
-    let completions = disk.run_batch(commands)?;
-    if completions.iter().any(|completion| matches!(completion, Completion::Synced { .. })) {
-        server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
-    }
-    if !completions.is_empty() {
-        hosted.drive(|replica, now| completions.into_iter().for_each(|it| replica.handle_disk(now, it)));
-    }
-    Ok(())
 }
