@@ -64,13 +64,21 @@ These were reasoned about, and only the last was built. The lists cost little on
 On other wires they cost 16 bytes a row, less the 8 of each peek that is saved. The intersection is a Bloom filter, whose mistakes cost a peek.
 
 If any host has announced no batch for the next step, it makes no forecast, and all urgent rows are peeked at as before. A host that announces some of a step's batches and not others
-pushes the others' urgent rows first all the same, but other hosts may then see those gradients a step late.
+pushes the others' urgent rows first all the same, but copies that were read meanwhile may lack those gradients until their leases end.
 
 ## Mistakes that the tests caught
 
 - I first kept a host's two bits with its *writer*. A writer can expire between the round and a repeated read, and seed 2 of `repeatable` then gave other bits. They are now kept by job and host.
 - The Bloom filter hashed a row with its table's id, so two runs on one cluster had different false positives, and different rounding. The simulator gives every run the same ids and missed it. The tests on a real cluster did not.
 - With a step queued behind the round, a host whose part was lost went on to the next round before it had heard that its job was over, and the others were told that they had stepped unequally. It now leaves at once.
+
+A later review found three ways past a server's memory budget, which `crates/cli/tests/memory_budget/synchronous.rs` now tries:
+
+- A connection that only hands requests over no longer saw their refusals, so nothing held it back. Two frames of tiny reads took a server of 256 MiB to 325. A refusal is now passed on at once.
+- A forecast's short names were not counted, and one that is not compact keeps them. Forty staged parts took it to 357 MiB.
+- The marks in an answer were not counted either, though a read of 20 bytes can get 256 kB of them. Five thousand reads took it to 642 MiB.
+
+One dependence on other jobs remains. A shard keeps 2 MiB of overlaps, which is about fifty large jobs' worth. If more are training at once, a job may lose its own before it reads. It then peeks at everything, and so rounds differently.
 
 ## More threads for a lone trainer
 

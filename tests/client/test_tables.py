@@ -72,27 +72,19 @@ def test_a_batch_has_one_vector_for_each_distinct_id(new_table):
     assert table.lookup(batch)[batch.inverse].tolist() == [[[1], [2]], [[1], [3]]]
 
 
-def frames_of_a_read(table, ids):
-    """Each of a cache's threads sends the server one, and how many those are depends on the cores."""
-    before = table.stats().frames_sent
-    table.read(ids)
-    return table.stats().frames_sent - before
-
-
-def test_several_tables_are_looked_up_in_the_frames_of_one_and_into_the_callers_memory(client, name):
+def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory(client, name):
     tables = [client.table(f"{name}.{n}", dim=2, init=embank.Uniform(n, n)) for n in range(3)]
     ids, out = np.arange(100), np.zeros((3, 100, 2), np.float32)
     with embank.connect(client.address, cache=NO_CACHE) as alone:
         wanted = [(alone.table(table.name), ids) for table in tables]
         alone.lookup_many(wanted)
-        frames = frames_of_a_read(wanted[0][0], ids)
         before = wanted[0][0].stats().frames_sent
         alone.lookup_many(wanted, out=list(out))
-        assert wanted[0][0].stats().frames_sent == before + frames
+        assert wanted[0][0].stats().frames_sent == before + 1
     assert (out == np.arange(3)[:, None, None]).all()
 
 
-def test_several_tables_are_flushed_and_read_in_the_frames_of_one(connect, name):
+def test_several_tables_are_flushed_and_read_with_one_frame_each(connect, name):
     client, ids = connect(flush_interval=1e9), np.arange(100)
     settings = {
         "optimizer": embank.Sgd(1.0),
@@ -107,7 +99,7 @@ def test_several_tables_are_flushed_and_read_in_the_frames_of_one(connect, name)
         before = tables[0].stats().frames_sent
         client.flush(tables)
     read = client.read_many([(table, ids) for table in tables])
-    assert tables[0].stats().frames_sent - before == 2 * frames_of_a_read(tables[0], ids)
+    assert tables[0].stats().frames_sent == before + 2
     assert [(np.unique(values).tolist(), set(versions)) for values, versions in read] == [
         ([n], {2}) for n in (2, 4, 2)
     ]

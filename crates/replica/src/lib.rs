@@ -312,6 +312,11 @@ impl Replica {
         self.core.out.outputs.pop_front()
     }
 
+    /// Whether [`Self::poll_output`] has anything.
+    pub fn has_output(&self) -> bool {
+        !self.core.out.outputs.is_empty()
+    }
+
     /// When to call [`Self::advance`] if nothing arrives.
     pub fn next_wake(&self) -> Time {
         self.core.wake

@@ -4,7 +4,7 @@
 //! row, optimizer state and sum. So a server asks here before it answers a read or logs a write.
 
 use embank_store::RowStore;
-use embank_wire::{Push, Read, TablePush, TableRead, WantedRows};
+use embank_wire::{Push, Read, ReadKind, TablePush, TableRead, WantedRows};
 
 use crate::entry::LogEntry;
 use crate::shard::Shard;
@@ -18,7 +18,11 @@ impl Shard {
         let bytes = |TableRead { table, rows, .. }: &TableRead| {
             Some(rows.ids().len() * WantedRows::max_row_bytes(rows.format(), &self.tables.get(table)?.spec))
         };
-        read.tables.iter().filter_map(bytes).sum()
+        let overlap = match read.kind {
+            ReadKind::Ahead { forecast: Some(it), .. } if it.place == 0 => self.overlaps.get(it.job, it.host),
+            _ => None,
+        };
+        read.tables.iter().filter_map(bytes).sum::<usize>() + overlap.map_or(0, |it| it.pushes.bytes())
     }
 
     /// The most memory that applying `entry` can take: as if all its rows were new.

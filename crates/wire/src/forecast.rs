@@ -66,7 +66,8 @@ pub struct Marks(Bytes);
 impl Forecast {
     /// The size of its lists.
     pub fn bytes(&self) -> usize {
-        [&self.pushes, &self.reads].map(|list| list.ids.len() + size_of_val(&list.tables[..])).iter().sum()
+        let bytes = |list: &RowList| list.ids.len() + list.short_ids.len() + size_of_val(&list.tables[..]);
+        bytes(&self.pushes) + bytes(&self.reads)
     }
 
     /// The overlap of each of a job's `forecasts` with all of them.
@@ -112,11 +113,16 @@ impl FromIterator<(u64, RowId)> for RowList {
 impl Overlap {
     /// The size of its marks.
     pub fn bytes(&self) -> usize {
-        self.pushes.0.len() + self.reads.0.len()
+        self.pushes.bytes() + self.reads.bytes()
     }
 }
 
 impl Marks {
+    /// Their size.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
     /// Whether the row at this `place` in the list is marked.
     #[inline]
     pub fn has(&self, place: usize) -> bool {

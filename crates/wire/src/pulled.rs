@@ -78,7 +78,7 @@ impl WantedRows {
 
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.ids.len() + self.counts.len()
+        self.ids.len() + self.short_ids.len() + self.counts.len()
     }
 
     /// The ids alone, for counting and for probing an index ahead.

@@ -266,10 +266,10 @@ pub enum TableRows {
 }
 
 impl Rows {
-    /// The size of its rows.
+    /// The size of its rows and marks.
     pub fn row_bytes(&self) -> usize {
         let bytes = |it: &TableRows| if let TableRows::Found { rows, .. } = it { rows.bytes() } else { 0 };
-        self.tables.iter().map(bytes).sum()
+        self.tables.iter().map(bytes).sum::<usize>() + self.peeked.bytes()
     }
 }
 

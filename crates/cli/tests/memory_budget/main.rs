@@ -1,6 +1,7 @@
 //! Callers with a worker's token try to take a server past its memory budget, as the kernel measures it.
 
 mod cluster;
+mod synchronous;
 
 use std::time::Duration;
 
@@ -130,7 +131,9 @@ async fn a_waiting_push_does_not_keep_its_whole_frame_in_memory() {
         link.sender.send(&frame).await.unwrap();
     }
     sleep(A_WHILE).await;
-    // The primary's lease has run out by now, and it rightly answers no read without one.
+    // The primary's lease has run out by now, so it rightly refuses reads. But it must still take them.
+    let (mut other, read) = (connect(wide.primary()).await, [wide.read(MOST_WIDE_ROWS, wide_writer, 0)]);
+    timeout(Duration::from_secs(120), exchange(&mut other, &read)).await.expect("another worker is heard");
     cluster.signal_backup(&table, Signal::CONT);
     assert_unharmed(&cluster, &wide, wide_writer).await;
 }

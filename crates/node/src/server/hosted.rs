@@ -85,9 +85,15 @@ impl HostedReplica {
     /// Gives the replica some input, and leaves the work to its own task. A server's shards then work side by side,
     /// though their input came on one connection.
     pub fn wake_with(&self, input: impl FnOnce(&mut Replica, Time)) {
-        if let Some(running) = &mut *self.running.lock() {
+        let has_output = self.running.lock().as_mut().is_some_and(|running| {
             running.follow_map();
             input(&mut running.replica, host::now());
+            running.replica.has_output()
+        });
+        // A refusal must reach its connection's queue at once, since only that holds back a flood of requests.
+        if has_output {
+            self.drive(|_, _| ());
+        } else {
             self.sooner.notify_one();
         }
     }

@@ -1,0 +1,95 @@
+//! The requests of synchronous jobs, which take a way of their own through a server.
+
+use embank_rows::{Format, RowId, mix};
+use embank_wire::{
+    Forecast, IdShortener, InForecast, JobId, Part, ReadKind, Reply, ReplyBody, Request, RequestBody,
+    RingSize, RoundTag, Step, WriterId,
+};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Table, connect};
+use crate::{A_WHILE, BUDGET_MIB, assert_unharmed, wide_table};
+
+/// A host's first and last part, which have no rows. The last says that it will push a million.
+fn parts(table: &Table, writer: WriterId, job: JobId, hosts: u32) -> [Request; 2] {
+    let pushes = (0..1 << 20).map(|id| (0, RowId(mix(id)))).collect();
+    let forecast = Forecast { pushes, ..Forecast::default() };
+    [(1, Part::First, None), (2, Part::Last, Some(forecast))].map(|(sequence, part, forecast)| {
+        let mut request = table.push(writer, sequence, Format::F32, 0..0);
+        let RequestBody::Push(push) = &mut request.body else { unreachable!() };
+        let (step, rates) = (Step(0), Vec::new());
+        push.tag = Some(RoundTag {
+            job,
+            step,
+            host: 0,
+            hosts,
+            part,
+            rates,
+            is_exact: false,
+            steps_to_drain: 0,
+            forecast,
+        });
+        request
+    })
+}
+
+/// A read ahead that names no table.
+fn tiny_read(table: &Table, forecast: Option<InForecast>) -> Request {
+    let mut request = table.read(0, WriterId(0), 0);
+    let RequestBody::Read(read) = &mut request.body else { unreachable!() };
+    (read.writer, read.kind) = (None, ReadKind::Ahead { step: Step(2), forecast });
+    read.tables.clear();
+    request
+}
+
+#[tokio::test]
+async fn frames_of_tiny_reads_ahead_are_taken_no_faster_than_their_refusals() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, _, writer) = wide_table(&cluster).await;
+    let (tiny, mut links) = (tiny_read(&table, None), Vec::new());
+    for _ in 0..2 {
+        let mut link = connect(table.primary()).await;
+        link.sender.send(&vec![&tiny; 750_000]).await.unwrap();
+        links.push(link);
+    }
+    sleep(A_WHILE).await;
+    assert_unharmed(&cluster, &table, writer).await;
+}
+
+#[tokio::test]
+async fn the_marks_that_a_tiny_read_gets_are_counted_in_its_reply() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, mut link, writer) = wide_table(&cluster).await;
+    let parts = parts(&table, table.open_writer(&mut link).await, JobId(1), 1);
+    link.sender.send(&parts[..]).await.unwrap();
+    let is_acknowledged = |reply: &Reply| matches!(reply.body, ReplyBody::Acknowledged { .. });
+    while !link.receiver.receive::<Vec<Reply>>().await.unwrap().iter().any(is_acknowledged) {}
+    let tiny = tiny_read(&table, Some(InForecast { job: JobId(1), host: 0, place: 0 }));
+    link.sender.send(&vec![&tiny; 5000]).await.unwrap();
+    sleep(A_WHILE).await;
+    assert_unharmed(&cluster, &table, writer).await;
+}
+
+#[tokio::test]
+async fn short_names_that_nothing_will_expand_are_not_kept_uncounted() {
+    let cluster = Cluster::start([BUDGET_MIB; 2]);
+    let (table, mut link, writer) = wide_table(&cluster).await;
+    let mut parts = parts(&table, WriterId(0), JobId(0), 2);
+    let set_compact = |part: &mut Request, is_compact| {
+        let RequestBody::Push(push) = &mut part.body else { unreachable!() };
+        push.tag.as_mut().unwrap().forecast.as_mut().unwrap().is_compact = is_compact;
+    };
+    set_compact(&mut parts[1], true);
+    IdShortener::new(RingSize::at_most(1)).shorten_request(&mut parts[1].body);
+    set_compact(&mut parts[1], false);
+    for job in (0..40).map(JobId) {
+        let writer = table.open_writer(&mut connect(table.primary()).await).await;
+        for part in &mut parts {
+            let RequestBody::Push(push) = &mut part.body else { unreachable!() };
+            (push.writer, push.tag.as_mut().unwrap().job) = (writer, job);
+        }
+        link.sender.send(&parts[..]).await.unwrap();
+    }
+    sleep(A_WHILE).await;
+    assert_unharmed(&cluster, &table, writer).await;
+}
