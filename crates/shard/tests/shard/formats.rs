@@ -4,8 +4,9 @@ use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId,
 use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
-    Catalog, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder, RemovalCause,
-    Retention, RetentionCounts, RoundTag, Sequence, Staleness, Step, TableInfo, TablePush, Verdict, WriterId,
+    Catalog, Forecast, History, JobId, LogIndex, Part, Push, PushedRow, PushedRows, PushedRowsBuilder,
+    RemovalCause, Retention, RetentionCounts, RoundTag, Sequence, Staleness, Step, TableInfo, TablePush,
+    Verdict, WriterId,
 };
 
 /// One entry of each kind, in which no two neighbouring fields are equal.
@@ -73,7 +74,31 @@ fn entries() -> Vec<LogEntry> {
             ..Default::default()
         }]),
     ];
-    [entries, entries_of_retention()].concat()
+    [entries, entries_of_retention(), entries_of_forecasts()].concat()
+}
+
+/// A part that has a forecast, and the round of two such parts, which has their overlaps in its place.
+fn entries_of_forecasts() -> Vec<LogEntry> {
+    let part = |host, pushes: &[(u64, u64)], reads: &[(u64, u64)]| {
+        let [pushes, reads] = [pushes, reads].map(|rows| rows.iter().map(|it| (it.0, RowId(it.1))).collect());
+        let tag = RoundTag {
+            job: JobId(52),
+            step: Step(53),
+            host,
+            hosts: 2,
+            part: Part::Last,
+            rates: Vec::new(),
+            is_exact: false,
+            steps_to_drain: 54,
+            forecast: Some(Forecast { pushes, reads, is_compact: true }),
+        };
+        Push { writer: WriterId(55), sequence: Sequence(56), tag: Some(tag), tables: Vec::new() }
+    };
+    let first = part(0, &[(57, 58), (57, 59), (60, 58)], &[(57, 61), (60, 62)]);
+    // Among so many the filter makes a few mistakes, and those pin its hash.
+    let many = Vec::from_iter((0..128).map(|id| (57, id)));
+    let round = Round::new(Some(Step(53)), 2, vec![first.clone(), part(1, &[(60, 62)], &many)]);
+    vec![LogEntry::Push(first), LogEntry::Round(round)]
 }
 
 fn entries_of_retention() -> Vec<LogEntry> {
@@ -106,6 +131,21 @@ fn each_kind_of_entry_keeps_its_bytes() {
     let written: Vec<_> = entries().iter().map(hex).collect();
     assert_eq!(written, Vec::from_iter(include_str!("entries.hex").lines()));
     entries().iter().for_each(|entry| assert_eq!(LogEntry::decode(&entry.encode()).as_ref(), Ok(entry)));
+}
+
+#[test]
+fn a_round_that_was_logged_before_there_were_overlaps_is_still_read() {
+    let hex = concat!(
+        "0b43081410161b081215000000401c230810101123080f130801150000003f1a080c0000",
+        "00000000002209770d00260b0000803e2a03023c7e3204000000401424242801440c"
+    );
+    let bytes = (0..hex.len()).step_by(2).map(|i| u8::from_str_radix(&hex[i..i + 2], 16).unwrap());
+    let Some(LogEntry::Round(round)) = entries().into_iter().find(|it| matches!(it, LogEntry::Round(_)))
+    else {
+        unreachable!()
+    };
+    let expected = LogEntry::Round(Round { overlaps: Default::default(), ..round });
+    assert_eq!(LogEntry::decode(&bytes.collect()), Ok(expected));
 }
 
 #[test]
