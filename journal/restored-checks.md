@@ -12,8 +12,8 @@ sharing bytes between caches have no meaning any more. Nor has the one in which 
 After 400 tries 16,020 rows were waiting to be read, against 4,020 after 100, and `Stats::bytes` counted none of them. Now a read is cancelled once no batch wants any of its rows.
 A cap on pending reads was the other way. But a client that prefetches 400 tables one by one rightly has 400, so any cap would have slowed somebody down.
 
-Three ports needed a change. A cache of no bytes is now counted without prefetching, since rows that two announced batches share are read only once.
-The old cache let a row in at first sight while it had room, and this one waits for the second, so the test of scans now first warms its rows.
+Three ports needed a change. A cache of no bytes is counted exactly only if no two announced batches share rows, since those are read only once.
+The old cache let a row in at first sight while it had room, and this one waits for the second. Its memory of sightings is lossy, so two passes leave over 1% of the rows out, and the test of scans first warms them until all are in.
 And a read that finds its writer closed is repeated after 2 ms, so the test of exactness lets that time pass.
 
 Two tests on real processes are new. One holds an agent's growth, as the kernel counts it, against `bytes`: it was 45 and 43 MiB for 64. In the other a trainer

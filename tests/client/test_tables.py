@@ -1,6 +1,7 @@
 """What the calls on a table return."""
 
 import doctest
+import os
 import threading
 from dataclasses import replace
 
@@ -72,6 +73,16 @@ def test_a_batch_has_one_vector_for_each_distinct_id(new_table):
     assert table.lookup(batch)[batch.inverse].tolist() == [[[1], [2]], [[1], [3]]]
 
 
+@pytest.fixture
+def one_core():
+    """Each of a cache's threads sends its own frames. A cache that is made on one core has one thread."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+@pytest.mark.usefixtures("one_core")
 def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory(client, name):
     tables = [client.table(f"{name}.{n}", dim=2, init=embank.Uniform(n, n)) for n in range(3)]
     ids, out = np.arange(100), np.zeros((3, 100, 2), np.float32)
@@ -84,6 +95,7 @@ def test_several_tables_are_looked_up_with_one_frame_and_into_the_callers_memory
     assert (out == np.arange(3)[:, None, None]).all()
 
 
+@pytest.mark.usefixtures("one_core")
 def test_several_tables_are_flushed_and_read_with_one_frame_each(connect, name):
     client, ids = connect(flush_interval=1e9), np.arange(100)
     settings = {

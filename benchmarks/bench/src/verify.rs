@@ -60,7 +60,9 @@ impl Check {
         };
         let merging = merging(job, record);
         // A row that was not admitted or was removed has had no step, and a later one counts from its own start.
-        let allows = |id, version: Version| match retention == RetentionCounts::default() {
+        // The shards' own counts of those are no excuse in a table that should keep everything.
+        let has_all_rows = job.table.retention().keeps_all() || retention == RetentionCounts::default();
+        let allows = |id, version: Version| match has_all_rows {
             true => record.expected.allows(id, version.0, merging),
             false => version.age() == 0 || record.expected.allows(id, version.age(), Merging::UpTo(u32::MAX)),
         };

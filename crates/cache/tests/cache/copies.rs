@@ -48,6 +48,23 @@ fn a_cache_of_no_bytes_moves_every_distinct_row_once_each_way() {
 }
 
 #[test]
+fn prefetching_moves_no_more_rows_through_a_cache_of_no_bytes() {
+    for stride in [1, 50] {
+        let mut rig = Rig::new(SGD, fixed(1000, 64), &[uncached()]);
+        let batches = Vec::from_iter((0..20).map(|step| batch(step * stride..step * stride + 50)));
+        rig.prefetch(0, &batches[0]);
+        for (step, rows) in batches.iter().enumerate() {
+            batches.get(step + 1).inspect(|next| rig.prefetch(0, next));
+            rig.step(0, rows);
+        }
+        let stats = rig.workers[0].stats();
+        assert_eq!((stats.rows_pushed, stats.cached_rows), (stats.distinct_rows, 0));
+        // Rows that two announced batches share may be read once for both.
+        assert!((19 * stride + 50..=stats.distinct_rows).contains(&stats.rows_pulled), "{stats:?}");
+    }
+}
+
+#[test]
 fn a_prefetched_lookup_needs_no_round_trip() {
     for config in [CacheConfig::default(), uncached()] {
         let mut rig = Rig::new(ROWWISE, Staleness::default(), &[config]);

@@ -41,7 +41,7 @@ fn unblocked<T>(rig: &mut Rig, mut call: impl FnMut(&mut Rig) -> Option<T>) -> T
     call(rig).unwrap_or_else(|| {
         rig.holds_pushes = false;
         // A read that finds its writer closed is repeated after a short pause.
-        rig.wait(Duration::from_millis(100));
+        rig.wait(Duration::from_millis(5));
         call(rig).expect("nothing is held back")
     })
 }
