@@ -1,6 +1,7 @@
 """Three failures that only show at scale, each with a control in which it does show."""
 
 import functools
+import sys
 
 import numpy as np
 from runner import Options, bench, save
@@ -41,8 +42,10 @@ def storm(workers):
 
     separate = "--steps 2064 --warmup 2000 --cache-bytes 16MiB"
     shared, few = f"{separate} --hosts {workers // WORKERS_A_HOST}", workers // 10
+    young = "--steps 360 --warmup 300 --cache-bytes 16MiB"
     return [
-        mark("storm: hot rows moved against no cache, separate caches", hot_share(separate), at_most=0.25),
+        mark("storm: hot rows moved against no cache, after 300 steps", hot_share(young), at_most=0.25),
+        mark("storm: the same after 2,000 steps, with separate caches", hot_share(separate), at_most=0.25),
         mark("storm: the same with shared caches", hot_share(shared), at_most=0.25),
         mark("storm control: the same with no cache", hot_share("--steps 10 --no-cache"), above=0.25),
         mark(f"storm: frames a server a step at {few} workers", frames(few), above=0),
@@ -76,6 +79,54 @@ def flushes(workers):
     ]
 
 
+def timers(workers):
+    """The same with the leases that rows earn by default, and when `flush_interval` first runs out.
+
+    A synchronous job sends rows as their leases end. Only free-running hosts also have a timer.
+    """
+    common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
+    common += " --per-step --cache-bytes 2MiB"
+    common += " --steps 220 --warmup 70 --step-ms 110"
+
+    flush_interval = 36.0
+
+    def run(flags, planted):
+        """A run in which flush_interval first runs out after step 70, by when the caches are full."""
+        nonlocal flush_interval
+        for _ in range(3):
+            report = bench(f"{common} --flush-interval {flush_interval:.1f} {flags}", planted=planted)
+            warmup, measured = report["warmup_s"], report["seconds"]
+            if warmup < flush_interval * 0.85 < warmup + measured:
+                return report
+            # The run shows nothing, whatever its figures are. Fit the interval to this machine's speed.
+            flush_interval = (warmup + measured / 3) / 0.85
+            print(f"the warm-up took {warmup:.0f} s: trying a flush interval of {flush_interval:.0f} s")
+        sys.exit("this machine's speed varies too much from run to run")
+
+    def peak(figure, flags="", planted=None):
+        report = run(flags, planted)
+        rows = np.array([step[figure] for step in report["rows_by_step"][70:]])
+        return (rows.max(axis=0) / np.median(rows, axis=0)).max()
+
+    one_timer = peak("by_shard", planted="flushes-in-lockstep")
+    forgetful = peak("pulled", "--barrier --kill-server", planted="failover-forgets-copies")
+    return [
+        mark(
+            "earned leases: a shard's busiest step over its median",
+            peak("by_shard", "--barrier"),
+            at_most=1.25,
+        ),
+        mark("flushes: a shard's busiest step over its median", peak("by_shard"), at_most=1.25),
+        mark("flushes control: one timer for all rows", one_timer, above=1.25),
+        mark(
+            "earned leases, failover: the step with most pulls over the median",
+            peak("pulled", "--barrier --kill-server"),
+            at_most=1.25,
+        ),
+        mark("earned leases, failover control: copies are forgotten", forgetful, above=1.25),
+    ]
+
+
 def stragglers(workers):
     """A tenth of the workers are paused and a tenth are killed. Do the others notice?"""
     common = f"--workload clicks {CLUSTER} --workers {workers} --batch 128 --dim 4 --heldout 1k"
@@ -106,7 +157,7 @@ def scale():
     Each runs 500 worker processes with narrow rows, and needs `make planted-bench`, 32 cores and 60 GB. The
     exit status is 1 if a mark is missed or a control fails to fail.
     """
-    benchmarks = {benchmark.__name__: benchmark for benchmark in (storm, flushes, stragglers)}
+    benchmarks = {benchmark.__name__: benchmark for benchmark in (storm, flushes, timers, stragglers)}
     parser = Options(scale)
     parser.add("--workers", 500)
     options = parser.parse(benchmarks)

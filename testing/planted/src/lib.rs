@@ -60,6 +60,8 @@ bugs! {
     DefaultRowOnTimeout = "default-row-on-timeout",
     /// A failover empties the workers' caches, so that they all read everything again.
     FailoverForgetsCopies = "failover-forgets-copies",
+    /// A cache sends all its old gradients at one moment, instead of spreading them out.
+    FlushesInLockstep = "flushes-in-lockstep",
     /// A server starts without the map that it saved.
     ForgetsMap = "forgets-map",
     /// Some pushes raise their rows' versions and leave the values as they were.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embank_planted::planted;
 use embank_wire::Time;
 
 /// A sweep that passes every slot within `flush_interval`, and sends what is buffered there.
@@ -45,6 +46,7 @@ impl FlushTimer {
     /// Moves the sweep, and returns those of so many `slots` that it passed.
     pub fn advance(&mut self, now: Time, slots: u32) -> impl Iterator<Item = u32> + use<> {
         let end = now.0 / self.tick_nanos + 1;
+        planted!(Bug::FlushesInLockstep, let end = (end - 1) / Self::TICKS_A_TURN * Self::TICKS_A_TURN + 1);
         let start = std::mem::replace(&mut self.next, end).max(end.saturating_sub(Self::TICKS_A_TURN));
         (start..end).flat_map(move |tick| {
             // In this order a shard with fewer slots than a turn has ticks still spreads them over all of it.
