@@ -86,7 +86,7 @@ pub fn push(
 /// A round of these pushes, at one rate for all tables.
 pub fn round(step: Option<Step>, pushes: Vec<Push>, lr: f32) -> LogEntry {
     let rates = (0..4).map(|table| (TableId(table), lr)).collect();
-    LogEntry::Round(Round { step, hosts: pushes.len() as u32, rates, pushes, is_exact: false })
+    LogEntry::Round(Round { rates, is_exact: false, ..Round::new(step, pushes.len() as u32, pushes) })
 }
 
 /// A folder that now holds these files.

@@ -23,9 +23,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     // Rows that overlap make a sample out of few floats.
     let rows = || floats.windows(dim).take(Basis::SAMPLE_ROWS);
     let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, &Basis::fit(rows(), dim));
-    let places: Vec<_> = rows().map(|row| builder.add(row, Precision { absolute, relative }, noise)).collect();
+    let places: Vec<_> =
+        rows().map(|row| builder.add(row, Precision { absolute, relative }, noise)).collect();
     let block = builder.block();
     assert!(block.is_whole(places.len(), dim) && block.rows(dim).eq(places));
-    assert!(block.bytes.len() <= BlockBuilder::MAX_HEADER_BYTES + rows().count() * Format::Compact.row_bytes(dim));
+    assert!(
+        block.bytes.len() <= BlockBuilder::MAX_HEADER_BYTES + rows().count() * Format::Compact.row_bytes(dim)
+    );
     decode_all(block.bytes, dim);
 });

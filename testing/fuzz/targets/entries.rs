@@ -2,9 +2,12 @@
 #![no_main]
 
 use embank_fuzz::{Row, catalog, push, round, settings, values};
-use embank_rows::{Format, TableId};
+use embank_rows::{Format, RowId, TableId};
 use embank_shard::{Admission, Loader, LogEntry, Preview, RowBlock, Shard, SweepState};
-use embank_wire::{LogIndex, Push, Read, RoundTag, TableRows};
+use embank_wire::{
+    Forecast, InForecast, JobId, LogIndex, Part, Push, Read, ReadKind, RequestId, RoundTag, Sequence,
+    TableRead, TableRows, WantedRowsBuilder,
+};
 
 /// Raw bytes almost never make whole rows, so most of the steps help them along.
 #[derive(serde::Deserialize)]
@@ -17,6 +20,8 @@ enum Step {
     Write(LogEntry),
     Read(Read),
     Sweep,
+    /// A round of last parts with these forecasts, and a read ahead that this host makes at this place.
+    Forecasts(Vec<Forecast>, (u8, u8), Row),
 }
 
 fn write(shard: &mut Shard, entry: &LogEntry) {
@@ -26,6 +31,20 @@ fn write(shard: &mut Shard, entry: &LogEntry) {
         Admission::default().decide(shard, shard.applied().next(), &mut entry);
         shard.apply(shard.applied().next(), &LogEntry::decode(&entry.encode()).unwrap());
     }
+}
+
+fn read_ahead(shard: &Shard, forecast: InForecast) {
+    let mut rows = WantedRowsBuilder::default();
+    (0..16).for_each(|id| rows.add_id(RowId(id)));
+    let read = Read {
+        id: RequestId(0),
+        writer: None,
+        after: Sequence(0),
+        confirm: false,
+        kind: ReadKind::Ahead { step: embank_wire::Step(2), forecast: Some(forecast) },
+        tables: vec![TableRead { table: TableId(0), revision: 0, rows: rows.finish(Format::F32) }],
+    };
+    assert!(shard.read(&read, None).unwrap().row_bytes() <= shard.max_reply_bytes(&read));
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
@@ -49,6 +68,26 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 if shard.check_push(&part).is_ok() {
                     preview.get_or_insert_with(|| Preview::new(Some(step), hosts)).add(&shard, &part);
                 }
+            }
+            Step::Forecasts(forecasts, (host, place), row) => {
+                let (job, step, hosts) = (JobId(0), embank_wire::Step(0), forecasts.len() as u32);
+                let parts = (0..4).zip(forecasts).map(|(host, forecast): (u8, _)| {
+                    let tag = RoundTag {
+                        job,
+                        step,
+                        host: host.into(),
+                        hosts,
+                        part: Part::Last,
+                        rates: Vec::new(),
+                        is_exact: false,
+                        steps_to_drain: 0,
+                        forecast: Some(forecast),
+                    };
+                    Push { tag: Some(tag), ..push(&shard, host, row, 1.0, 0.1) }
+                });
+                let entry = round(Some(step), parts.collect(), 0.1);
+                write(&mut shard, &entry);
+                read_ahead(&shard, InForecast { job, host: host.into(), place: place.into() });
             }
             Step::Load(row) => {
                 write(

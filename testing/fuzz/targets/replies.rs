@@ -9,7 +9,7 @@ use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
 use embank_fuzz::{Host, catalog, values};
 use embank_rows::{Batch, RowId, ShardId, Version};
 use embank_shard::{LogEntry, Round, Shard};
-use embank_wire::{History, Reply, ReplyBody, RequestBody, TableRows};
+use embank_wire::{History, Marks, Reply, ReplyBody, RequestBody, TableRows};
 
 /// Raw bytes almost never get a host far, so a real shard answers in between.
 #[derive(serde::Deserialize)]
@@ -24,6 +24,8 @@ enum Input {
     Reconnect,
     /// The trainer gives up on its call, and makes this one next.
     Call(u8),
+    /// The honest answer to a read, but with these marks.
+    Peeked(Marks),
 }
 
 /// The first three make a training loop.
@@ -42,7 +44,7 @@ fn call(kind: u8, step: u64) -> Call {
     }
 }
 
-/// Each part is a round of its own.
+/// Each part is a round of its own, so a forecast overlaps only with itself.
 fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
     let subject = request.subject();
     let entry = match request {
@@ -50,7 +52,7 @@ fn answer(shard: &mut Shard, request: RequestBody) -> Option<ReplyBody> {
         RequestBody::Open(_) => LogEntry::Open,
         RequestBody::Close(writer) => LogEntry::Close { writer },
         RequestBody::Push(push) => match push.tag.as_ref().map(|tag| tag.step) {
-            Some(step) => LogEntry::Round(Round::new(Some(step), 2, vec![push])),
+            Some(step) => LogEntry::Round(Round::new(Some(step), 1, vec![push])),
             None => LogEntry::Push(push),
         },
     };
@@ -83,6 +85,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 reply = honest();
                 if let Some(ReplyBody::Rows(rows)) = &mut reply {
                     rows.tables = tables;
+                }
+            }
+            Input::Peeked(marks) => {
+                reply = honest();
+                if let Some(ReplyBody::Rows(rows)) = &mut reply {
+                    rows.peeked = marks;
                 }
             }
             Input::Clock(wrong) => {
