@@ -49,6 +49,7 @@ and they cost quality. But a row can only lack a step if some host trains it in 
 
 So a host's last part now lists the urgent rows that it will push in the next step, and the rows that it reads for the step after. When the round closes, the primary intersects all hosts' lists.
 Only rows in both go in a first part, or are peeked at. All others are exactly as a peek would have found them. On the `f32` wire a job on `shop` gave the same digest before and after, with 95% of its rows peeked and with 32%.
+So did jobs of 8 hosts on `shop` and `clicks` under the final [lease rule](passing-the-gate.md), whose trials therefore still hold. Under `compact` only the random rounding differs.
 
 The hard part was to keep every run's bits the same, because under `compact` a row's rounding depends on which message it is in.
 

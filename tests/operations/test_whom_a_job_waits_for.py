@@ -101,6 +101,8 @@ def test_a_server_with_a_slow_disk_is_named_and_not_its_partners(tmp_path):
     with cluster, training(cluster):
         slow = cluster.id_of(cluster.servers[1])
         disk.slow_down()
+        # Workers report once a second, so their next reports still count quick steps from before.
+        cluster.run("top", "--once", "--interval", 2)
         step_wait_ms, slowest, its_ms = top(cluster)
         assert largest(cluster, "embank_round_save_seconds") == slow
     assert slowest == f"server {slow}" and its_ms > DELAY_MS / 2
