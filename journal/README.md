@@ -64,7 +64,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [scoreboard](scoreboard.md): speed beside loss, labels that catch a cheat, and a fair peer.
 - [all-to-all](all-to-all.md): the rival that users would really pick, and what became of each old benchmark command.
 - [baseline](baseline.md): the first whole run, which later speed is held against.
-- [scale](scale.md): a thousand processes, why frames bound version 0.1 there, and why rounds are slower than what they replaced.
+- [scale](scale.md): a thousand processes, why frames bound version 0.1 there, why the first rounds were slower than what they replaced, and what a step waits for now.
 - [audit](audit.md): refuting the promises from outside, and what that found.
 - [simulating-jobs](simulating-jobs.md): whole jobs under a seeded scheduler, compared bit by bit with a calm run, and the bugs that this found.
 - [twin-test](twin-test.md): random jobs beside plain PyTorch, what they found, and what they catch.

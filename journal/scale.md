@@ -113,3 +113,66 @@ But no server's machine averaged more than 0.06 of a core waiting for its disk, 
 
 What is left to try, none of it measured: timing each stage of a round, and the syncs first; encoding and sending the last part while the peeks are out; and letting a host run two rounds ahead when the model is quicker than a round.
 A job whose model takes as long as a round should see only the peek, and a table that is thousands of steps old should have few of those. Neither was run at this size.
+
+## Shorter rounds on 116 machines
+
+[Shorter rounds](shorter-rounds.md) (`0b39f17`) ran in the same layout, on other machines. These were slower: the benchmark's model, which has not changed, took 4.5 CPU-us a sample against 3.0.
+Over five minutes it did **4.61 million samples/s, and `9f143e4` 3.03**. That is 1.5 times, where we had 0.65 and wanted 2. Each is one run, and the old commit wandered between 2.0 and 4.1 million
+in its own. It also lost more to the slower machines (5.34 before) than their speed explains, so some of the gain may belong to the machines. [Performance](../docs/performance.md#a-thousand-processes) has all the aims.
+
+### Timing a round
+
+Last time we could not say where a round's time went, and `embank top` showed only the wait in lookups, which was under half of a step's. Now a primary times each round's stages, and `top` names whom they wait for.
+
+| Way to tell who is slow | |
+|---|---|
+| Hosts report whom their round waits for | They learn that only once a round is a second old, and a step takes less |
+| Compare hosts' own times | Under a barrier all take equally long, and it needs their clocks or their names |
+| Share each moment of a wait among all hosts that are still missing | Fairer, but it takes time for every host at every arrival |
+| **Charge a stage to the host that ended it** | Kept. It is one addition a stage, and several slow hosts share the blame over the rounds |
+
+Only the last was built. It was checked by something that it cannot see: in the five-minute run it named hosts 43, 21 and 44 most, and those were the three machines whose
+kernels reported the most stolen time, 0.9 to 1.3 of their 6 cores, against a median of 0.05.
+
+### Shards and threads
+
+Seconds 5 to 24 of one run each. The stages are means in ms, and a primary's work overlaps them.
+
+| Shards | Cache threads | | Million samples/s | First parts | Last parts | Commit | A primary's work | Hosts' CPU-us a sample |
+|--:|--:|---|--:|--:|--:|--:|--:|--:|
+| 120 | 6 | | 2.75 | 49 | 149 | 107 | 262 | 29 |
+| 240 | 3 | | 4.02 | 51 | 112 | 81 | 129 | 30 |
+| 240 | 5 | Syncs answered before saves | 3.89 | 56 | 105 | 82 | 128 | 30 |
+| **480** | 5 | | **4.65** | 71 | 121 | 52 | 63 | 32 |
+| 480 | 5 | Four threads a server, not two | 4.55 | 65 | 112 | 52 | 94 | 33 |
+| 960 | 5 | | 4.17 | 80 | 132 | 50 | 39 | 38 |
+
+With few shards the step is one thread's work on a round. With many, the hosts pay for each: 54 frames for each worker and step became 100. More threads gained nothing on either side.
+The default of three cache threads was not run with 480 shards.
+
+**The sag did not come back, so we still do not know its cause.** I expected the disk. A replica first saves its rows once it has logged 128 MiB, which with 480 shards is after about 35 s, just when the speed fell last time.
+And the log's sync waited for any save in its batch. So I had a cure ready, which answers the sync first (`8a2a624`). But without it the speed held through the saves, 25 MB/s on each server, no round was held back,
+and under 0.01% of the syncs took over 51 ms. The cure gained nothing, and is removed. The time of the old sag still points at those machines' disks, and `top` would now show it.
+
+### What a step waits for now
+
+Of a step of 390 ms, a worker spends about 25 outside embank's calls, 270 in its lookup, and 95 in `step()` and at the barrier, waiting for slower hosts. No machine is over 70% busy, and no thread over half.
+
+**The wait no longer hides behind the model.** With 190 ms of sleep the lookup still took 200 ms, and with 350 it took 220 (`9f143e4`: 450). So pacing at 3 M left a p99 wait of 0.60 of the step, where we wanted 0.25.
+Forecasts cut the peeked rows from 86% of a host's to 53% in the first 60 steps, and from 54% to 35% over five minutes. But those must still be added up over 16 workers, encoded, summed, stepped, sent back and decoded, one after another,
+and each stage ends with its slowest machine. A host's cache takes 800 CPU-ms a step, on six cores. Only an older table, with fewer urgent rows, or fewer cycles for each peeked row would help.
+
+### Worse runs
+
+- **Capped links are still half used:** 51% at 250 Mbit/s for each servers' machine, against 80% and more on [one machine](shorter-rounds.md). First parts, last parts and the commit then took about 200 ms each. We did not find out why,
+  and the run had only 20 steps. `9f143e4` was far worse there: it needed 40 s to fill the table, and was stopped at under 0.4 million samples/s.
+- **Uncached workers no longer collapse under that cap, but still repeat requests:** 54,000 in 26 s, or 0.25%. Probably the waits of over 2 s outlast the timer for a silent shard. The repeats fell from 38,000 in one stretch of ten seconds to 11,000 in the next.
+- **Free-running hosts are slower than synchronous ones,** 3.1 million against 4.6. They make no forecasts, and peeked at 86% of their rows.
+
+### The three failures
+
+The old test of waves watched the timer of `flush_interval`, which a synchronous job does not have. Waves now come from leases, so every row gets the longest lease from the start, and the control gives all rows one phase.
+My first version dropped the workers' sleep and read 1.59 and 1.86. That was the meter: rows move while the model computes, and without a model they were counted in one step or the next by chance. With the old sleep back it read 1.15 and 1.02.
+
+The storm at 500 workers is 24 billion ids for each of its runs, and was not run. With separate caches a hot row's period does not depend on the number of workers, by the rule for leases, since its batch and its pace both grow in proportion.
+At 20 workers it moved 0.257 as often as with no cache, just over the mark of 0.25. Under the later rule for leases (`a44fd17`), ten workers gave 0.13.
