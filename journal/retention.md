@@ -4,7 +4,7 @@ An embank table only grew, so training without end ran into the memory budget an
 [extents](extents.md) had already given us an entry that removes rows, tombstones on disk, and versions in generations, but nothing issued that entry.
 
 The aims were flat memory and disk at 90% of the speed, and `min_count=2` storing under half of the rows of `clicks` for under 0.03% of log loss.
-**The aim for the loss is missed.** All timings are from a machine with a load of 35 to 90 on 32 cores.
+**The aims for the loss and for the speed are missed.** All timings are from a machine with a load of 35 to 90 on 32 cores.
 
 ## One constraint decided the design
 
@@ -64,7 +64,8 @@ A table of the same size with fixed ids and no retention went from 748 to 1,016 
 
 Three pairs of runs, one after the other, gave 1.01, 0.85 and 0.50 of the unbounded speed, while the unbounded runs themselves differed by a factor of 1.6.
 Four pairs that ran side by side, and so met the same load, gave 0.95 to 0.97. Servers took 14% to 19% more processor time. The walk over the table was 2.7% of a profile of the whole job.
-This needs a quiet machine.
+Once [rounds were shorter](shorter-rounds.md), four more pairs in turn, on 14 cores that ran nothing else, gave 0.76, 0.83, 0.93 and 0.70. So the side-by-side figure was too kind: there the load of the machine set the pace of both.
+We have not yet timed how much is the wait for a quiet log before each removal, and how much the walk.
 
 | `clicks`, 16 floats, `min_count=2` | Rows stored | Log loss |
 |---|--:|--:|
