@@ -28,8 +28,10 @@ impl Shard {
             LogEntry::Epoch | LogEntry::Catalog(_) | LogEntry::Close { .. } | LogEntry::Tick { .. } => Ok(()),
             LogEntry::Open => self.writers.check_capacity(),
             LogEntry::Push(_) | LogEntry::Round(_) if self.is_throttled() => Err(Refusal::Busy),
-            LogEntry::Push(_) | LogEntry::Round(_) => {
-                entry.pushes().iter().try_for_each(|it| self.check_push(it))
+            LogEntry::Push(push) => self.check_push(push),
+            LogEntry::Round(round) => {
+                round.rates.iter().try_for_each(|&(_, rate)| check_lr(rate)).map_err(invalid)?;
+                round.pushes.iter().try_for_each(|it| self.check_push(it))
             }
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),

@@ -321,3 +321,12 @@ fn a_damaged_history_is_refused_and_none_is_set_on_a_table_in_use() {
     in_use.apply(resume(&[]));
     assert_eq!(in_use.shard.table_stats(TABLE).unwrap().updates, 0);
 }
+
+#[test]
+fn a_round_whose_own_rate_would_poison_rows_is_refused() {
+    let logged = Logged::new(config(), ADAGRAD, Staleness::default());
+    let round =
+        |rate| LogEntry::Round(Round { rates: vec![(TABLE, rate)], ..Round::new(None, 1, Vec::new()) });
+    let is_taken = |rate| logged.shard.check(&round(rate)).is_ok();
+    assert_eq!([0.1, -1.0, f32::MAX, f32::NAN].map(is_taken), [true, false, false, false]);
+}
