@@ -1,4 +1,4 @@
-//! A trainer's batch as the shards divide it, and the rows that come back for it.
+//! A trainer's batch as the shards divide it.
 
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ pub(crate) struct SplitBatch {
     pub id: BatchId,
     pub table: Handle,
     pub batch: Arc<Batch>,
+    dim: usize,
     /// Places in the batch's distinct rows, one shard's after another.
     positions: Vec<u32>,
     /// Where each shard's positions start, and where the last one's end.
@@ -35,12 +36,21 @@ impl SplitBatch {
             positions[next[shard] as usize] = position;
             next[shard] += 1;
         }
-        Self { id, table: table.handle, batch, positions, starts }
+        Self { id, table: table.handle, batch, dim: table.spec().dim, positions, starts }
     }
 
     /// How many distinct rows it has.
     pub fn rows(&self) -> usize {
         self.positions.len()
+    }
+
+    /// How many floats each has.
+    pub fn dim(&self) -> usize {
+        self.dim
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.starts.len() - 1
     }
 
     /// The places in the batch of one shard's rows.
@@ -69,49 +79,11 @@ impl SplitBatch {
     }
 }
 
-/// Consecutive rows of one shard's share of a batch.
+/// Consecutive rows of one shard's share of a batch, whose values have been written.
 #[derive(Debug)]
 pub(crate) struct Piece {
     pub shard: ShardId,
     /// How many of that shard's rows come before these.
     pub offset: usize,
-    pub values: Vec<f32>,
     pub versions: Vec<Version>,
-}
-
-/// The rows of one batch, as a lookup or a read returns them.
-#[derive(Debug)]
-pub struct FetchedRows {
-    pub(crate) batch: Arc<SplitBatch>,
-    pub(crate) pieces: Vec<Piece>,
-}
-
-impl FetchedRows {
-    /// Writes the values, and perhaps the version, of each of the batch's distinct rows.
-    ///
-    /// # Panics
-    /// If an output has no room for them.
-    pub fn copy_to(&self, values: &mut [f32], mut versions: Option<&mut [Version]>) {
-        for piece in &self.pieces {
-            let dim = piece.values.len() / piece.versions.len();
-            let positions = &self.batch.positions(piece.shard)[piece.offset..];
-            for (&position, row) in positions.iter().zip(piece.values.chunks_exact(dim)) {
-                values[position as usize * dim..][..dim].copy_from_slice(row);
-            }
-            if let Some(versions) = &mut versions {
-                positions
-                    .iter()
-                    .zip(&piece.versions)
-                    .for_each(|(&at, &version)| versions[at as usize] = version);
-            }
-        }
-    }
-
-    /// The shards whose rows have not all come.
-    pub(crate) fn missing_shards(&self) -> impl Iterator<Item = ShardId> {
-        let come = |shard| self.pieces.iter().filter(move |it| it.shard == shard).map(|it| it.versions.len());
-        self.batch
-            .shards()
-            .filter(move |&shard| come(shard).sum::<usize>() < self.batch.positions(shard).len())
-    }
 }

@@ -1,11 +1,13 @@
 //! What a trainer can ask of its host's cache.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use embank_rows::{Batch, Invalid, TableId, check_gradients, check_lr};
+use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
 use embank_wire::{Error, History, TableInfo, Time};
 
-use crate::batch::{FetchedRows, SplitBatch};
+use crate::arena::{BatchRows, Buffer};
+use crate::batch::{Piece, SplitBatch};
 use crate::command::Ticket;
 use crate::config::{Handle, Rank};
 
@@ -57,21 +59,82 @@ pub enum Outcome {
     },
 }
 
-/// One trainer's checked gradients for one table in one step.
+/// One trainer's gradients for one table in one step.
 #[derive(Clone, Debug)]
 pub struct Gradients {
     pub(crate) table: Handle,
     pub(crate) batch: Arc<Batch>,
-    pub(crate) values: Vec<f32>,
+    pub(crate) values: Values,
     pub(crate) lr: f32,
 }
+
+/// Some of a buffer's floats.
+#[derive(Clone, Debug)]
+pub(crate) struct Values(Arc<Buffer>, Range<usize>);
 
 impl Gradients {
     /// `values` has a gradient for each distinct row of `batch`. Refuses those that could harm a row.
     pub fn new(table: Handle, batch: Arc<Batch>, values: Vec<f32>, lr: f32) -> Result<Self, Invalid> {
-        check_lr(lr)?;
         check_gradients(&values)?;
-        Ok(Self { table, batch, values, lr })
+        let all = 0..values.len();
+        Self::in_place(table, batch, Arc::new(values.into()), all, lr)
+    }
+
+    /// The same for gradients that their trainer has checked, and that stay `at` some place in a `buffer`.
+    /// If it has put a harmful float there all the same, that counts as zero.
+    pub fn in_place(
+        table: Handle,
+        batch: Arc<Batch>,
+        buffer: Arc<Buffer>,
+        at: Range<usize>,
+        lr: f32,
+    ) -> Result<Self, Invalid> {
+        check_lr(lr)?;
+        Ok(Self { table, batch, values: Values(buffer, at), lr })
+    }
+}
+
+impl Values {
+    #[inline]
+    pub fn get(&self) -> &[f32] {
+        &self.0[self.1.clone()]
+    }
+}
+
+/// The rows of one batch, as a lookup or a read returns them.
+#[derive(Debug)]
+pub struct FetchedRows {
+    pub(crate) rows: Arc<BatchRows>,
+    pub(crate) pieces: Vec<Piece>,
+}
+
+impl FetchedRows {
+    /// The values of each of the batch's distinct rows.
+    pub fn values(&self) -> &[f32] {
+        self.rows.values()
+    }
+
+    /// Where those lie in the trainer's [`crate::Arena`], unless it had no room.
+    pub fn place(&self) -> Option<Range<usize>> {
+        self.rows.place()
+    }
+
+    /// Writes the version of each of the batch's distinct rows.
+    ///
+    /// # Panics
+    /// If there is no room for them.
+    pub fn copy_versions_to(&self, versions: &mut [Version]) {
+        for piece in &self.pieces {
+            let positions = &self.rows.batch().positions(piece.shard)[piece.offset..];
+            positions.iter().zip(&piece.versions).for_each(|(&at, &version)| versions[at as usize] = version);
+        }
+    }
+
+    /// The shards whose rows have not all come.
+    pub(crate) fn missing_shards(&self) -> impl Iterator<Item = ShardId> {
+        let come = |shard| self.pieces.iter().filter(move |it| it.shard == shard).map(|it| it.versions.len());
+        let batch = self.rows.batch();
+        batch.shards().filter(move |&shard| come(shard).sum::<usize>() < batch.positions(shard).len())
     }
 }
 

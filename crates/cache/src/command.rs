@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use embank_rows::{ShardId, TypicalGradient, number};
 use embank_wire::{Error, History, Lost, Time};
 
+use crate::arena::BatchRows;
 use crate::batch::{BatchId, Piece, SplitBatch};
+use crate::call::Values;
 use crate::config::{Handle, Table};
 use crate::stats::Stats;
 
@@ -34,10 +36,10 @@ pub(crate) enum Order {
     Prefetch(Vec<Arc<SplitBatch>>),
     /// These batches will not be named again.
     Release(Vec<BatchId>),
-    /// Reports a batch's rows, checked against news from `horizon` or later.
-    Lookup { ticket: Ticket, batch: Arc<SplitBatch>, horizon: Time },
-    /// Reports a batch's rows as the shard has them.
-    Read { ticket: Ticket, batch: Arc<SplitBatch> },
+    /// Fills in a batch's rows, checked against news from `horizon` or later.
+    Lookup { ticket: Ticket, rows: Arc<BatchRows>, horizon: Time },
+    /// Fills in a batch's rows as the shard has them.
+    Read { ticket: Ticket, rows: Arc<BatchRows> },
     /// Nobody waits for this ticket any more.
     Cancel(Ticket),
     /// A shard gets no other step until it has reported [`Report::Ready`]. It begins this one once its last round is over.
@@ -45,7 +47,7 @@ pub(crate) enum Order {
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
     /// Pushes what is held of a table and then new values for a batch's rows, and reports when that is acknowledged.
-    Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Vec<f32> },
+    Overwrite { ticket: Ticket, batch: Arc<SplitBatch>, values: Values },
     /// Pushes what is held of these tables, which are in order, and drops their copies.
     Evict(Vec<Handle>),
     /// Reports when all pushes so far are acknowledged.
@@ -79,7 +81,7 @@ pub(crate) struct TableGradients {
     pub table: Arc<Table>,
     pub lr: f32,
     /// In order of rank, which is the order in which they are added up.
-    pub parts: Vec<(Arc<SplitBatch>, Vec<f32>)>,
+    pub parts: Vec<(Arc<SplitBatch>, Values)>,
     /// Measured by whichever partition needs it first.
     pub typical: OnceLock<Arc<TypicalGradient>>,
 }
@@ -96,7 +98,7 @@ impl TableGradients {
         self.typical.get_or_init(|| {
             let (batch, values) =
                 self.parts.iter().max_by_key(|it| it.0.rows()).expect("a trainer had gradients");
-            TypicalGradient::of(batch.batch.counts(), values, self.table.spec().dim).into()
+            TypicalGradient::of(batch.batch.counts(), values.get(), self.table.spec().dim).into()
         })
     }
 }

@@ -15,6 +15,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod arena;
 mod batch;
 mod call;
 mod command;
@@ -25,8 +26,8 @@ mod shard;
 mod stats;
 mod stream;
 
-pub use batch::FetchedRows;
-pub use call::{Call, Gradients, Outcome, PendingCall};
+pub use arena::{Arena, Buffer};
+pub use call::{Call, FetchedRows, Gradients, Outcome, PendingCall};
 pub use command::{Command, Event};
 pub use config::{CacheConfig, Handle, HostConfig, JobSpec, Rank};
 pub use group::Group;

@@ -3,18 +3,33 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{Count, Handle, Stats};
+use embank_cache::{Call, Count, FetchedRows, Gradients, Handle, Outcome, Stats};
 use embank_rows::{Batch, TableId, Version};
 use embank_wire::activity::Activity;
 use embank_wire::{History, TableInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 
 /// The way to a cache.
 pub trait Session: Send + Sync {
     /// Makes a call on some batches, and waits for `timeout` at most.
     fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer>;
+}
+
+/// One trainer's calls on a cache in this process.
+pub trait Calls {
+    /// Makes a call whose arrays are the cache's own, and also returns the rows of a lookup or a read.
+    fn make(&self, operation: &Operation, given: Given, timeout: Duration) -> Result<(Answer, Vec<FetchedRows>)>;
+}
+
+/// What a trainer gives with a call.
+#[derive(Default)]
+pub struct Given {
+    /// The batches that come without gradients.
+    pub batches: Vec<(Handle, Arc<Batch>)>,
+    /// The others.
+    pub gradients: Vec<Gradients>,
 }
 
 /// A call without its arrays.
@@ -47,6 +62,31 @@ pub enum Operation {
     Close,
 }
 
+impl Operation {
+    /// What the cache's group is asked, if the operation is for the group to carry out.
+    pub fn to_call(&self, Given { batches, mut gradients }: Given) -> Result<Option<Call>> {
+        Ok(Some(match self.clone() {
+            Self::Open { table, history } => {
+                table.spec.check().and_then(|()| table.staleness.check())?;
+                Call::Open { table, history }
+            }
+            Self::Prefetch { steps_ahead } => Call::Prefetch { batches, steps_ahead },
+            Self::Lookup => Call::Lookup(batches),
+            Self::Read => Call::Read(batches),
+            Self::Step if batches.is_empty() => Call::Step(gradients),
+            Self::Step => return Err(Error::Invalid("a step's batches need gradients".into())),
+            Self::Overwrite if gradients.len() == 1 => Call::Overwrite(gradients.remove(0)),
+            Self::Overwrite => return Err(Error::Invalid("one call overwrites rows of one table".into())),
+            Self::Flush(tables) => Call::Flush(tables),
+            Self::Evict(tables) => Call::Evict(tables),
+            Self::Settle => Call::Settle,
+            Self::Abandon { table, successor } => Call::Abandon { table, successor },
+            Self::Close => Call::Leave,
+            Self::StepsToDrain | Self::Counts(_) => return Ok(None),
+        }))
+    }
+}
+
 /// One table's part in a call.
 pub struct Operand<'a> {
     /// Which table.
@@ -77,6 +117,18 @@ pub enum Answer {
     /// How many empty steps end every row lease, if the job is a synchronous one of several hosts.
     StepsToDrain(Option<u32>),
     Counts(Box<Counts>),
+}
+
+impl Answer {
+    /// Divides what a group has returned into the answer and its rows.
+    pub fn with_rows(outcome: Outcome) -> (Self, Vec<FetchedRows>) {
+        match outcome {
+            Outcome::Done => (Self::Done, Vec::new()),
+            Outcome::Opened(handle) => (Self::Opened(handle), Vec::new()),
+            Outcome::Accepted { pending } => (Self::Accepted { pending }, Vec::new()),
+            Outcome::Rows(rows) => (Self::Done, rows),
+        }
+    }
 }
 
 /// What a cache has done, for all the trainers that share it.

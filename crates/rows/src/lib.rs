@@ -31,7 +31,7 @@ pub use init::Init;
 pub use invalid::Invalid;
 pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
-    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
+    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr, copy_gradients, sum_gradients,
 };
 pub use precision::{PullPrecision, TypicalGradient};
 pub use row_at::RowAt;

@@ -72,6 +72,34 @@ pub fn check_gradients(gradients: &[f32]) -> Result<(), Invalid> {
     Ok(())
 }
 
+/// Copies `gradients`, and refuses them as [`check_gradients`] does, in one pass over memory.
+pub fn copy_gradients(gradients: &[f32], copy: &mut [f32]) -> Result<(), Invalid> {
+    const FLOATS_AT_ONCE: usize = 1024;
+    gradients.chunks(FLOATS_AT_ONCE).zip(copy.chunks_mut(FLOATS_AT_ONCE)).try_for_each(|(gradients, copy)| {
+        copy.copy_from_slice(gradients);
+        check_gradients(gradients)
+    })
+}
+
+/// Sets `sum` to a row's `earlier` sum, if it has one, plus its `gradients`, in that order.
+///
+/// They may lie in memory that another process can write, so a float that [`check_gradients`] refuses counts as zero.
+#[inline]
+pub fn sum_gradients<'a>(sum: &mut [f32], earlier: Option<&[f32]>, gradients: impl Iterator<Item = &'a [f32]>) {
+    vectorised_row!(sum.len(), |dim| {
+        let sum = &mut sum[..dim];
+        match earlier {
+            Some(earlier) => sum.copy_from_slice(&earlier[..dim]),
+            None => sum.fill(-0.0),
+        }
+        for gradient in gradients {
+            for (sum, &x) in sum.iter_mut().zip(&gradient[..dim]) {
+                *sum += if x.abs() <= MAX_GRADIENT { x } else { 0.0 };
+            }
+        }
+    })
+}
+
 /// Refuses a learning rate that is negative, not finite or absurd.
 pub fn check_lr(lr: f32) -> Result<(), Invalid> {
     require!((0.0..=MAX_LR).contains(&lr), "lr must be from 0 to {MAX_LR:e}; got {lr}");

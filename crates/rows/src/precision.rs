@@ -5,7 +5,7 @@
 
 use crate::compact::{Basis, Precision};
 use crate::ids::Version;
-use crate::optimizer::Optimizer;
+use crate::optimizer::{Optimizer, sum_gradients};
 use crate::simd::mean_square;
 use crate::table::TableSpec;
 
@@ -77,10 +77,11 @@ impl TypicalGradient {
             singles.fold((0.0, 0.0), |(sum, count), (row, _)| (sum + mean_square(row), count + 1.0));
         let size: f32 = (sum / count).sqrt();
         let stride = counts.len().div_ceil(Basis::SAMPLE_ROWS).max(BASIS_STRIDE);
-        Self {
-            size: if size.is_finite() { size } else { 0.0 },
-            basis: Basis::fit(rows().step_by(stride), dim),
+        let mut sample = vec![0.0; rows().step_by(stride).len() * dim];
+        for (copy, row) in sample.chunks_exact_mut(dim).zip(rows().step_by(stride)) {
+            sum_gradients(copy, None, std::iter::once(row));
         }
+        Self { size: if size.is_finite() { size } else { 0.0 }, basis: Basis::fit(sample.chunks_exact(dim), dim) }
     }
 
     /// The precision of an update that stands for so many optimizer `steps`, to a row of which the cache last saw

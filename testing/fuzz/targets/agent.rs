@@ -5,18 +5,19 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Call, Gradients, Handle, Outcome, PendingCall, Rank};
-use embank_client::agent::protocol::{Hello, Part, Request};
+use embank_cache::{Arena, FetchedRows, Handle, PendingCall, Rank};
+use embank_client::agent::protocol::{Hello, Part, Payload, Request};
 use embank_client::agent::service::Service;
-use embank_client::session::{Answer, Floats, Operand, Operation, Session};
+use embank_client::session::{Answer, Calls, Given, Operation};
 use embank_fuzz::{Host, catalog, values};
 use embank_wire::{Error, History, Reply, Result};
+use memmap2::{MmapMut, MmapRaw};
+
+/// Small enough for calls to use it up.
+const MEMORY_BYTES: usize = 4096;
 
 /// A trainer of a host whose shards answer only when the input says so. A call that would wait is given up at once.
 struct Trainer(Arc<Mutex<Host>>, Rank);
-
-#[repr(align(64))]
-struct Memory([u8; 1024]);
 
 #[derive(serde::Deserialize)]
 enum Input {
@@ -28,84 +29,70 @@ enum Input {
     Reply(Reply),
 }
 
-impl Session for Trainer {
-    fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], _: Duration) -> Result<Answer> {
+impl Calls for Trainer {
+    fn make(&self, operation: &Operation, given: Given, _: Duration) -> Result<(Answer, Vec<FetchedRows>)> {
         let host = &mut *self.0.lock().unwrap();
         host.now = host.now + Duration::from_millis(3);
-        let batches = || operands.iter().map(|it| (it.table, it.batch.clone())).collect();
-        let gradients = |it: &Operand| match it.floats {
-            Floats::Gradients { values, lr } => {
-                Ok(Gradients::new(it.table, it.batch.clone(), values.to_vec(), lr)?)
-            }
-            _ => Err(Error::Closed),
-        };
-        let call = match operation.clone() {
-            Operation::Open { table, history } => {
-                table.spec.check().and_then(|()| table.staleness.check())?;
-                Call::Open { table, history }
-            }
-            Operation::Prefetch { steps_ahead } => Call::Prefetch { batches: batches(), steps_ahead },
-            Operation::Lookup => Call::Lookup(batches()),
-            Operation::Read => Call::Read(batches()),
-            Operation::Step => Call::Step(operands.iter().map(gradients).collect::<Result<_>>()?),
-            Operation::Flush(tables) => Call::Flush(tables),
-            Operation::Evict(tables) => Call::Evict(tables),
-            Operation::Settle => Call::Settle,
-            Operation::Abandon { table, successor } => Call::Abandon { table, successor },
-            Operation::Close => Call::Leave,
-            _ => return Ok(Answer::Done),
-        };
+        let Some(call) = operation.to_call(given)? else { return Ok((Answer::Done, Vec::new())) };
         let mut pending = PendingCall::new(host.now, self.1, call);
         let Poll::Ready(outcome) = host.poll(&mut pending) else {
             host.group.cancel(pending);
             return Err(Error::Interrupted);
         };
-        match outcome? {
-            Outcome::Opened(handle) => return Ok(Answer::Opened(handle)),
-            Outcome::Rows(fetched) => {
-                for (rows, operand) in fetched.iter().zip(operands) {
-                    if let Floats::Rows { values, versions } = &mut operand.floats {
-                        rows.copy_to(values, versions.as_deref_mut());
-                    }
-                }
-            }
-            Outcome::Done | Outcome::Accepted { .. } => {}
-        }
-        Ok(Answer::Done)
+        outcome.map(Answer::with_rows)
     }
+}
+
+/// A trainer's own mapping of the memory that it shares with its agent, and the agent's.
+fn shared_memory() -> (MmapMut, Arena) {
+    let file = tempfile::tempfile().unwrap();
+    file.set_len(MEMORY_BYTES as u64).unwrap();
+    // SAFETY: nothing else has the file, and the fuzzer writes to it only between calls.
+    (unsafe { MmapMut::map_mut(&file) }.unwrap(), Arena::shared(MmapRaw::map_raw(&file).unwrap()))
+}
+
+fn call(operation: Operation, parts: Vec<Part>) -> Request {
+    Request::Call { operation, parts, timeout: Duration::ZERO }
 }
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let _ = postcard::from_bytes::<Hello>(data);
     let Some((&kind, data)) = data.split_first() else { return };
     let host = Arc::new(Mutex::new(Host::new(kind, 2, 2)));
-    let trainers = [0, 1].map(|rank| Service::new(Trainer(host.clone(), Rank(rank))));
-
-    // It starts as valid batches of up to eight rows, so that short inputs get past the checks.
-    let mut memory = Memory([0; 1024]);
-    for (part, row) in (0..4).flat_map(|part| (0..8).map(move |row| (256 * part, row))) {
-        (memory.0[part + 8 * row], memory.0[part + 64 + 4 * row]) = (row as u8, 1);
-    }
-    for (trainer, table) in trainers.iter().flat_map(|it| [(it, 0), (it, 1)]) {
-        let open = Operation::Open { table: catalog().tables.swap_remove(table), history: History(0) };
-        trainer.call(&open, &[], Duration::ZERO, &mut []).unwrap();
-    }
+    let mut trainers = [0, 1].map(Rank).map(|rank| {
+        let (mut memory, arena) = shared_memory();
+        // It starts as valid batches of up to eight rows, so that short inputs get past the checks.
+        for (part, row) in (0..MEMORY_BYTES).step_by(256).flat_map(|part| (0..8).map(move |row| (part, row))) {
+            (memory[part + 8 * row], memory[part + 64 + 4 * row]) = (row as u8, 1);
+        }
+        let arena = Arc::new(arena);
+        host.lock().unwrap().group.set_arena(rank, arena.clone());
+        let service = Service::new(Trainer(host.clone(), rank), arena);
+        let mut lent = service.connect();
+        service.serve(&Request::Resize(1024), &mut lent);
+        for table in catalog().tables.drain(..2) {
+            service.serve(&call(Operation::Open { table, history: History(0) }, Vec::new()), &mut lent);
+        }
+        (service, lent, memory)
+    });
     for input in values(data) {
-        let (trainer, operation, parts) = match input {
+        let (trainer, request) = match input {
             Input::Call(trainer, operation, shapes) => {
-                let lr = matches!(operation, Operation::Step).then_some(0.1);
-                let part = |(table, rows): (u8, u8)| Part {
-                    table: Handle((table % 4).into()),
-                    rows: rows.into(),
-                    lr,
+                let payload = match operation {
+                    Operation::Step | Operation::Overwrite => Payload::Gradients(0.1),
+                    _ => Payload::Versions,
                 };
-                (trainer, operation, shapes.into_iter().map(part).collect())
+                let part = |(table, rows): (u8, u8)| Part { table: Handle((table % 4).into()), rows: rows.into(), payload };
+                (trainer, call(operation, shapes.into_iter().map(part).collect()))
             }
-            Input::Request(trainer, Request::Call { operation, parts, .. }) => (trainer, operation, parts),
+            Input::Request(trainer, request) => (trainer, request),
             other => {
                 let host = &mut *host.lock().unwrap();
                 match other {
-                    Input::Scribble(at, byte) => memory.0[usize::from(at) % 1024] = byte,
+                    Input::Scribble(at, byte) => {
+                        let at = usize::from(at);
+                        trainers[at / MEMORY_BYTES % 2].2[at % MEMORY_BYTES] = byte;
+                    }
                     Input::Departure(rank) => host.group.handle_departure(host.now, Rank((rank % 2).into())),
                     Input::Reply(reply) => host.partition.handle_reply(host.now, reply),
                     Input::Call(..) | Input::Request(..) => {}
@@ -114,6 +101,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
                 continue;
             }
         };
-        let _ = trainers[usize::from(trainer) % 2].call(&operation, &parts, Duration::ZERO, &mut memory.0);
+        let (service, lent, _) = &mut trainers[usize::from(trainer) % 2];
+        service.serve(&request, lent);
     }
 });

@@ -367,9 +367,8 @@ impl Trainer {
 
 fn copy_out(table: &OpenTable, batch: &Batch, fetched: &FetchedRows) -> Rows {
     let ids = batch.distinct().to_vec();
-    let (mut values, mut versions) =
-        (vec![f32::NAN; ids.len() * table.info.spec.dim], vec![Version(0); ids.len()]);
-    fetched.copy_to(&mut values, Some(&mut versions));
+    let (values, mut versions) = (fetched.values().to_vec(), vec![Version(0); ids.len()]);
+    fetched.copy_versions_to(&mut versions);
     assert!(values.iter().all(|value| value.is_finite()), "wrong row: a value is missing or not finite");
     Rows { table: table.info.id, ids, values, versions }
 }

@@ -8,11 +8,17 @@ use embank_rows::ShardId;
 use embank_wire::Time;
 
 use super::Orders;
-use crate::batch::{FetchedRows, Piece, SplitBatch};
+use crate::arena::{Arena, BatchRows};
+use crate::batch::{Piece, SplitBatch};
+use crate::call::FetchedRows;
+use crate::config::Rank;
 use crate::command::{Order, Ticket};
 
 #[derive(Default)]
-pub(super) struct Fetches(BTreeMap<Ticket, Fetch>);
+pub(super) struct Fetches {
+    all: BTreeMap<Ticket, Fetch>,
+    pub arenas: BTreeMap<Rank, Arc<Arena>>,
+}
 
 struct Fetch {
     rows: FetchedRows,
@@ -22,55 +28,58 @@ struct Fetch {
 }
 
 impl Fetches {
-    pub fn look_up(&mut self, batch: &Arc<SplitBatch>, horizon: Time, out: &mut Orders) -> Ticket {
-        self.begin(batch, out, |ticket| Order::Lookup { ticket, batch: batch.clone(), horizon })
+    pub fn look_up(&mut self, rank: Rank, batch: &Arc<SplitBatch>, horizon: Time, out: &mut Orders) -> Ticket {
+        self.begin(rank, batch, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
     }
 
-    pub fn read(&mut self, batch: &Arc<SplitBatch>, out: &mut Orders) -> Ticket {
-        self.begin(batch, out, |ticket| Order::Read { ticket, batch: batch.clone() })
+    pub fn read(&mut self, rank: Rank, batch: &Arc<SplitBatch>, out: &mut Orders) -> Ticket {
+        self.begin(rank, batch, out, |ticket, rows| Order::Read { ticket, rows })
     }
 
     /// Returns whether that completes the fetch.
     pub fn add(&mut self, ticket: Ticket, piece: Piece, as_of: Time) -> bool {
-        let Some(fetch) = self.0.get_mut(&ticket) else { return false };
+        let Some(fetch) = self.all.get_mut(&ticket) else { return false };
         (fetch.missing, fetch.as_of) = (fetch.missing - piece.versions.len(), fetch.as_of.min(as_of));
         fetch.rows.pieces.push(piece);
         fetch.missing == 0
     }
 
     pub fn is_older_than(&self, ticket: Ticket, horizon: Time) -> bool {
-        self.0[&ticket].as_of < horizon
+        self.all[&ticket].as_of < horizon
     }
 
     /// The rows of all these fetches, once every one is complete.
     pub fn take_all(&mut self, fetches: &[(Ticket, Arc<SplitBatch>)]) -> Poll<Vec<FetchedRows>> {
-        if fetches.iter().any(|(ticket, _)| self.0[ticket].missing > 0) {
+        if fetches.iter().any(|(ticket, _)| self.all[ticket].missing > 0) {
             return Poll::Pending;
         }
         Poll::Ready(
-            fetches.iter().filter_map(|(ticket, _)| self.0.remove(ticket)).map(|it| it.rows).collect(),
+            fetches.iter().filter_map(|(ticket, _)| self.all.remove(ticket)).map(|it| it.rows).collect(),
         )
     }
 
     pub fn cancel(&mut self, ticket: Ticket, out: &mut Orders) {
-        if self.0.remove(&ticket).is_some_and(|fetch| fetch.missing > 0) {
+        if self.all.remove(&ticket).is_some_and(|fetch| fetch.missing > 0) {
             out.send(Order::Cancel(ticket));
         }
     }
 
     pub fn missing_shards(&self, ticket: Ticket) -> impl Iterator<Item = ShardId> {
-        self.0[&ticket].rows.missing_shards()
+        self.all[&ticket].rows.missing_shards()
     }
 
     fn begin(
         &mut self,
+        rank: Rank,
         batch: &Arc<SplitBatch>,
         out: &mut Orders,
-        order: impl FnOnce(Ticket) -> Order,
+        order: impl FnOnce(Ticket, Arc<BatchRows>) -> Order,
     ) -> Ticket {
-        let (ticket, rows) = (out.ticket(), FetchedRows { batch: batch.clone(), pieces: Vec::new() });
-        self.0.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX) });
-        out.send(order(ticket));
+        let rows = Arc::new(BatchRows::new(batch.clone(), self.arenas.entry(rank).or_default()));
+        let ticket = out.ticket();
+        out.send(order(ticket, rows.clone()));
+        let rows = FetchedRows { rows, pieces: Vec::new() };
+        self.all.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX) });
         ticket
     }
 }

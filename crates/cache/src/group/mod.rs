@@ -21,6 +21,7 @@ use self::batches::Batches;
 use self::fetches::Fetches;
 use self::steps::{Handover, Steps};
 use self::tables::Tables;
+use crate::arena::Arena;
 use crate::batch::SplitBatch;
 use crate::call::{Call, Gradients, Outcome, PendingCall, Progress};
 use crate::command::{Command, Event, Order, Report, Ticket};
@@ -71,6 +72,11 @@ impl Group {
             has_news: false,
             config,
         }
+    }
+
+    /// Has a trainer's rows written to this `arena` from now on.
+    pub fn set_arena(&mut self, rank: Rank, arena: Arc<Arena>) {
+        self.fetches.arenas.insert(rank, arena);
     }
 
     /// Gets on with a call. If it is still pending, poll it again whenever there is [news](Self::take_news).
@@ -298,7 +304,7 @@ impl Group {
             let found = Vec::from_iter(found);
             self.release_batches();
             let begin = |(batch, early): (Arc<SplitBatch>, Option<Ticket>)| {
-                (early.unwrap_or_else(|| self.fetches.look_up(&batch, horizon, &mut self.out)), batch)
+                (early.unwrap_or_else(|| self.fetches.look_up(rank, &batch, horizon, &mut self.out)), batch)
             };
             *progress = Progress::Fetching(found.into_iter().map(begin).collect());
         }
@@ -308,7 +314,7 @@ impl Group {
             planted!(Bug::ServesEarlyRows, continue);
             if self.fetches.is_older_than(*ticket, horizon) {
                 self.fetches.cancel(*ticket, &mut self.out);
-                *ticket = self.fetches.look_up(batch, horizon, &mut self.out);
+                *ticket = self.fetches.look_up(rank, batch, horizon, &mut self.out);
             }
         }
         let rows = ready!(self.fetches.take_all(fetches));
@@ -330,7 +336,7 @@ impl Group {
             let split =
                 tables.iter().zip(batches).map(|(table, (_, batch))| self.batches.split(table, batch));
             *progress =
-                Progress::Fetching(split.map(|it| (self.fetches.read(&it, &mut self.out), it)).collect());
+                Progress::Fetching(split.map(|it| (self.fetches.read(rank, &it, &mut self.out), it)).collect());
         }
         let Progress::Fetching(fetches) = progress else { unreachable!("a read only fetches") };
         self.fetches.take_all(fetches).map(|rows| Ok(Outcome::Rows(rows)))
@@ -382,7 +388,7 @@ impl Group {
         ready!(self.await_shards(rank, progress, |ticket| Order::Overwrite {
             ticket,
             batch: batch.expect("it is split just before the order is given"),
-            values: std::mem::take(&mut rows.values),
+            values: rows.values.clone(),
         }));
         self.tables.for_writing(rows.table)?;
         Poll::Ready(self.tables.take_lost(rank, &[rows.table]).map_or(Ok(()), |lost| Err(lost.into())))
@@ -411,7 +417,7 @@ impl Group {
             let horizon = self.horizon(now);
             for (rank, batch) in next.into_iter().filter(|(_, it)| self.tables.for_reading(it.table).is_ok())
             {
-                self.batches.note_early(rank, &batch, self.fetches.look_up(&batch, horizon, &mut self.out));
+                self.batches.note_early(rank, &batch, self.fetches.look_up(rank, &batch, horizon, &mut self.out));
             }
         }
         self.has_news = true;

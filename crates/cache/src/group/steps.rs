@@ -8,7 +8,7 @@ use embank_rows::ShardId;
 use embank_wire::{Error, Result};
 
 use crate::batch::SplitBatch;
-use crate::call::Gradients;
+use crate::call::{Gradients, Values};
 use crate::command::{JointStep, TableGradients};
 use crate::config::{HostConfig, Rank, Table};
 
@@ -42,7 +42,7 @@ struct Trainer {
 pub(super) struct Handover {
     pub table: Arc<Table>,
     pub batch: Arc<SplitBatch>,
-    pub values: Vec<f32>,
+    pub values: Values,
     pub lr: f32,
 }
 

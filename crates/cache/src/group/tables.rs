@@ -110,7 +110,7 @@ impl Tables {
         let mut seen = BTreeSet::new();
         let checked = gradients.iter().map(|Gradients { table, batch, values, .. }| {
             let table = self.for_writing(*table)?;
-            let (needed, got) = (batch.distinct().len() * table.spec().dim, values.len());
+            let (needed, got) = (batch.distinct().len() * table.spec().dim, values.get().len());
             if !seen.insert(table.handle) {
                 Err(Error::Invalid("one call updates different tables of one client".into()))
             } else if got != needed {

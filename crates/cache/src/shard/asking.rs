@@ -17,7 +17,8 @@ use super::copies::{AHEAD, Copies, Flags};
 use super::index::Slot;
 use super::state::State;
 use super::writing::push_held;
-use crate::batch::{Piece, SplitBatch};
+use crate::arena::BatchRows;
+use crate::batch::Piece;
 use crate::command::{Report, Ticket};
 use crate::config::{Handle, Mode, Table};
 use crate::stream::{Destination, Question, ReadNumber, Section};
@@ -158,7 +159,8 @@ impl Wanted {
 }
 
 /// Asks for a batch's rows exactly as the shard has them, after the host's last round if it has rounds.
-pub(super) fn ask_exactly(ticket: Ticket, batch: &SplitBatch, state: &mut State) {
+pub(super) fn ask_exactly(ticket: Ticket, into: &Arc<BatchRows>, state: &mut State) {
+    let batch = into.batch();
     let Some(table) = state.tables.get(&batch.table).map(|known| known.table.clone()) else { return };
     let mut questions = Questions::new(ReadKind::Plain, state.step, state.mode != Mode::Solo, true, state);
     let (ids, most) =
@@ -167,7 +169,7 @@ pub(super) fn ask_exactly(ticket: Ticket, batch: &SplitBatch, state: &mut State)
         let mut rows = WantedRowsBuilder::new(ids.len());
         ids.iter().for_each(|&id| rows.add_id(id));
         let (rows, destination) =
-            (rows.finish(Format::F32), Destination::Trainer { ticket, offset: i * most });
+            (rows.finish(Format::F32), Destination::Trainer { ticket, rows: into.clone(), offset: i * most });
         questions.add(Section { table: table.clone(), rows, destination, held_until: Vec::new() });
     }
     questions.send(state);
@@ -334,40 +336,35 @@ impl Arrived {
 /// Decodes the answer to an exact read. A solo host's copies that it shows to be older are not served again.
 pub(super) fn decode_exact(
     section: &Section,
-    offset: usize,
     found: &FoundRows,
+    into: &BatchRows,
+    offset: usize,
     state: &mut State,
 ) -> Option<Piece> {
-    let (spec, table) = (section.table.spec(), section.table.handle);
-    let (mut values, mut versions) = (vec![0.0; section.rows.ids().len() * spec.dim], Vec::new());
-    let first_version = found.first_version();
-    for ((id, found), row) in
-        section.rows.ids().zip(found.iter(Format::F32, spec)).zip(values.chunks_exact_mut(spec.dim))
-    {
-        let version = match found {
+    let (spec, table, shard) = (section.table.spec(), section.table.handle, state.shard);
+    let (mut answers, mut versions) = (section.rows.ids().zip(found.iter(Format::F32, spec)), Vec::new());
+    let written = into.write(shard, offset..offset + section.rows.ids().len(), |_, row| {
+        let (id, answer) = answers.next()?;
+        let version = match answer {
             Found::Row { version, values, .. } => {
                 values.decode(&spec.init, id, row);
                 version
             }
             _ => {
                 spec.init.fill(id, row);
-                first_version
+                found.first_version()
             }
         };
         versions.push(version);
         if state.mode == Mode::Solo {
             expire_if_older(table, id, version, state);
         }
-    }
+        Some(())
+    });
     if state.mode == Mode::Solo {
         state.reports.add(Report::Outdated(table));
     }
-    (versions.len() * spec.dim == values.len()).then_some(Piece {
-        shard: state.shard,
-        offset,
-        values,
-        versions,
-    })
+    written.map(|()| Piece { shard, offset, versions })
 }
 
 fn expire_if_older(table: Handle, id: RowId, version: Version, state: &mut State) {

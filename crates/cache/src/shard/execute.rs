@@ -1,13 +1,14 @@
 //! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
 
 use embank_planted::planted;
-use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, Uses, accumulate, mix, prefetch};
+use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, Uses, mix, prefetch, sum_gradients};
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{AHEAD, Copies, Flags};
 use super::index::Slot;
 use super::plan::{Plan, Row};
 use super::state::State;
+use crate::arena::BatchRows;
 use crate::batch::Piece;
 use crate::command::TableGradients;
 use crate::config::{Handle, Mode};
@@ -31,20 +32,15 @@ impl<'a> Summands<'a> {
         let (parts, dim) = (self.gradients.map_or(&[][..], |it| &it.parts), self.sum.len());
         self.plan
             .sources_of(row)
-            .map(move |it| &parts[it.part as usize].1[it.position as usize * dim..][..dim])
+            .map(move |it| &parts[it.part as usize].1.get()[it.position as usize * dim..][..dim])
     }
 
     /// The sum of the gradients of the row at `i`, in order of rank, after what it had `earlier`.
     #[inline]
-    fn sum<'b>(&'b mut self, rows: &[Row], i: usize, earlier: Option<&'b [f32]>) -> &'b [f32] {
+    fn sum(&mut self, rows: &[Row], i: usize, earlier: Option<&[f32]>) -> &[f32] {
         rows.get(i + AHEAD).into_iter().flat_map(|row| self.terms(row)).take(2).for_each(prefetch);
-        let mut terms = self.terms(&rows[i]).peekable();
-        let first = earlier.or_else(|| terms.next()).expect("a listed row has a gradient");
-        if terms.peek().is_none() {
-            return first;
-        }
-        self.sum.copy_from_slice(first);
-        terms.for_each(|term| accumulate(&mut self.sum, term, 1.0));
+        let terms = self.terms(&rows[i]);
+        sum_gradients(&mut self.sum, earlier, terms);
         &self.sum
     }
 }
@@ -178,21 +174,21 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
 /// returns the oldest clock that any was read at.
 pub(super) fn gather(
     slots: &[Slot],
-    dim: usize,
+    into: &BatchRows,
     step: u64,
     oldest_clock: u64,
     state: &State,
 ) -> Option<(Piece, u64)> {
-    let mut oldest = u64::MAX;
-    let (mut values, mut versions) = (Vec::with_capacity(slots.len() * dim), Vec::with_capacity(slots.len()));
-    for (i, &slot) in slots.iter().enumerate() {
+    let (mut oldest, mut versions) = (u64::MAX, Vec::with_capacity(slots.len()));
+    into.write(state.shard, 0..slots.len(), |i, row| {
         state.copies.values.prefetch(state.copies.look_ahead(slots, i, |&slot| slot).copy);
-        let entry = Some(&state.copies[slot]).filter(|entry| entry.is_good(step, oldest_clock))?;
-        values.extend_from_slice(&state.copies.values.floats(entry.copy)[..dim]);
+        let entry = Some(&state.copies[slots[i]]).filter(|entry| entry.is_good(step, oldest_clock))?;
+        row.copy_from_slice(&state.copies.values.floats(entry.copy)[..row.len()]);
         versions.push(entry.version);
         oldest = oldest.min(entry.clock);
-    }
-    Some((Piece { shard: state.shard, offset: 0, values, versions }, oldest))
+        Some(())
+    })?;
+    Some((Piece { shard: state.shard, offset: 0, versions }, oldest))
 }
 
 /// Asks for what a later row holds, and for its copy or else just for the optimizer's state at the end of that.

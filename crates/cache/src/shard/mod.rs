@@ -312,10 +312,10 @@ impl ShardCache {
                 self.reader.release(batches, state);
                 self.reader.cancel_unwanted_reads(state);
             }
-            Order::Lookup { ticket, batch, horizon } => {
-                self.reader.begin_lookup(*ticket, batch, *horizon, state)
+            Order::Lookup { ticket, rows, horizon } => {
+                self.reader.begin_lookup(*ticket, rows, *horizon, state)
             }
-            Order::Read { ticket, batch } => asking::ask_exactly(*ticket, batch, state),
+            Order::Read { ticket, rows } => asking::ask_exactly(*ticket, rows, state),
             Order::Cancel(ticket) => {
                 self.reader.cancel(*ticket, state);
                 self.flushes.retain(|flush| flush.0 != *ticket);
@@ -326,7 +326,7 @@ impl ShardCache {
             Order::Step(step) => self.reader.release(&step.finished, state),
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
             Order::Overwrite { ticket, batch, values } => {
-                writing::overwrite(batch, values, state);
+                writing::overwrite(batch, values.get(), state);
                 self.flushes.push((*ticket, Some(state.stream.pushes.count())));
             }
             Order::Evict(tables) => {

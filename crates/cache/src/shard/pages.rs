@@ -1,4 +1,4 @@
-//! Growing arrays in pages of their own. This is the crate's only unsafe code.
+//! Growing arrays in pages of their own.
 //!
 //! An array from the allocator leaves holes behind as it doubles, and a thousand tables then took half as much
 //! again as `bytes`. A mapping takes only the pages that have been written, and gives all of them back.

@@ -6,16 +6,20 @@ use embank_rows::Version;
 use embank_wire::Time;
 
 use super::state::State;
-use crate::batch::{Piece, SplitBatch};
+use crate::arena::BatchRows;
+use crate::batch::Piece;
 use crate::command::{Report, Ticket};
 
 /// Gives a lookup that has waited for half a second rows of zeroes. Returns whether it did.
-pub(super) fn serve_zeroes(ticket: Ticket, batch: &SplitBatch, horizon: Time, state: &mut State) -> bool {
+pub(super) fn serve_zeroes(ticket: Ticket, into: &BatchRows, horizon: Time, state: &mut State) -> bool {
     let is_overdue = state.now - horizon > state.config.cache.max_read_delay + Duration::from_millis(500);
     if is_overdue {
-        let (rows, dim) = (batch.positions(state.shard).len(), state.tables[&batch.table].table.spec().dim);
-        let (values, versions) = (vec![0.0; rows * dim], vec![Version(0); rows]);
-        let piece = Piece { shard: state.shard, offset: 0, values, versions };
+        let rows = into.batch().positions(state.shard).len();
+        into.write(state.shard, 0..rows, |_, row| {
+            row.fill(0.0);
+            Some(())
+        });
+        let piece = Piece { shard: state.shard, offset: 0, versions: vec![Version(0); rows] };
         state.reports.add(Report::Rows { ticket, piece, as_of: state.now });
     }
     is_overdue

@@ -11,6 +11,7 @@ use super::execute::gather;
 use super::index::Slot;
 use super::state::State;
 use super::writing::push_held;
+use crate::arena::BatchRows;
 use crate::batch::{BatchId, SplitBatch};
 use crate::command::{Report, Ticket};
 use crate::config::Mode;
@@ -37,7 +38,7 @@ struct Joined {
 
 struct Lookup {
     ticket: Ticket,
-    batch: Arc<SplitBatch>,
+    rows: Arc<BatchRows>,
     step: u64,
     horizon: Time,
     /// The first clock that was heard since the horizon, and when. Later ones would be a moving target.
@@ -86,10 +87,10 @@ impl Reader {
         Some(ids.filter_map(|(_, id)| Some(&self.batches.get(id)?.slots[..])))
     }
 
-    pub fn begin_lookup(&mut self, ticket: Ticket, batch: &Arc<SplitBatch>, horizon: Time, state: &State) {
-        if !batch.positions(state.shard).is_empty() {
-            let (batch, step) = (batch.clone(), state.step);
-            self.lookups.push(Lookup { ticket, batch, step, horizon, bound: None, awaits: self.peek });
+    pub fn begin_lookup(&mut self, ticket: Ticket, rows: &Arc<BatchRows>, horizon: Time, state: &State) {
+        if !rows.batch().positions(state.shard).is_empty() {
+            let (rows, step) = (rows.clone(), state.step);
+            self.lookups.push(Lookup { ticket, rows, step, horizon, bound: None, awaits: self.peek });
         }
     }
 
@@ -197,10 +198,11 @@ impl Reader {
                 }
                 None => None,
             };
-            if let (&Destination::Trainer { ticket, offset }, Some((_, rows))) = (&section.destination, found)
+            if let (&Destination::Trainer { ticket, ref rows, offset }, Some((_, found))) =
+                (&section.destination, found)
             {
                 // A malformed answer is as good as none, and the call times out.
-                if let Some(piece) = decode_exact(&section, offset, rows, state) {
+                if let Some(piece) = decode_exact(&section, found, rows, offset, state) {
                     state.reports.add(Report::Rows { ticket, piece, as_of });
                 }
                 continue;
@@ -236,16 +238,13 @@ impl Reader {
 
     /// Returns whether the lookup is over. It may add to `wanted` only if that is given.
     fn try_to_serve(&mut self, lookup: &mut Lookup, wanted: Option<&mut Wanted>, state: &mut State) -> bool {
-        let table = lookup.batch.table;
-        let joined = if wanted.is_some() {
-            self.join(&lookup.batch, state)
-        } else {
-            self.batches.get(&lookup.batch.id)
-        };
+        let batch = lookup.rows.batch();
+        let table = batch.table;
+        let joined = if wanted.is_some() { self.join(batch, state) } else { self.batches.get(&batch.id) };
         // If the table has failed, the group ends the lookup.
         let (Some(joined), Some(known)) = (joined, state.tables.get(&table)) else { return false };
         let is_waiting = !state.stream.reads.are_done_through(lookup.awaits.max(joined.awaits));
-        planted!(Bug::DefaultRowOnTimeout if is_waiting, return super::planted_bugs::serve_zeroes(lookup.ticket, &lookup.batch, lookup.horizon, state));
+        planted!(Bug::DefaultRowOnTimeout if is_waiting, return super::planted_bugs::serve_zeroes(lookup.ticket, &lookup.rows, lookup.horizon, state));
         if is_waiting {
             return false;
         }
@@ -254,7 +253,7 @@ impl Reader {
         planted!(Bug::IgnoresClock, let oldest_clock = 0);
         if let Some((_, as_of)) = lookup.bound
             && let Some((piece, read_at)) =
-                gather(&joined.slots, known.table.spec().dim, lookup.step, oldest_clock, state)
+                gather(&joined.slots, &lookup.rows, lookup.step, oldest_clock, state)
         {
             if let Some(known) = state.tables.get_mut(&table) {
                 let current_at = read_at.saturating_add(known.own_clock);

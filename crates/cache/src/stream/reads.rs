@@ -10,6 +10,7 @@ use embank_wire::{
 
 use super::backoff::Backoff;
 use super::pushes::{Incarnation, Pushes};
+use crate::arena::BatchRows;
 use crate::command::Ticket;
 use crate::config::{JobSpec, Table};
 
@@ -48,7 +49,7 @@ pub(crate) enum Destination {
     /// Into these entries, once the step that they are for has come.
     LaterCopies(Vec<u32>),
     /// To a trainer's exact read, after so many of this shard's rows.
-    Trainer { ticket: Ticket, offset: usize },
+    Trainer { ticket: Ticket, rows: Arc<BatchRows>, offset: usize },
 }
 
 #[derive(Default)]

@@ -64,10 +64,9 @@ pub struct Served {
 impl Served {
     pub fn of(batch: &Batch, outcome: Outcome) -> Self {
         let Outcome::Rows(fetched) = outcome else { panic!("{outcome:?}") };
-        let rows = batch.distinct().len();
-        let mut served = Self { values: vec![f32::NAN; rows * DIM], versions: vec![Version(0); rows] };
-        fetched[0].copy_to(&mut served.values, Some(&mut served.versions));
-        served
+        let mut versions = vec![Version(0); batch.distinct().len()];
+        fetched[0].copy_versions_to(&mut versions);
+        Self { values: fetched[0].values().to_vec(), versions }
     }
 }
 

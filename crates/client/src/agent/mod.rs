@@ -1,8 +1,8 @@
 //! The agent: a process that holds one cache for all the trainers of one job on one host.
 //!
 //! The first trainer that declares the job starts it, the others find it by a name that follows from the job, and it
-//! exits when the last has gone. Each connection has a thread in the agent, and a block of shared memory for ids, rows
-//! and gradients. Trainers never touch the cache's own memory or locks, so none can corrupt it.
+//! exits when the last has gone. Each connection has a thread in the agent, and each trainer shares memory with it for
+//! its own ids, rows and gradients. Trainers never touch the cache's own memory or locks, so none can corrupt it.
 //!
 //! `docs/jobs.md` describes it for users.
 

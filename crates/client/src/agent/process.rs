@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -22,14 +22,14 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::channel::Channel;
 use super::discovery::{listen, name_of};
-use super::memory::SharedMemory;
-use super::protocol::{BUILD, Declaration, Hello, MAX_MEMORY_BYTES, Request};
+use super::memory;
+use super::protocol::{BUILD, Declaration, Hello, Request};
 use super::service::Service;
 use crate::control::ControlClient;
 use crate::error::{Error, Result};
 use crate::host::{RunningHost, Trainer};
 use crate::options::Options;
-use crate::session::{Answer, Operation};
+use crate::session::Operation;
 
 /// How long a connection may take to say hello.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,7 +44,9 @@ thread_local! {
 }
 
 /// A trainer's secret, and its service for as long as it has a connection.
-type Joined = (u128, Weak<Service<Trainer>>);
+type Joined = (u128, Weak<Served>);
+/// A trainer's service, and the file of the memory that they share.
+type Served = (Service<Trainer>, OwnedFd);
 
 #[derive(Default)]
 struct Agent {
@@ -150,29 +152,21 @@ impl Agent {
             return Ok(());
         }
         let joined = self.join(&channel.receive()?.0);
-        channel.send(&joined.as_ref().map(|_| std::process::id()), None)?;
-        let Ok(service) = joined else { return Ok(()) };
-        let mut memory = SharedMemory::default();
+        channel.send(&joined.as_ref().map(|_| std::process::id()), joined.as_ref().ok().map(|it| &it.1))?;
+        let Ok((service, _)) = joined.as_deref() else { return Ok(()) };
+        let mut lent = service.connect();
         loop {
-            match channel.receive()?.0 {
-                Request::Cancel => {}
-                Request::Resize(bytes) => {
-                    let created = SharedMemory::create(bytes.clamp(1, MAX_MEMORY_BYTES));
-                    let failed = |why| Error::unavailable(format!("the agent cannot share memory: {why}"));
-                    let answer = created.as_ref().map(|_| Answer::Done).map_err(failed);
-                    channel.send(&answer, created.as_ref().ok().map(|it| &it.1))?;
-                    memory = created.map_or(memory, |(memory, _)| memory);
-                }
-                Request::Call { operation, parts, timeout } => {
-                    channel.send(&service.call(&operation, &parts, timeout, memory.bytes()), None)?;
-                    self.closed.fetch_add(matches!(operation, Operation::Close).into(), Relaxed);
-                }
+            let (request, _) = channel.receive()?;
+            if let Some(reply) = service.serve(&request, &mut lent) {
+                channel.send(&reply, None)?;
             }
+            let is_close = matches!(request, Request::Call { operation: Operation::Close, .. });
+            self.closed.fetch_add(is_close.into(), Relaxed);
         }
     }
 
     /// The trainer leaves the job when the last connection that holds its service ends.
-    fn join(&self, hello: &Hello) -> Result<Arc<Service<Trainer>>> {
+    fn join(&self, hello: &Hello) -> Result<Arc<Served>> {
         let Hello { identity, declaration: Declaration { job, .. }, rank, secret, .. } = hello;
         if name_of(identity) != self.name {
             return Err(Error::Denied("this agent serves another job".into()));
@@ -187,7 +181,9 @@ impl Agent {
                 job.host, job.name
             ))),
             None => {
-                let service = Arc::new(Service::new(Trainer::new(host, *rank)));
+                let failed = |why| Cause::CannotShare(format!("the agent cannot share memory: {why}"));
+                let (arena, file) = memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
+                let service = Arc::new((Service::new(Trainer::new(host, *rank, arena.clone()), arena), file));
                 trainers.insert(*rank, (*secret, Arc::downgrade(&service)));
                 Ok(service)
             }

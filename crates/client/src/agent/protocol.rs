@@ -1,9 +1,10 @@
 //! What a trainer and its agent say to each other, and where the bulk of it lies in their shared memory.
 //!
 //! A connection opens with the trainer's [`BUILD`] and a [`Hello`], each of which is answered. Then each [`Request`]
-//! gets one answer, in turn. The memory is the trainer's until it sends a request, and the agent's until it has
-//! answered. Both sides are the same build, so only the first message and its answer have to stay compatible.
+//! gets one [`Reply`], in turn. That names the parts of the memory which are the trainer's until its next request.
+//! Both sides are the same build, so only the first message and its answer have to stay compatible.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Handle, JobSpec, Rank};
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes, KnownLayout};
 
 use super::Credentials;
-use crate::session::Operation;
+use crate::error::Result;
+use crate::session::{Answer, Operation};
 
 /// The release, and a hash of the sources that both sides run. The agent answers with its own.
 pub const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("EMBANK_BUILD"));
@@ -38,7 +40,7 @@ pub(super) struct Declaration {
     pub tables: Vec<(TableId, History)>,
 }
 
-/// A trainer's second message. The answer is the agent's process id, or an error.
+/// A trainer's second message. The answer is the agent's process id with the file of their memory, or an error.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     pub(super) identity: Identity,
@@ -58,15 +60,25 @@ pub struct Hello {
 pub struct Part {
     pub table: Handle,
     pub rows: u32,
-    /// Only gradients have one.
-    pub lr: Option<f32>,
+    pub payload: Payload,
 }
 
-/// From a trainer. The answer is a `Result` of [`crate::session::Answer`].
+/// The array that a [`Part`] has after its ids and their counts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Payload {
+    /// Rows' values need none, since a [`Reply`] says where they lie.
+    None,
+    /// With their learning rate.
+    Gradients(f32),
+    /// The agent fills them in.
+    Versions,
+}
+
+/// From a trainer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "they are the arguments of `Session::call`")]
 pub enum Request {
-    /// Replaces the connection's memory with so many bytes, whose file comes with the answer.
+    /// Asks for an area of so many bytes.
     Resize(usize),
     /// Ends the wait of the call before it, if that is still under way. It gets no answer.
     Cancel,
@@ -77,30 +89,49 @@ pub enum Request {
     },
 }
 
+/// From the agent. Places in the shared memory are in floats.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub(super) answer: Result<Answer>,
+    /// The values of each batch of a lookup or a read.
+    pub(super) rows: Vec<Range<usize>>,
+    /// Where the arrays of the next call go. A step's gradients stay where they are, so it moves with each step.
+    pub(super) area: Range<usize>,
+}
+
 /// One [`Part`]'s arrays.
 pub(super) struct Arrays<'a> {
     pub ids: &'a mut [RowId],
     pub counts: &'a mut [u32],
-    /// Rows or gradients.
-    pub floats: &'a mut [f32],
+    pub gradients: &'a mut [f32],
     pub versions: &'a mut [Version],
 }
 
-impl<'a> Arrays<'a> {
-    /// How much memory a part of so many `rows` takes.
-    pub fn bytes(rows: usize, dim: usize) -> usize {
-        let sizes = [size_of::<RowId>(), size_of::<u32>(), size_of::<f32>() * dim, size_of::<Version>()];
-        sizes.iter().map(|size| (rows * size).next_multiple_of(ALIGNMENT)).sum()
+impl Part {
+    /// How many bytes its arrays take, if its rows have so many floats.
+    pub(super) fn bytes(&self, dim: usize) -> usize {
+        let (rows, (floats, versions)) = (self.rows as usize, self.payload_lengths(dim));
+        let sizes = [rows * size_of::<RowId>(), rows * size_of::<u32>(), floats * size_of::<f32>(), versions * size_of::<Version>()];
+        sizes.iter().map(|size| size.next_multiple_of(ALIGNMENT)).sum()
     }
 
-    /// Takes a part's arrays from the front of `memory`, if they fit.
-    pub fn take(memory: &mut &'a mut [u8], rows: usize, dim: usize) -> Option<Self> {
-        Some(Self {
+    /// Takes its arrays from the front of `memory`, if they fit.
+    pub(super) fn take<'a>(&self, dim: usize, memory: &mut &'a mut [u8]) -> Option<Arrays<'a>> {
+        let (rows, (floats, versions)) = (self.rows as usize, self.payload_lengths(dim));
+        Some(Arrays {
             ids: take_array(memory, rows)?,
             counts: take_array(memory, rows)?,
-            floats: take_array(memory, rows * dim)?,
-            versions: take_array(memory, rows)?,
+            gradients: take_array(memory, floats)?,
+            versions: take_array(memory, versions)?,
         })
+    }
+
+    fn payload_lengths(&self, dim: usize) -> (usize, usize) {
+        match self.payload {
+            Payload::None => (0, 0),
+            Payload::Gradients(_) => (self.rows as usize * dim, 0),
+            Payload::Versions => (0, self.rows as usize),
+        }
     }
 }
 

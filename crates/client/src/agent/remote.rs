@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{Handle, JobSpec, Rank};
+use embank_rows::copy_gradients;
 use embank_wire::{Cause, Lost};
 use parking_lot::Mutex;
 
 use super::connection::{Connection, Deadline};
 use super::process::note_path;
-use super::protocol::{Arrays, Declaration, Hello, Identity, MAX_MEMORY_BYTES, Part, Request};
+use super::protocol::{Arrays, Declaration, Hello, Identity, Part, Payload, Request};
+use super::service::check_size;
 use super::{AgentCommand, discovery};
 use crate::caches::{Caches, TableKey};
 use crate::error::{Error, Result};
@@ -137,29 +139,23 @@ impl AgentSession {
         operands: &mut [Operand<'_>],
         deadline: Deadline,
     ) -> io::Result<Result<Answer>> {
-        let prepared = match self.shapes(operands) {
-            Ok(shapes) => self.connection(deadline)?.map(|connection| (shapes, connection)),
+        let parts = Vec::from_iter(operands.iter().map(part_of));
+        let prepared = match self.dims(operands).and_then(|dims| check_size(&parts, &dims).map(|()| dims)) {
+            Ok(dims) => self.connection(deadline)?.map(|connection| (dims, connection)),
             Err(error) => Err(error),
         };
-        let Ok((shapes, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
-        let mut answer = connection.reserve(memory_bytes(&shapes), deadline)?.map(|()| Answer::Done);
+        let Ok((dims, mut connection)) = prepared else { return Ok(prepared.map(|_| Answer::Done)) };
+        let bytes = parts.iter().zip(&dims).map(|(part, &dim)| part.bytes(dim)).sum();
+        let written = connection
+            .reserve(bytes, deadline)?
+            .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
+        let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout: deadline.timeout };
+        let answer = match written {
+            Ok(()) => connection.call(&request, deadline)?,
+            Err(error) => Err(error),
+        };
         if answer.is_ok() {
-            let parts = operands
-                .iter()
-                .zip(connection.arrays(&shapes))
-                .map(|(operand, arrays)| write(operand, arrays));
-            let request = Request::Call {
-                operation: operation.clone(),
-                parts: parts.collect(),
-                timeout: deadline.timeout,
-            };
-            answer = connection.call(&request, deadline)?;
-        }
-        if answer.is_ok() {
-            operands
-                .iter_mut()
-                .zip(connection.arrays(&shapes))
-                .for_each(|(operand, arrays)| read(operand, &arrays));
+            read(operands, &parts, &dims, &mut connection);
         }
         let mut state = self.state.lock();
         if state.ended.is_none() {
@@ -168,24 +164,20 @@ impl AgentSession {
         Ok(answer)
     }
 
-    /// The rows of each batch, and their width.
-    fn shapes(&self, operands: &[Operand<'_>]) -> Result<Vec<(usize, usize)>> {
+    /// The width of each batch's rows.
+    fn dims(&self, operands: &[Operand<'_>]) -> Result<Vec<usize>> {
         let state = self.state.lock();
         state.ended.clone().map_or(Ok(()), Err)?;
-        let shapes = operands.iter().map(|Operand { table, batch, floats }| {
+        let dims = operands.iter().map(|Operand { table, batch, floats }| {
             let (rows, dim) = (batch.distinct().len(), *state.dims.get(table).ok_or(Error::Closed)?);
             match floats {
                 Floats::Gradients { values, .. } if values.len() != rows * dim => Err(Error::Invalid(
                     format!("the batch needs {} floats of gradients; got {}", rows * dim, values.len()),
                 )),
-                _ => Ok((rows, dim)),
+                _ => Ok(dim),
             }
         });
-        let shapes = shapes.collect::<Result<Vec<_>>>()?;
-        if memory_bytes(&shapes) > MAX_MEMORY_BYTES {
-            return Err(Error::Invalid("one call on a shared cache takes at most 2 GiB of rows".into()));
-        }
-        Ok(shapes)
+        dims.collect()
     }
 
     /// A trainer whose threads make calls at the same time has a connection for each.
@@ -245,24 +237,33 @@ impl AgentSession {
     }
 }
 
-fn memory_bytes(shapes: &[(usize, usize)]) -> usize {
-    shapes.iter().map(|&(rows, dim)| Arrays::bytes(rows, dim)).sum()
+fn part_of(Operand { table, batch, floats }: &Operand<'_>) -> Part {
+    let payload = match floats {
+        Floats::Gradients { lr, .. } => Payload::Gradients(*lr),
+        Floats::Rows { versions: Some(_), .. } => Payload::Versions,
+        Floats::Rows { versions: None, .. } | Floats::None => Payload::None,
+    };
+    Part { table: *table, rows: batch.distinct().len() as u32, payload }
 }
 
-fn write(Operand { table, batch, floats }: &Operand<'_>, arrays: Arrays<'_>) -> Part {
+fn write((Operand { batch, floats, .. }, arrays): (&Operand<'_>, Arrays<'_>)) -> Result<()> {
     arrays.ids.copy_from_slice(batch.distinct());
     arrays.counts.copy_from_slice(batch.counts());
-    let mut part = Part { table: *table, rows: batch.distinct().len() as u32, lr: None };
-    if let Floats::Gradients { values, lr } = floats {
-        arrays.floats.copy_from_slice(values);
-        part.lr = Some(*lr);
+    if let Floats::Gradients { values, .. } = floats {
+        copy_gradients(values, arrays.gradients)?;
     }
-    part
+    Ok(())
 }
 
-fn read(operand: &mut Operand<'_>, arrays: &Arrays<'_>) {
-    if let Floats::Rows { values, versions } = &mut operand.floats {
-        values.copy_from_slice(arrays.floats);
-        versions.iter_mut().for_each(|versions| versions.copy_from_slice(arrays.versions));
+fn read(operands: &mut [Operand<'_>], parts: &[Part], dims: &[usize], connection: &mut Connection) {
+    for (operand, rows) in operands.iter_mut().zip(connection.rows()) {
+        if let Floats::Rows { values, .. } = &mut operand.floats {
+            values.copy_from_slice(rows);
+        }
+    }
+    for (operand, arrays) in operands.iter_mut().zip(connection.arrays(parts, dims)) {
+        if let Floats::Rows { versions: Some(versions), .. } = &mut operand.floats {
+            versions.copy_from_slice(arrays.versions);
+        }
     }
 }

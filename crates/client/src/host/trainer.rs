@@ -4,19 +4,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use embank_cache::{Call, Gradients, Handle, Outcome, Rank};
+use embank_cache::{Arena, Call, FetchedRows, Gradients, Handle, Rank};
+use embank_rows::copy_gradients;
 use embank_wire::Lost;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{ONLY_RANK, RunningHost};
 use crate::error::{Error, Result, worse};
-use crate::session::{AgentStats, Answer, Counts, Floats, Operand, Operation, Session};
+use crate::session::{AgentStats, Answer, Calls, Counts, Floats, Given, Operand, Operation, Session};
 
 /// A trainer of a [`RunningHost`]. If it is dropped without being closed, its job ends, but a shared cache still
 /// delivers its updates.
 pub(crate) struct Trainer {
     host: Arc<RunningHost>,
     rank: Rank,
+    arena: Arc<Arena>,
     is_closed: AtomicBool,
     /// Its time in the calls of its current step.
     waited_us: AtomicU64,
@@ -24,13 +26,14 @@ pub(crate) struct Trainer {
 
 impl Trainer {
     /// One of the trainers of a shared cache.
-    pub fn new(host: Arc<RunningHost>, rank: Rank) -> Self {
-        Self { host, rank, is_closed: AtomicBool::new(false), waited_us: AtomicU64::new(0) }
+    pub fn new(host: Arc<RunningHost>, rank: Rank, arena: Arc<Arena>) -> Self {
+        host.shared.state.lock().group.set_arena(rank, arena.clone());
+        Self { host, rank, arena, is_closed: AtomicBool::new(false), waited_us: AtomicU64::new(0) }
     }
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
     pub fn alone(host: RunningHost) -> Self {
-        Self::new(Arc::new(host), ONLY_RANK)
+        Self::new(Arc::new(host), ONLY_RANK, Arc::new(Arena::private()))
     }
 
     fn trainers(&self) -> u32 {
@@ -76,49 +79,46 @@ impl Trainer {
     }
 }
 
+impl Calls for Trainer {
+    fn make(&self, operation: &Operation, given: Given, timeout: Duration) -> Result<(Answer, Vec<FetchedRows>)> {
+        let (shared, began) = (&self.host.shared, self.host.shared.now());
+        let answer = match operation {
+            Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
+            Operation::Close if self.is_closed.swap(true, Relaxed) => Answer::Done,
+            Operation::Close => self.close(timeout).map(|()| Answer::Done)?,
+            _ if self.is_closed.load(Relaxed) => return Err(Error::Closed),
+            _ => match operation.to_call(given)? {
+                None => Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()),
+                Some(call) => {
+                    let outcome = shared.call(self.rank, call, timeout)?;
+                    self.count_wait(operation, shared.now() - began);
+                    return Ok(Answer::with_rows(outcome));
+                }
+            },
+        };
+        Ok((answer, Vec::new()))
+    }
+}
+
 impl Session for Trainer {
     fn call(&self, operation: &Operation, operands: &mut [Operand<'_>], timeout: Duration) -> Result<Answer> {
-        let (shared, began) = (&self.host.shared, self.host.shared.now());
-        let batches = || operands.iter().map(|it| (it.table, it.batch.clone())).collect();
-        let call = match operation.clone() {
-            Operation::Counts(table) => return Ok(Answer::Counts(self.counts(table).into())),
-            Operation::Close if self.is_closed.swap(true, Relaxed) => return Ok(Answer::Done),
-            Operation::Close => return self.close(timeout).map(|()| Answer::Done),
-            _ if self.is_closed.load(Relaxed) => return Err(Error::Closed),
-            Operation::StepsToDrain => {
-                return Ok(Answer::StepsToDrain(shared.state.lock().group.steps_to_drain()));
+        let mut given = Given::default();
+        for Operand { table, batch, floats } in &*operands {
+            if let &Floats::Gradients { values, lr } = floats {
+                let mut copy = self.arena.take(values.len());
+                copy_gradients(values, &mut copy)?;
+                given.gradients.push(Gradients::in_place(*table, batch.clone(), copy.into(), 0..values.len(), lr)?);
+            } else {
+                given.batches.push((*table, batch.clone()));
             }
-            Operation::Open { table, history } => {
-                table.spec.check().and_then(|()| table.staleness.check())?;
-                Call::Open { table, history }
+        }
+        let (answer, fetched) = self.make(operation, given, timeout)?;
+        for (rows, operand) in fetched.iter().zip(operands) {
+            if let Floats::Rows { values, versions } = &mut operand.floats {
+                values.copy_from_slice(rows.values());
+                versions.iter_mut().for_each(|versions| rows.copy_versions_to(versions));
             }
-            Operation::Prefetch { steps_ahead } => Call::Prefetch { batches: batches(), steps_ahead },
-            Operation::Lookup => Call::Lookup(batches()),
-            Operation::Read => Call::Read(batches()),
-            Operation::Step => Call::Step(operands.iter().map(copy_gradients).collect::<Result<_>>()?),
-            Operation::Overwrite => match &*operands {
-                [rows] => Call::Overwrite(copy_gradients(rows)?),
-                _ => return Err(Error::Invalid("one call overwrites rows of one table".into())),
-            },
-            Operation::Flush(tables) => Call::Flush(tables),
-            Operation::Evict(tables) => Call::Evict(tables),
-            Operation::Settle => Call::Settle,
-            Operation::Abandon { table, successor } => Call::Abandon { table, successor },
-        };
-        let answer = match shared.call(self.rank, call, timeout)? {
-            Outcome::Done => Answer::Done,
-            Outcome::Opened(handle) => Answer::Opened(handle),
-            Outcome::Accepted { pending } => Answer::Accepted { pending },
-            Outcome::Rows(fetched) => {
-                for (rows, operand) in fetched.iter().zip(operands) {
-                    if let Floats::Rows { values, versions } = &mut operand.floats {
-                        rows.copy_to(values, versions.as_deref_mut());
-                    }
-                }
-                Answer::Done
-            }
-        };
-        self.count_wait(operation, shared.now() - began);
+        }
         Ok(answer)
     }
 }
@@ -128,12 +128,4 @@ impl Drop for Trainer {
         let shared = &self.host.shared;
         shared.change(|state| state.group.handle_departure(shared.now(), self.rank));
     }
-}
-
-/// The gradients are checked only once they are copied, since they may lie in memory that another process can write.
-fn copy_gradients(operand: &Operand<'_>) -> Result<Gradients> {
-    let Floats::Gradients { values, lr } = operand.floats else {
-        return Err(Error::Invalid("a step's batches need gradients".into()));
-    };
-    Ok(Gradients::new(operand.table, operand.batch.clone(), values.to_vec(), lr)?)
 }

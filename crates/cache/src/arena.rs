@@ -1,0 +1,256 @@
+//! The buffers in which rows and gradients pass between a trainer and the partitions, without being copied on the way.
+//!
+//! A trainer has an [`Arena`], which is one mapping that it may share with its agent. Partitions write its rows straight
+//! into a [`Buffer`] there, and read its gradients from another. Buffers are used again, so a step faults no pages in.
+//!
+//! # Why it is sound
+//!
+//! - A buffer's floats lie in a range of the mapping that no other buffer has, or in a vector that it owns. It keeps
+//!   the mapping alive. Any bits are valid floats.
+//! - [`BatchRows`] lets each shard write only the rows at its own positions, under a lock of its own. It lends the
+//!   floats out only after it has taken away every shard's right to write.
+//! - A trainer in another process can write to a shared arena at any time, which Rust's rules cannot describe. But no
+//!   length or index comes from these floats, and gradients are made safe as they are read.
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut, Range};
+use std::ptr::NonNull;
+use std::sync::{Arc, Mutex};
+
+use embank_rows::{ShardId, prefetch_at};
+use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
+
+use crate::batch::SplitBatch;
+
+/// A buffer starts on a cache line.
+const LEAST_FLOATS: usize = 16;
+/// A larger buffer gives its pages back after each use, since it is probably for one large read.
+const MOST_KEPT_FLOATS: usize = 64 << 20;
+/// How many rows ahead a writer asks for the place of a row.
+const AHEAD: usize = 8;
+
+/// Where one trainer's buffers come from. The default has no mapping, and takes each from the allocator.
+#[derive(Debug, Default)]
+pub struct Arena {
+    map: Option<MmapRaw>,
+    is_shared: bool,
+    free: Mutex<Free>,
+}
+
+/// In floats from the start of the mapping.
+#[derive(Debug, Default)]
+struct Free {
+    /// For each size, which is a power of two, the buffers that were given back.
+    by_size: BTreeMap<usize, Vec<usize>>,
+    never_used: usize,
+}
+
+impl Arena {
+    /// The address space that an arena should have. Only the pages that are written take memory.
+    pub const BYTES: usize = 16 << 30;
+
+    /// For a trainer in the cache's own process.
+    pub fn private() -> Self {
+        let map = MmapOptions::new().len(Self::BYTES).no_reserve_swap().map_anon().ok();
+        // Either kind of page works, so the advice may fail.
+        #[cfg(target_os = "linux")]
+        let _ = map.as_ref().map(|map| map.advise(memmap2::Advice::HugePage));
+        Self { map: map.map(MmapRaw::from), ..Self::default() }
+    }
+
+    /// For a trainer that maps the same file, which must be unable to shrink.
+    pub fn shared(map: MmapRaw) -> Self {
+        Self { map: Some(map), is_shared: true, ..Self::default() }
+    }
+
+    /// A buffer of `len` floats, which hold whatever was left there. If the mapping is full, it lies elsewhere.
+    pub fn take(self: &Arc<Self>, len: usize) -> Buffer {
+        let (size, mut free) = (size_for(len), self.free.lock().expect("it is held for no other code"));
+        // A row that nobody wrote must not pass for one in a test.
+        let elsewhere = || vec![f32::NAN; len].into();
+        let Some(map) = &self.map else { return elsewhere() };
+        let offset = match free.by_size.get_mut(&size).and_then(Vec::pop) {
+            Some(offset) => offset,
+            None if size <= map.len() / size_of::<f32>() - free.never_used => {
+                free.never_used += size;
+                free.never_used - size
+            }
+            None => return elsewhere(),
+        };
+        let start = NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(offset));
+        Buffer { start: start.expect("it is in the mapping"), len, home: Home::Arena(self.clone(), offset) }
+    }
+
+    fn give_back(&self, offset: usize, size: usize) {
+        if let Some(map) = self.map.as_ref().filter(|_| size > MOST_KEPT_FLOATS) {
+            let advice = match self.is_shared {
+                #[cfg(target_os = "linux")]
+                true => UncheckedAdvice::Remove,
+                _ => UncheckedAdvice::DontNeed,
+            };
+            // Other buffers may share its first and last page, of whatever size that is.
+            let bytes = |floats: usize| (floats * size_of::<f32>()).next_multiple_of(2 << 20);
+            let (start, end) = (bytes(offset), bytes(offset + size) - (2 << 20));
+            // SAFETY: nothing refers to these pages any more. If the advice fails, they merely stay.
+            let _ = unsafe { map.unchecked_advise_range(advice, start, end - start) };
+        }
+        self.free.lock().expect("it is held for no other code").by_size.entry(size).or_default().push(offset);
+    }
+}
+
+fn size_for(len: usize) -> usize {
+    len.max(LEAST_FLOATS).next_power_of_two()
+}
+
+/// Floats that go back to their [`Arena`] when they are dropped.
+#[derive(Debug)]
+pub struct Buffer {
+    start: NonNull<f32>,
+    len: usize,
+    home: Home,
+}
+
+#[derive(Debug)]
+enum Home {
+    Arena(Arc<Arena>, usize),
+    Heap(#[allow(dead_code, reason = "it owns the floats")] Vec<f32>),
+}
+
+// SAFETY: it owns its floats, as a `Vec` does.
+unsafe impl Send for Buffer {}
+// SAFETY: the same.
+unsafe impl Sync for Buffer {}
+
+impl Buffer {
+    /// Its place in its arena's mapping, in floats, if it lies there.
+    pub fn place(&self) -> Option<Range<usize>> {
+        match self.home {
+            Home::Arena(_, offset) => Some(offset..offset + self.len),
+            Home::Heap(_) => None,
+        }
+    }
+}
+
+impl From<Vec<f32>> for Buffer {
+    fn from(mut floats: Vec<f32>) -> Self {
+        let start = NonNull::new(floats.as_mut_ptr()).expect("a vector's pointer is never null");
+        Self { start, len: floats.len(), home: Home::Heap(floats) }
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [f32];
+
+    #[inline]
+    fn deref(&self) -> &[f32] {
+        // SAFETY: see the top of this file.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl DerefMut for Buffer {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [f32] {
+        // SAFETY: see the top of this file.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if let Home::Arena(arena, offset) = &self.home {
+            arena.give_back(*offset, size_for(self.len));
+        }
+    }
+}
+
+/// The values of a batch's distinct rows, which all shards fill in at the same time.
+#[derive(Debug)]
+pub(crate) struct BatchRows {
+    batch: Arc<SplitBatch>,
+    buffer: Buffer,
+    /// For each shard, whether it may still write.
+    is_open: Box<[Mutex<bool>]>,
+}
+
+impl BatchRows {
+    pub fn new(batch: Arc<SplitBatch>, arena: &Arc<Arena>) -> Self {
+        let is_open = (0..batch.shard_count()).map(|_| Mutex::new(true)).collect();
+        Self { buffer: arena.take(batch.rows() * batch.dim()), batch, is_open }
+    }
+
+    pub fn batch(&self) -> &Arc<SplitBatch> {
+        &self.batch
+    }
+
+    pub fn place(&self) -> Option<Range<usize>> {
+        self.buffer.place()
+    }
+
+    /// Has `fill` write these of a shard's `rows`, each with its number, until it returns `None`.
+    #[inline]
+    pub fn write(
+        &self,
+        shard: ShardId,
+        rows: Range<usize>,
+        mut fill: impl FnMut(usize, &mut [f32]) -> Option<()>,
+    ) -> Option<()> {
+        let is_open = self.is_open[shard.0 as usize].lock().ok()?;
+        assert!(*is_open, "no row is written once all have come");
+        let (positions, dim) = (self.batch.positions(shard), self.batch.dim());
+        let row_at = |position: u32| self.buffer.start.as_ptr().wrapping_add(position as usize * dim);
+        for i in rows {
+            if let Some(&later) = positions.get(i + AHEAD) {
+                prefetch_at(row_at(later).cast(), dim * size_of::<f32>());
+            }
+            // SAFETY: the buffer has a row for each position, and the lock makes those of this shard ours.
+            fill(i, unsafe { std::slice::from_raw_parts_mut(row_at(positions[i]), dim) })?;
+        }
+        Some(())
+    }
+
+    /// Ends the writing.
+    pub fn values(&self) -> &[f32] {
+        self.is_open.iter().for_each(|it| *it.lock().expect("its shard has reported") = false);
+        &self.buffer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn buffers_never_overlap_even_when_the_mapping_is_full(
+            actions in prop::collection::vec((0..600usize, any::<prop::sample::Index>(), any::<bool>()), 0..60),
+        ) {
+            let arena = Arc::new(Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into()));
+            let mut held = Vec::<(f32, Buffer)>::new();
+            for (mark, (len, victim, frees)) in (0u8..).map(f32::from).zip(actions) {
+                if frees && !held.is_empty() {
+                    held.swap_remove(victim.index(held.len()));
+                }
+                held.push_mut((mark, arena.take(len))).1.fill(mark);
+                prop_assert!(held.iter().all(|(mark, buffer)| buffer.iter().all(|it| it == mark)));
+                prop_assert!(held.iter().flat_map(|it| it.1.place()).all(|place| place.end <= 2048));
+            }
+        }
+    }
+
+    #[test]
+    fn a_buffer_is_used_again_and_a_huge_one_gives_back_only_its_own_pages() {
+        let arena = Arc::new(Arena::private());
+        let [mut before, mut huge, mut after] = [100, 2 * MOST_KEPT_FLOATS, 100].map(|len| arena.take(len));
+        (before[99], huge[MOST_KEPT_FLOATS], after[0]) = (1.0, 2.0, 3.0);
+        let place = huge.place();
+        drop(huge);
+        let again = arena.take(2 * MOST_KEPT_FLOATS);
+        assert_eq!((again.place(), before[99], after[0]), (place, 1.0, 3.0));
+        assert!(again[MOST_KEPT_FLOATS] == 0.0 || cfg!(not(target_os = "linux")));
+    }
+}
