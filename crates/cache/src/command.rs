@@ -71,6 +71,8 @@ pub(crate) struct JointStep {
     pub finished: Vec<BatchId>,
     /// Batches whose rows are now to be read, with the step that will use them. In order of step, table and rank.
     pub announced: Vec<(u64, Arc<SplitBatch>)>,
+    /// In a job, each trainer's first batch of each table in the next step. In order of table and rank.
+    pub next: Vec<Arc<SplitBatch>>,
     /// For the shards to check that all hosts agree on it.
     pub steps_to_drain: u32,
 }

@@ -153,7 +153,7 @@ impl Batches {
             true => Vec::from_iter(self.known.keys().copied()),
             false => stepped.iter().map(|&table| (table, Rank(0))).collect(),
         };
-        let mut next = Vec::new();
+        let mut next = Vec::<(Rank, Arc<SplitBatch>)>::new();
         for key in keys {
             let mut is_first = true;
             for it in self.known.get_mut(&key).into_iter().flatten() {
@@ -171,6 +171,7 @@ impl Batches {
             }
             self.sweep(key);
         }
+        step.next.extend(next.iter().filter(|_| self.has_job).map(|(_, batch)| batch.clone()));
         step.announced.sort_by_key(|(step, _)| *step);
         step.finished = self.take_released();
         step.finished.sort();

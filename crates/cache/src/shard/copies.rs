@@ -240,7 +240,11 @@ impl Copies {
 
     /// Counts a solo host's use of these rows, and lets in those that are worth keeping.
     pub fn record_uses(&mut self, slots: &[Slot], reports: &mut Reports) {
-        for &slot in slots {
+        for (i, &slot) in slots.iter().enumerate() {
+            if let Some(&later) = slots.get(i + AHEAD).filter(|&&later| !self[later].is_kept()) {
+                let set = self.sighting(later).0;
+                prefetch(self.sightings.get(set..=set).unwrap_or_default());
+            }
             if self[slot].is_kept() {
                 self[slot].uses = MAX_USES.min(self[slot].uses + 1);
             } else if self.kept_bytes + self.cost(slot) <= self.budget / TRIAL_SHARE || self.was_seen(slot) {
@@ -327,15 +331,14 @@ impl Copies {
     }
 
     fn was_seen(&mut self, slot: Slot) -> bool {
-        let (Entry { id, table, .. }, bytes) = (self[slot], self.cost(slot));
+        let bytes = self.cost(slot);
         if bytes > self.room() {
             return false;
         } else if self.sightings.is_empty() {
-            self.sightings =
-                vec![[0; SIGHTINGS_A_SET]; ((self.budget / bytes) as usize).div_ceil(SIGHTINGS_A_SET)];
+            let sets = ((self.budget / bytes) as usize).div_ceil(SIGHTINGS_A_SET);
+            self.sightings = vec![[0; SIGHTINGS_A_SET]; sets];
         }
-        let hash = mix(id.0 ^ self.seed ^ mix(table.0.into()));
-        let (set, fingerprint) = (((hash >> 32) * self.sightings.len() as u64) >> 32, (hash as u16).max(1));
+        let (set, fingerprint) = self.sighting(slot);
         let set = &mut self.sightings[set as usize];
         let was_seen = set.contains(&fingerprint);
         if !was_seen {
@@ -343,6 +346,13 @@ impl Copies {
             set[mix(self.turned_away) as usize % SIGHTINGS_A_SET] = fingerprint;
         }
         was_seen
+    }
+
+    /// A row's set among the sightings, and its fingerprint.
+    #[inline]
+    fn sighting(&self, slot: Slot) -> (usize, u16) {
+        let hash = mix(self[slot].id.0 ^ self.seed ^ mix(self[slot].table.0.into()));
+        ((((hash >> 32) * self.sightings.len() as u64) >> 32) as usize, (hash as u16).max(1))
     }
 
     #[inline]

@@ -1,12 +1,13 @@
 //! The arithmetic of a step: what a [`Plan`] says is done to floats. There is no policy here.
 
 use embank_planted::planted;
-use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, Uses, mix, prefetch, sum_gradients};
+use embank_rows::{BlockBuilder, Format, Precision, RowUpdate, Uses, mix, prefetch, prefetch_at, sum_gradients};
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
 use super::copies::{AHEAD, Copies, Flags};
 use super::index::Slot;
-use super::plan::{Plan, Row};
+use super::joint::{Joint, Row};
+use super::plan::Plan;
 use super::state::State;
 use crate::arena::BatchRows;
 use crate::batch::Piece;
@@ -16,38 +17,41 @@ use crate::stream::{Block, Outgoing};
 
 /// One table's gradients in a step, if it has any.
 struct Summands<'a> {
-    plan: &'a Plan,
-    gradients: Option<&'a TableGradients>,
+    gradients: Option<(&'a TableGradients, &'a Joint)>,
+    /// Each trainer's floats.
+    parts: Vec<&'a [f32]>,
     sum: Vec<f32>,
 }
 
 impl<'a> Summands<'a> {
     fn new(plan: &'a Plan, table: Handle, dim: usize) -> Self {
         let found = plan.step.tables.binary_search_by_key(&table, |it| it.table.handle);
-        Self { plan, gradients: found.ok().map(|i| &plan.step.tables[i]), sum: vec![0.0; dim] }
-    }
-
-    #[inline]
-    fn terms(&self, row: &Row) -> impl Iterator<Item = &'a [f32]> + use<'a> {
-        let (parts, dim) = (self.gradients.map_or(&[][..], |it| &it.parts), self.sum.len());
-        self.plan
-            .sources_of(row)
-            .map(move |it| &parts[it.part as usize].1.get()[it.position as usize * dim..][..dim])
+        let gradients = found.ok().map(|i| (&plan.step.tables[i], &plan.joints[i]));
+        let parts = gradients.iter().flat_map(|it| &it.0.parts).map(|(_, values)| values.get()).collect();
+        Self { gradients, parts, sum: vec![0.0; dim] }
     }
 
     /// The sum of the gradients of the row at `i`, in order of rank, after what it had `earlier`.
     #[inline]
     fn sum(&mut self, rows: &[Row], i: usize, earlier: Option<&[f32]>) -> &[f32] {
-        rows.get(i + AHEAD).into_iter().flat_map(|row| self.terms(row)).take(2).for_each(prefetch);
-        let terms = self.terms(&rows[i]);
-        sum_gradients(&mut self.sum, earlier, terms);
+        let (Some((_, joint)), dim) = (self.gradients, self.sum.len()) else {
+            self.sum.copy_from_slice(earlier.expect("a listed row has a gradient"));
+            return &self.sum;
+        };
+        let terms =
+            |row| joint.sources_of(row).map(|it| &self.parts[it.part as usize][it.position as usize * dim..][..dim]);
+        if let Some(later) = rows.get(i + AHEAD / 2) {
+            terms(later).for_each(|term| prefetch_at(term.as_ptr().cast(), size_of_val(term)));
+        }
+        sum_gradients(&mut self.sum, earlier, terms(&rows[i]));
         &self.sum
     }
 }
 
-/// Adds this step's gradients to what these `rows` hold. A solo host also takes the optimizer's step on their copies.
-pub(super) fn hold(plan: &Plan, rows: &[Row], state: &mut State) {
-    for rows in rows.chunk_by(|a, b| a.table == b.table) {
+/// Adds this step's gradients to what the plan's held rows hold, and takes them off its list. A solo host also takes
+/// the optimizer's step on their copies.
+pub(super) fn hold(plan: &mut Plan, state: &mut State) {
+    for rows in std::mem::take(&mut plan.held).chunk_by(|a, b| a.table == b.table) {
         let known = state.tables.get_mut(&rows[0].table).expect("a table outlasts the step that has it");
         let (spec, is_solo) = (known.table.spec(), state.mode == Mode::Solo);
         let (mut summands, mut newly_dirty) = (Summands::new(plan, rows[0].table, spec.dim), 0);
@@ -100,7 +104,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     let (table, is_solo) = (&*known.table, state.mode == Mode::Solo);
     let (spec, format, dim) = (table.spec(), table.format, table.spec().dim);
     let mut summands = Summands::new(plan, table.handle, dim);
-    if let Some(gradients) = summands.gradients.filter(|_| format == Format::Compact) {
+    if let Some((gradients, _)) = summands.gradients.filter(|_| format == Format::Compact) {
         known.typical = gradients.typical().clone();
     }
     let typical = &known.typical;
@@ -147,7 +151,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
             // An earlier lookup may still be served a copy that lacks this step, and its version must not count it.
             entries.push((row.slot, if earlier.is_some() { update.steps } else { 0 }));
             // If only the plan pins it, nobody will look at a copy that lacks this step.
-            if earlier.is_none() && entry.pins == 1 {
+            if earlier.is_none() && entry.pins == row.updates {
                 state.copies.drop_copy(row.slot);
             }
         }

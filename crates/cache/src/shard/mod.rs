@@ -11,6 +11,7 @@ mod execute;
 mod flush_timer;
 mod forecast;
 mod index;
+mod joint;
 mod pages;
 mod plan;
 mod planted_bugs;
@@ -206,7 +207,7 @@ impl ShardCache {
         });
         let pushed =
             stream.pushes.pending().flat_map(|it| &it.blocks).flat_map(|it| &it.entries).map(|it| &it.0);
-        let planned = self.plan.iter().flat_map(|plan| &plan.pinned).chain(&self.expected.slots);
+        let planned = self.plan.iter().flat_map(|plan| &plan.pinned).flatten().chain(&self.expected.slots);
         let planned = planned.chain(self.calendar.values().flatten());
         self.state
             .copies
@@ -236,7 +237,7 @@ impl ShardCache {
         let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
         state.step += 1;
         match state.mode {
-            Mode::Solo => execute::hold(&plan, &plan.hot, state),
+            Mode::Solo => execute::hold(&mut plan, state),
             Mode::Synchronous => writing::push_first_part(&mut plan, state),
             // Its one part goes before the peek, which would otherwise lack this host's own gradients.
             Mode::FreeRunning => writing::push_rest(&plan, state),
@@ -247,8 +248,9 @@ impl ShardCache {
 
     /// The second half: the other rows' gradients, and the reads for later steps.
     fn finish_step(&mut self) {
-        let (Some(plan), state) = (self.plan.take(), &mut self.state) else { return };
-        execute::hold(&plan, &plan.held, state);
+        let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
+        plan.add_cold_rows(state);
+        execute::hold(&mut plan, state);
         if state.mode != Mode::FreeRunning {
             writing::push_rest(&plan, state);
         }
@@ -259,7 +261,8 @@ impl ShardCache {
             self.expected = ExpectedPushes::announce(batches.chain(due), state);
         }
         self.reader.release(&plan.step.finished, state);
-        state.copies.unpin_all(&plan.pinned);
+        plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));
+        self.reader.join_ahead(&plan.step.next, state);
 
         if self.flush_deadline().is_some() {
             self.push_old_gradients();
@@ -410,6 +413,7 @@ impl ShardCache {
         }
         state.stream.pushes.leave_rounds();
         state.mode = Mode::Solo;
+        self.reader.join_ahead(&[], state);
         self.reader.begin_step(state);
         for question in state.stream.reads.cancel(|question| question.kind != ReadKind::Plain) {
             self.reader.handle_answer(question, &[], state.now, state);

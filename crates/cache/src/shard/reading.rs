@@ -9,17 +9,20 @@ use embank_wire::{TableRows, Time};
 use super::asking::{Arrived, Occasion, Wanted, decode_exact};
 use super::execute::gather;
 use super::index::Slot;
+use super::joint::Joint;
 use super::state::State;
 use super::writing::push_held;
 use crate::arena::BatchRows;
 use crate::batch::{BatchId, SplitBatch};
-use crate::command::{Report, Ticket};
-use crate::config::Mode;
+use crate::command::{Report, TableGradients, Ticket};
+use crate::config::{Handle, Mode};
 use crate::stream::{Destination, Question, ReadNumber, Section};
 
 #[derive(Default)]
 pub(super) struct Reader {
-    batches: BTreeMap<BatchId, Joined>,
+    batches: BTreeMap<BatchId, Pinned>,
+    /// Each is good until its table has another batch, which may turn more of its rows hot.
+    joints: BTreeMap<Handle, Joint>,
     lookups: Vec<Lookup>,
     /// Answers for the next step. Copies change only between steps, so that no lookup depends on when one came.
     parked: Vec<Arrived>,
@@ -30,7 +33,7 @@ pub(super) struct Reader {
 }
 
 /// A batch's entries, which it pins.
-struct Joined {
+struct Pinned {
     slots: Vec<Slot>,
     /// The last read that was made for it.
     awaits: ReadNumber,
@@ -62,10 +65,10 @@ impl Reader {
             let mut wanted = Wanted::new(of_one_step[0].0, state);
             let batches = || of_one_step.iter().map(|(_, batch)| batch);
             for batch in batches() {
-                let Some(joined) = self.join(batch, state) else { continue };
+                let Some(pinned) = self.pin(batch, state) else { continue };
                 let known = &state.tables[&batch.table];
                 let is_news_old = known.heard.is_none_or(|(as_of, _)| as_of + half_delay < state.now);
-                wanted.add_lacking(batch.table, &joined.slots, known.oldest_good_clock(known.clock), state);
+                wanted.add_lacking(batch.table, &pinned.slots, known.oldest_good_clock(known.clock), state);
                 if is_news_old && !half_delay.is_zero() {
                     wanted.add_table(batch.table, state);
                 }
@@ -73,8 +76,8 @@ impl Reader {
             wanted.ask(Occasion::Announcement, state);
             let awaits = state.stream.reads.last_number();
             for batch in batches() {
-                if let Some(joined) = self.batches.get_mut(&batch.id) {
-                    joined.awaits = awaits;
+                if let Some(pinned) = self.batches.get_mut(&batch.id) {
+                    pinned.awaits = awaits;
                 }
             }
         }
@@ -123,12 +126,41 @@ impl Reader {
         }
     }
 
-    /// The entries of a batch, with a pin on each: its own, if it is among the `finished`.
-    pub fn take_pins(&mut self, batch: &SplitBatch, finished: &[BatchId], state: &mut State) -> Vec<Slot> {
-        match finished.binary_search(&batch.id).ok().and_then(|_| self.batches.remove(&batch.id)) {
-            Some(joined) => joined.slots,
-            None => state.copies.pin_all(&state.tables[&batch.table].table, batch.ids(state.shard)),
+    /// Joins the batches that the `next` step will probably have gradients for. They are in order of table and rank.
+    pub fn join_ahead(&mut self, next: &[Arc<SplitBatch>], state: &mut State) {
+        self.joints.clear();
+        for batches in next.chunk_by(|a, b| a.table == b.table) {
+            let parts = batches.iter().map(|batch| match self.batches.get(&batch.id) {
+                Some(pinned) => Some((&**batch, &pinned.slots[..])),
+                None => batch.positions(state.shard).is_empty().then_some((&**batch, &[][..])),
+            });
+            if let Some(parts) = parts.collect::<Option<Vec<_>>>() {
+                self.joints.insert(batches[0].table, Joint::new(&parts, state));
+            }
         }
+    }
+
+    /// Joins a table's batches in a step, unless that was done ahead, and adds a pin on each of their rows to `pinned`:
+    /// the batch's own, if it is among the `finished`.
+    pub fn take_joint(
+        &mut self,
+        TableGradients { table, parts, .. }: &TableGradients,
+        finished: &[BatchId],
+        pinned: &mut Vec<Vec<Slot>>,
+        state: &mut State,
+    ) -> Joint {
+        let (first, is_finished) = (pinned.len(), |id: &BatchId| finished.binary_search(id).is_ok());
+        for (batch, _) in parts {
+            let own = is_finished(&batch.id).then(|| self.batches.remove(&batch.id)).flatten();
+            pinned.push(own.map_or_else(|| state.copies.pin_all(table, batch.ids(state.shard)), |it| it.slots));
+        }
+        let is_of_these = |joint: &Joint| {
+            joint.batches.iter().eq(parts.iter().map(|it| &it.0.id)) && joint.batches.iter().all(is_finished)
+        };
+        self.joints.remove(&table.handle).filter(is_of_these).unwrap_or_else(|| {
+            let parts = parts.iter().zip(&pinned[first..]).map(|((batch, _), slots)| (&**batch, &slots[..]));
+            Joint::new(&Vec::from_iter(parts), state)
+        })
     }
 
     /// Puts the answers that were read for the new step in their entries, and peeks at the rows that they left out.
@@ -220,19 +252,20 @@ impl Reader {
     /// Every slot that it pins, once for each pin.
     pub fn pinned(&self) -> impl Iterator<Item = Slot> {
         let parked = self.parked.iter().flat_map(|arrived| &arrived.slots);
-        self.batches.values().flat_map(|joined| &joined.slots).chain(parked).copied()
+        self.batches.values().flat_map(|pinned| &pinned.slots).chain(parked).copied()
     }
 
     /// Finds or makes the entries of a batch, unless it has no rows here or its table cannot be read.
-    fn join(&mut self, batch: &SplitBatch, state: &mut State) -> Option<&Joined> {
+    fn pin(&mut self, batch: &SplitBatch, state: &mut State) -> Option<&Pinned> {
         let known = state.tables.get(&batch.table).filter(|it| !it.is_unreadable)?;
         (!batch.positions(state.shard).is_empty()).then_some(())?;
         Some(self.batches.entry(batch.id).or_insert_with(|| {
+            self.joints.remove(&batch.table);
             let slots = state.copies.pin_all(&known.table, batch.ids(state.shard));
             if state.mode == Mode::Solo && state.step >= known.shared_until {
                 state.copies.record_uses(&slots, &mut state.reports);
             }
-            Joined { slots, awaits: ReadNumber::default() }
+            Pinned { slots, awaits: ReadNumber::default() }
         }))
     }
 
@@ -240,10 +273,10 @@ impl Reader {
     fn try_to_serve(&mut self, lookup: &mut Lookup, wanted: Option<&mut Wanted>, state: &mut State) -> bool {
         let batch = lookup.rows.batch();
         let table = batch.table;
-        let joined = if wanted.is_some() { self.join(batch, state) } else { self.batches.get(&batch.id) };
+        let pinned = if wanted.is_some() { self.pin(batch, state) } else { self.batches.get(&batch.id) };
         // If the table has failed, the group ends the lookup.
-        let (Some(joined), Some(known)) = (joined, state.tables.get(&table)) else { return false };
-        let is_waiting = !state.stream.reads.are_done_through(lookup.awaits.max(joined.awaits));
+        let (Some(pinned), Some(known)) = (pinned, state.tables.get(&table)) else { return false };
+        let is_waiting = !state.stream.reads.are_done_through(lookup.awaits.max(pinned.awaits));
         planted!(Bug::DefaultRowOnTimeout if is_waiting, return super::planted_bugs::serve_zeroes(lookup.ticket, &lookup.rows, lookup.horizon, state));
         if is_waiting {
             return false;
@@ -253,7 +286,7 @@ impl Reader {
         planted!(Bug::IgnoresClock, let oldest_clock = 0);
         if let Some((_, as_of)) = lookup.bound
             && let Some((piece, read_at)) =
-                gather(&joined.slots, &lookup.rows, lookup.step, oldest_clock, state)
+                gather(&pinned.slots, &lookup.rows, lookup.step, oldest_clock, state)
         {
             if let Some(known) = state.tables.get_mut(&table) {
                 let current_at = read_at.saturating_add(known.own_clock);
@@ -264,7 +297,7 @@ impl Reader {
             return true;
         }
         if let Some(wanted) = wanted {
-            wanted.add_lacking(table, &joined.slots, oldest_clock, state);
+            wanted.add_lacking(table, &pinned.slots, oldest_clock, state);
             if lookup.bound.is_none() {
                 wanted.add_table(table, state);
             }

@@ -8,7 +8,8 @@ use embank_wire::{
 use super::copies::AHEAD;
 use super::execute::encode;
 use super::index::Slot;
-use super::plan::{Plan, Row};
+use super::joint::Row;
+use super::plan::Plan;
 use super::state::State;
 use crate::batch::SplitBatch;
 use crate::command::Report;

@@ -3,11 +3,12 @@
 use std::fmt::Write;
 use std::sync::Arc;
 use std::task::Poll;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
 use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::partitions::{Message, Partitions};
@@ -28,7 +29,6 @@ pub(super) struct Shared {
     /// See `Activity::step_wait_us`.
     pub step_wait_us: Mutex<Histogram>,
     pub stop_router: Notify,
-    wake_callers: Condvar,
     origin: Instant,
 }
 
@@ -40,6 +40,8 @@ pub(super) struct State {
     pub is_stopped: bool,
     /// A thread found an invariant broken, so the cache cannot be trusted.
     pub is_broken: bool,
+    /// The callers that wait for news. A condition variable would wake them one after another, as each lets go of the lock.
+    sleepers: Vec<Thread>,
 }
 
 impl Shared {
@@ -61,12 +63,12 @@ impl Shared {
                 coordinator_trouble: None,
                 is_stopped: false,
                 is_broken: false,
+ sleepers: Vec::new(),
             }),
             partitions,
             traffic: Mutex::default(),
             step_wait_us: Mutex::default(),
             stop_router: Notify::new(),
-            wake_callers: Condvar::new(),
             origin: Instant::now(),
         }
     }
@@ -109,7 +111,10 @@ impl Shared {
                 Poll::Pending if has_news => continue,
                 Poll::Pending if now >= began + timeout => false,
                 Poll::Pending if now < next_check => {
-                    self.wake_callers.wait_for(&mut state, next_check.min(began + timeout) - now);
+                    let own = thread::current();
+                    state.sleepers.push(own.clone());
+                    MutexGuard::unlocked(&mut state, || thread::park_timeout(next_check.min(began + timeout) - now));
+                    state.sleepers.retain(|it| it.id() != own.id());
                     continue;
                 }
                 Poll::Pending if MutexGuard::unlocked(&mut state, self.options.interrupted) => true,
@@ -137,7 +142,7 @@ impl Shared {
         }
         let has_news = state.group.take_news() || state.is_stopped || state.is_broken;
         if has_news {
-            self.wake_callers.notify_all();
+            state.sleepers.drain(..).for_each(|caller| caller.unpark());
         }
         has_news
     }
