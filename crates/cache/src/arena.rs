@@ -45,7 +45,6 @@ struct Free {
     /// For each size, which is a power of two, the buffers that were given back.
     by_size: BTreeMap<usize, Vec<usize>>,
     never_used: usize,
-    huge: std::collections::BTreeSet<usize>,
 }
 
 impl Arena {
@@ -80,15 +79,6 @@ impl Arena {
             }
             None => return elsewhere(),
         };
-        if self.is_shared && std::env::var_os("COLLAPSE").is_some() {
-            for page in (offset * 4 >> 21)..((offset + len) * 4).div_ceil(2 << 20) {
-                if free.huge.insert(page) {
-                    let _ = map.advise_range(memmap2::Advice::PopulateRead, page << 21, 1);
-                    // SAFETY: the advice changes no contents.
-                    unsafe { libc::madvise(map.as_mut_ptr().add(page << 21).cast(), 2 << 20, 25) };
-                }
-            }
-        }
         let start = NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(offset));
         Buffer { start: start.expect("it is in the mapping"), len, home: Home::Arena(self.clone(), offset) }
     }

@@ -26,7 +26,7 @@ pub(super) fn create() -> io::Result<(Arena, OwnedFd)> {
     let file = memfd_create("embank", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
     ftruncate(&file, Arena::BYTES as u64)?;
     fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-    let map = MmapRaw::from(map(&file)?);
+    let map = MmapRaw::map_raw(&file)?;
     map.advise(Advice::DontDump)?;
     Ok((Arena::shared(map), file))
 }
@@ -34,9 +34,7 @@ pub(super) fn create() -> io::Result<(Arena, OwnedFd)> {
 /// The trainer's side.
 pub(super) fn map(file: &OwnedFd) -> io::Result<MmapMut> {
     // SAFETY: see the top of this file.
-    let mut map = memmap2::MmapOptions::new().len(Arena::BYTES).no_reserve_swap().map_anon()?;
-    use rustix::mm::{mmap, MapFlags, ProtFlags};
-    unsafe { mmap(map.as_mut_ptr().cast(), map.len(), ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED, file, 0) }?;
+    let map = unsafe { MmapMut::map_mut(file) }?;
     // A data loader's forked workers have no business with it, and a core dump would fill in all of its pages.
     map.advise(Advice::DontFork).and_then(|()| map.advise(Advice::DontDump))?;
     Ok(map)
