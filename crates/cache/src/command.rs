@@ -44,6 +44,8 @@ pub(crate) enum Order {
     Cancel(Ticket),
     /// A shard gets no other step until it has reported [`Report::Ready`]. It begins this one once its last round is over.
     Step(Arc<JointStep>),
+    /// The trainers have all the rows that were gathered for them in advance.
+    RowsTaken,
     /// Pushes what is held of these tables, and reports when that is acknowledged.
     Flush { ticket: Ticket, tables: Vec<Handle> },
     /// Pushes what is held of a table and then new values for a batch's rows, and reports when that is acknowledged.

@@ -44,6 +44,10 @@ impl Fetches {
         fetch.missing == 0
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     pub fn is_older_than(&self, ticket: Ticket, horizon: Time) -> bool {
         self.all[&ticket].as_of < horizon
     }

@@ -22,6 +22,7 @@ mod writing;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embank_planted::planted;
 use embank_rows::ShardId;
@@ -36,6 +37,10 @@ use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
 
+/// How long a solo host's second half of a step waits for the trainers to take their next rows. If it began at once, it
+/// would keep the cores on which they are about to wake.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
+
 pub(crate) struct ShardCache {
     state: State,
     reader: Reader,
@@ -46,6 +51,8 @@ pub(crate) struct ShardCache {
     orders: VecDeque<Arc<Order>>,
     /// The step that is begun and not finished.
     plan: Option<Plan>,
+    /// Until when its second half gives way to the trainers, unless they need it or another order comes.
+    gives_way_until: Option<Time>,
     /// Whether the group waits to hear that it may give another step.
     owes_ready: bool,
     /// Whether the latest step has a peek, whose answer shows that every host has taken that step.
@@ -74,6 +81,7 @@ impl ShardCache {
             expected: ExpectedPushes::default(),
             orders: VecDeque::new(),
             plan: None,
+            gives_way_until: None,
             owes_ready: false,
             has_peeked: false,
             has_reported_wait: false,
@@ -164,6 +172,7 @@ impl ShardCache {
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
         self.state.recall_overtaken_rows();
+        self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || self.reader.has_lookups());
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -171,13 +180,13 @@ impl ShardCache {
         self.requests.extend(std::iter::from_fn(|| self.state.stream.poll(now)));
         let stream =
             Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
-        self.wakes_at = stream.into_iter().chain(self.flush_deadline()).chain(self.leaves_at).min();
+        self.wakes_at = stream.into_iter().chain(self.flush_deadline()).chain(self.leaves_at).chain(self.gives_way_until).min();
         planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
     /// Does the second half of a step, unless there is none or its peek is unanswered. Returns whether it did.
     pub fn finish_step_if_due(&mut self, now: Time) -> bool {
-        let is_due = self.plan.is_some() && !self.reader.is_peeking(&self.state);
+        let is_due = self.plan.is_some() && self.gives_way_until.is_none() && !self.reader.is_peeking(&self.state);
         if is_due {
             self.state.now = now;
             self.finish_step();
@@ -243,6 +252,7 @@ impl ShardCache {
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
         self.has_peeked = self.reader.begin_step(state);
+        self.gives_way_until = (state.mode == Mode::Solo && !plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
         (self.plan, self.owes_ready) = (Some(plan), true);
     }
 
@@ -341,7 +351,7 @@ impl ShardCache {
                 }
             }
             Order::Settle(ticket) => self.flushes.push((*ticket, Some(state.stream.pushes.count()))),
-            Order::AskWhoIsMissing | Order::Leave | Order::LeaveNow => {}
+            Order::AskWhoIsMissing | Order::Leave | Order::LeaveNow | Order::RowsTaken => {}
             Order::Stop { ticket, reason } => {
                 self.give_up(reason);
                 self.flushes.push((*ticket, None));

@@ -176,6 +176,10 @@ impl Reader {
         peeks
     }
 
+    pub fn has_lookups(&self) -> bool {
+        !self.lookups.is_empty()
+    }
+
     pub fn is_peeking(&self, state: &State) -> bool {
         !state.stream.reads.are_done_through(self.peek)
     }
