@@ -3,7 +3,6 @@
 //! That package checks shapes and dtypes and passes flat arrays. This module converts settings and
 //! errors, and lets go of the GIL for anything that computes or waits.
 
-mod arrays;
 mod batch;
 mod checkpoints;
 mod client;
@@ -47,7 +46,6 @@ mod _native {
         client::Client,
         config::{check_lr, default_table, defaults},
         job::Job,
-        arrays::empty,
         pooling::{gather, sum_by_row},
         run_command,
         serving::Reader,

@@ -2,8 +2,8 @@
 //!
 //! `indices` has the row of each id. One past the batch's last row stands for padding.
 
-use numpy::ndarray::ArrayView2;
-use numpy::{PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArrayDyn, PyUntypedArrayMethods};
+use numpy::ndarray::{Array2, ArrayView2};
+use numpy::{PyArray2, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArrayDyn, PyUntypedArrayMethods};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
@@ -15,9 +15,9 @@ const BAGS_AHEAD: usize = 8;
 /// Rows, indices, and the array that gets a row for each index.
 type ToGather<'py> = (PyReadonlyArray2<'py, f32>, PyReadonlyArray1<'py, i64>, PyReadwriteArrayDyn<'py, f32>);
 
-/// The array that gets each row's sum, the bags' gradients, indices, the bags' lengths unless all are 1, and ids' weights.
+/// How many rows there are, the bags' gradients, indices, the bags' lengths unless all are 1, and ids' weights.
 type ToSum<'py> = (
-    PyReadwriteArrayDyn<'py, f32>,
+    usize,
     PyReadonlyArray2<'py, f32>,
     PyReadonlyArray1<'py, i64>,
     Option<PyReadonlyArray1<'py, i64>>,
@@ -41,13 +41,17 @@ pub(crate) fn gather(py: Python<'_>, mut tables: Vec<ToGather<'_>>, threads: usi
     Ok(())
 }
 
-/// Adds up each row's gradient, given those of the bags. Says for each table whether all of its sums are finite.
+/// Adds up each row's gradient, given those of the bags. Also says whether all of a table's sums are finite.
 #[pyfunction]
-pub(crate) fn sum_by_row(py: Python<'_>, mut tables: Vec<ToSum<'_>>, threads: usize) -> PyResult<Vec<bool>> {
-    let mut sums = tables.iter_mut().map(Sums::new).collect::<PyResult<Vec<_>>>()?;
+pub(crate) fn sum_by_row<'py>(
+    py: Python<'py>,
+    tables: Vec<ToSum<'py>>,
+    threads: usize,
+) -> PyResult<Vec<(Bound<'py, PyArray2<f32>>, bool)>> {
+    let mut sums = tables.iter().map(Sums::new).collect::<PyResult<Vec<_>>>()?;
     let ids = sums.iter().map(|it| it.indices.len()).sum();
     py.detach(|| spread::for_each(&mut sums, ids, threads, Sums::add_up));
-    Ok(sums.into_iter().map(|it| it.is_finite).collect())
+    Ok(sums.into_iter().map(|it| (PyArray2::from_owned_array(py, it.of_rows), it.is_finite)).collect())
 }
 
 struct Sums<'a> {
@@ -55,27 +59,26 @@ struct Sums<'a> {
     indices: &'a [i64],
     lengths: Option<&'a [i64]>,
     weights: Option<&'a [f32]>,
-    of_rows: &'a mut [f32],
+    of_rows: Array2<f32>,
     is_finite: bool,
 }
 
 impl<'a> Sums<'a> {
-    fn new((of_rows, of_bags, indices, lengths, weights): &'a mut ToSum<'_>) -> PyResult<Self> {
+    fn new((rows, of_bags, indices, lengths, weights): &'a ToSum<'_>) -> PyResult<Self> {
         let (of_bags, indices) = (of_bags.as_array(), indices.as_slice()?);
         let lengths = lengths.as_ref().map(|it| it.as_slice()).transpose()?;
         let weights = weights.as_ref().map(|it| it.as_slice()).transpose()?;
-        let bags = of_bags.nrows();
+        let (bags, dim) = of_bags.dim();
         let ids = lengths.map_or(bags, |lengths| lengths.iter().sum::<i64>() as usize);
         if ids != indices.len() || lengths.is_some_and(|it| it.len() != bags) {
             return Err(PyValueError::new_err("the gradient does not fit the bags"));
         }
-        Ok(Self { of_bags, indices, lengths, weights, of_rows: of_rows.as_slice_mut()?, is_finite: true })
+        Ok(Self { of_bags, indices, lengths, weights, of_rows: Array2::zeros((*rows, dim)), is_finite: true })
     }
 
     fn add_up(&mut self) {
         let (bags, dim) = self.of_bags.dim();
-        let sums = &mut *self.of_rows;
-        sums.fill(0.0);
+        let sums = self.of_rows.as_slice_mut().expect("it was made contiguous");
         let (mut copy, mut next) = (Vec::new(), 0);
         for (bag, gradient) in self.of_bags.rows().into_iter().enumerate() {
             embank_rows::prefetch(

@@ -43,7 +43,7 @@ class Lookup:
 
     def allocate(self) -> Values:
         """Makes ``rows``, and returns the part that is to be fetched."""
-        self.rows = _native.empty((self.size + self.has_padding, self.table.dim))
+        self.rows = np.empty((self.size + self.has_padding, self.table.dim), np.float32)
         if not self.has_padding:
             return self.rows
         self.rows[-1] = 0

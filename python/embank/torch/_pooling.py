@@ -155,7 +155,7 @@ def pool(rows: Rows, lengths: Ids | None, *, mode: str, weights: Tensor | None) 
 def _expand_on_cpu(wanted: Sequence[_Expansion]) -> Sequence[Tensor]:
     lookups = [rows.lookup for rows, _ in wanted]
     copies = [
-        (it.rows, it.indices, _native.empty((*shape, it.rows.shape[1])))
+        (it.rows, it.indices, np.empty((*shape, it.rows.shape[1]), np.float32))
         for it, (_, shape) in zip(lookups, wanted, strict=True)
     ]
     _native.gather(copies, torch.get_num_threads())
@@ -234,13 +234,12 @@ class _Sums(torch.autograd.Function):
                 lookup, of_bags = rows.lookup, gradient.numpy(force=True)
                 of_bags = of_bags if of_bags.ndim == 2 else of_bags.reshape(-1, of_bags.shape[-1])
                 used.append(position)
-                sums = _native.empty((lookup.size, of_bags.shape[1]))
-                wanted.append((sums, of_bags, lookup.indices, ctx.lengths, scales))
+                wanted.append((lookup.size, of_bags, lookup.indices, ctx.lengths, scales))
         results: list[Tensor | None] = [None] * len(gradients)
-        nodes, are_finite = ctx.next_functions, _native.sum_by_row(wanted, torch.get_num_threads())
+        nodes, sums = ctx.next_functions, _native.sum_by_row(wanted, torch.get_num_threads())
         backward = BackwardPass.current()
-        for position, (sums, *_), is_finite in zip(used, wanted, are_finite, strict=True):
-            rows, of_rows = ctx.rows[position], torch.from_numpy(sums)
+        for position, (array, is_finite) in zip(used, sums, strict=True):
+            rows, of_rows = ctx.rows[position], torch.from_numpy(array)
             _hand_in(backward, rows, nodes[position][0], of_rows)
             dtype = rows.anchor.dtype
             results[position] = (
