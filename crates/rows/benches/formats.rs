@@ -53,13 +53,14 @@ fn main() {
                 let mut builder = BlockBuilder::new(format, dim, ROWS, &basis);
                 (0..)
                     .zip(floats.chunks(dim))
-                    .for_each(|(i, row)| _ = builder.add(row, precision, mix(round << 32 | i)));
+                    .for_each(|(i, row)| builder.add(row, precision, mix(round << 32 | i)));
                 blocks.truncate(15);
                 blocks.insert(0, builder.finish());
             });
             let decode = nanoseconds_a_row(|round| {
                 let block = Block { format, bytes: &blocks[round as usize % blocks.len()] };
-                block.rows(dim).for_each(|at| block.decode(at, black_box(&mut decoded)));
+                let mut reader = block.reader(dim);
+                (0..block.rows(dim)).for_each(|row| reader.decode(row, black_box(&mut decoded)));
             });
             let bytes = blocks[0].len() as f64 / ROWS as f64;
             println!("     {name:12} {bytes:5.1} bytes, encode {encode:6.1} ns, decode {decode:6.1} ns");

@@ -4,7 +4,6 @@ use zerocopy::IntoBytes;
 
 use crate::compact::{self, Basis, Precision};
 use crate::format::{Format, decode_int8, encode_int8};
-use crate::row_at::RowAt;
 
 /// Writes a block.
 #[derive(Debug)]
@@ -31,8 +30,10 @@ impl BlockBuilder {
 
     /// Adds a row of finite `floats`. `noise` decides the rounding: give each row new random bits.
     #[inline(always)]
-    pub fn add(&mut self, floats: &[f32], precision: Precision, noise: u64) -> RowAt {
-        let at = RowAt::new(self.bytes.len(), 0);
+    pub fn add(&mut self, floats: &[f32], precision: Precision, noise: u64) {
+        if let Some(compact) = &mut self.compact {
+            return compact.add(floats, precision, noise, &mut self.bytes);
+        }
         // A cache fills a block for every shard at once, which is more than the processor follows by itself.
         let row_bytes = self.format.row_bytes(floats.len());
         self.bytes
@@ -40,27 +41,28 @@ impl BlockBuilder {
             .get(2 * row_bytes..3 * row_bytes)
             .into_iter()
             .for_each(crate::prefetch);
-        match &mut self.compact {
-            Some(compact) => return compact.add(floats, precision, noise, &mut self.bytes),
-            None if self.format == Format::Int8 => encode_int8(floats, noise, &mut self.bytes),
-            None => self.bytes.extend_from_slice(floats.as_bytes()),
+        match self.format {
+            Format::Int8 => encode_int8(floats, noise, &mut self.bytes),
+            _ => self.bytes.extend_from_slice(floats.as_bytes()),
         }
-        at
     }
 
-    /// The rows so far.
+    /// The size so far. The last few compact rows are not encoded yet, and count as the most that they can take.
     #[inline]
-    pub fn block(&self) -> Block<'_> {
-        Block { format: self.format, bytes: &self.bytes }
+    pub fn bytes(&self) -> usize {
+        self.bytes.len() + self.compact.as_ref().map_or(0, |compact| compact.bytes_waiting())
     }
 
     /// The block's bytes.
-    pub fn finish(self) -> Vec<u8> {
+    pub fn finish(mut self) -> Vec<u8> {
+        if let Some(compact) = &mut self.compact {
+            compact.flush(&mut self.bytes);
+        }
         self.bytes
     }
 }
 
-/// Reads a block, whose bytes may be anything.
+/// A block, whose bytes may be anything.
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[allow(missing_docs)]
 pub struct Block<'a> {
@@ -69,67 +71,58 @@ pub struct Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    /// Where each row of `dim` floats lies. Stops early where the block is malformed.
-    #[inline]
-    pub fn rows(self, dim: usize) -> BlockRows<'a> {
-        let (row_bytes, header_bytes) = match self.format.at_width(dim) {
-            Format::Compact => (None, compact::header_bytes(self.bytes, dim).unwrap_or(self.bytes.len())),
-            format => (Some(format.row_bytes(dim)), 0),
-        };
-        BlockRows {
-            row_bytes,
-            block_bytes: self.bytes.len(),
-            rest: &self.bytes[header_bytes..],
-            key_offset: None,
-        }
+    /// How many rows of `dim` floats it has, up to where it is malformed.
+    pub fn rows(self, dim: usize) -> usize {
+        self.count_rows(dim).0
     }
 
     /// Whether it is so many `rows` of `dim` floats, and nothing else.
     pub fn is_whole(self, rows: usize, dim: usize) -> bool {
-        let mut found = self.rows(dim);
-        match found.row_bytes {
-            Some(row_bytes) => self.bytes.len() == rows * row_bytes,
-            None => found.by_ref().count() == rows && found.rest.is_empty(),
-        }
+        self.count_rows(dim) == (rows, true)
     }
 
-    /// Reads the row that [`Self::rows`] or [`BlockBuilder::add`] gave this place for.
-    #[inline]
-    pub fn decode(self, at: RowAt, floats: &mut [f32]) {
-        let (dim, rest) = (floats.len(), &self.bytes[at.offset()..]);
+    /// Decodes its rows of `dim` floats.
+    pub fn reader(self, dim: usize) -> BlockReader<'a> {
+        BlockReader(match self.format.at_width(dim) {
+            Format::F32 => Reader::F32(self.bytes),
+            Format::Int8 => Reader::Int8(self.bytes),
+            Format::Compact => Reader::Compact(Box::new(compact::BlockDecoder::new(self.bytes, dim))),
+        })
+    }
+
+    /// Also says whether nothing follows them.
+    fn count_rows(self, dim: usize) -> (usize, bool) {
         match self.format.at_width(dim) {
-            Format::F32 => floats.as_mut_bytes().copy_from_slice(&rest[..Format::F32.row_bytes(dim)]),
-            Format::Int8 => decode_int8(&rest[..Format::Int8.row_bytes(dim)], floats),
-            Format::Compact => compact::decode(self.bytes, at, floats),
+            Format::Compact => compact::count_rows(self.bytes, dim),
+            format => (
+                self.bytes.len() / format.row_bytes(dim),
+                self.bytes.len().is_multiple_of(format.row_bytes(dim)),
+            ),
         }
     }
 }
 
-/// The iterator of [`Block::rows`].
-#[derive(Clone, Debug)]
-pub struct BlockRows<'a> {
-    /// If all rows are of one length.
-    row_bytes: Option<usize>,
-    block_bytes: usize,
-    rest: &'a [u8],
-    key_offset: Option<usize>,
+/// Decodes a block from its first row to its last. Rows may be left out.
+#[derive(Debug)]
+pub struct BlockReader<'a>(Reader<'a>);
+
+#[derive(Debug)]
+enum Reader<'a> {
+    F32(&'a [u8]),
+    Int8(&'a [u8]),
+    Compact(Box<compact::BlockDecoder<'a>>),
 }
 
-impl Iterator for BlockRows<'_> {
-    type Item = RowAt;
-
+impl BlockReader<'_> {
+    /// Writes the `floats` of the row with this `number`, which must be below [`Block::rows`].
     #[inline]
-    fn next(&mut self) -> Option<RowAt> {
-        let (offset, mut rest) = (self.block_bytes - self.rest.len(), self.rest);
-        let key_distance = match self.row_bytes {
-            Some(row_bytes) => rest.split_off(..row_bytes).map(|_| 0)?,
-            None if compact::take_row(&mut rest)? => (offset - self.key_offset?).try_into().ok()?,
-            None => {
-                self.key_offset = Some(offset);
-                0
-            }
-        };
-        self.rest = rest;
-        Some(RowAt::new(offset, key_distance))
+    pub fn decode(&mut self, number: usize, floats: &mut [f32]) {
+        let dim = floats.len();
+        let range = |format: Format| number * format.row_bytes(dim)..(number + 1) * format.row_bytes(dim);
+        match &mut self.0 {
+            Reader::F32(bytes) => floats.as_mut_bytes().copy_from_slice(&bytes[range(Format::F32)]),
+            Reader::Int8(bytes) => decode_int8(&bytes[range(Format::Int8)], floats),
+            Reader::Compact(decoder) => decoder.decode(number, floats),
+        }
     }
 }

@@ -174,12 +174,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Basis, BlockBuilder, Precision, mix};
+    use crate::{Basis, Block, BlockBuilder, Precision, mix};
 
     fn round_trip(format: Format, floats: &[f32], noise: u64) -> Vec<f32> {
         let mut builder = BlockBuilder::new(format, floats.len(), 1, &Basis::default());
-        let (at, mut decoded) = (builder.add(floats, Precision::FINEST, noise), vec![f32::NAN; floats.len()]);
-        builder.block().decode(at, &mut decoded);
+        builder.add(floats, Precision::FINEST, noise);
+        let mut decoded = vec![f32::NAN; floats.len()];
+        Block { format, bytes: &builder.finish() }.reader(floats.len()).decode(0, &mut decoded);
         decoded
     }
 

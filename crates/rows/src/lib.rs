@@ -17,12 +17,11 @@ mod invalid;
 mod local_steps;
 mod optimizer;
 mod precision;
-mod row_at;
 mod simd;
 mod table;
 
 pub use batch::Batch;
-pub use block::{Block, BlockBuilder, BlockRows};
+pub use block::{Block, BlockBuilder, BlockReader};
 pub use compact::{Basis, Precision};
 pub use decay::Uses;
 pub use format::{Format, decode_int8, encode_int8};
@@ -34,6 +33,5 @@ pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
 pub use precision::{PullPrecision, TypicalGradient};
-pub use row_at::RowAt;
 pub use simd::{accumulate, largest_magnitude, mean_square, prefetch, prefetch_at};
 pub use table::{MAX_DIM, TableSpec};

@@ -37,7 +37,58 @@ pub(crate) use vectorised_row;
 /// not inlined, and so is compiled without the wide vectors.
 #[inline(always)]
 pub(crate) fn dispatch<T>(body: impl FnOnce() -> T) -> T {
-    pulp::Arch::new().dispatch(body)
+    #[cfg(test)]
+    let arch = ARCH.get();
+    #[cfg(not(test))]
+    let arch = pulp::Arch::new();
+    arch.dispatch(body)
+}
+
+#[cfg(test)]
+thread_local! {
+    /// Lets a test use narrower vectors than its processor has.
+    pub(crate) static ARCH: std::cell::Cell<pulp::Arch> = pulp::Arch::new().into();
+}
+
+/// For a loop over `rows` whose body works on one row's vectors. The compiler would otherwise put a row in each lane, and
+/// gather their floats at several times the cost.
+#[inline(always)]
+pub(crate) fn one_by_one<I: Iterator>(rows: I) -> impl Iterator<Item = I::Item> {
+    rows.inspect(|_| std::hint::black_box(()))
+}
+
+/// Floats in the widest vector.
+pub(crate) const VECTOR: usize = 16;
+
+/// The whole vectors of `items`. A loop that works out a [`vector`] and then stores it is vectorised even if it is short,
+/// and whatever its slices might overlap.
+#[inline(always)]
+pub(crate) fn vectors<T>(items: &[T]) -> impl Iterator<Item = &[T; VECTOR]> {
+    items.as_chunks().0.iter()
+}
+
+#[inline(always)]
+pub(crate) fn vectors_mut<T>(items: &mut [T]) -> impl Iterator<Item = &mut [T; VECTOR]> {
+    one_by_one(items.as_chunks_mut().0.iter_mut())
+}
+
+/// Like [`std::array::from_fn`], which is not always inlined, and is then compiled without the wide vectors.
+#[inline(always)]
+pub(crate) fn vector<T: Copy + Default, const N: usize>(lane: impl Fn(usize) -> T) -> [T; N] {
+    let mut lanes = [T::default(); N];
+    #[allow(clippy::needless_range_loop)]
+    for i in 0..N {
+        lanes[i] = lane(i);
+    }
+    lanes
+}
+
+/// Sets each item of the whole vectors of `out` from its old value and the same item of `other`.
+#[inline(always)]
+pub(crate) fn update<T: Copy + Default, U: Copy>(out: &mut [T], other: &[U], new: impl Fn(T, U) -> T) {
+    for (out, other) in vectors_mut(out).zip(vectors(other)) {
+        *out = vector(|i| new(out[i], other[i]));
+    }
 }
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.

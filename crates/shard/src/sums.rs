@@ -43,6 +43,7 @@ impl Sums {
         floats.resize(most_floats.max(floats.len()), 0.0);
         places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
         self.dim = dim;
+        let mut reader = block.reader(dim);
         for (place, (pushed, at)) in block.iter(spec).enumerate() {
             if block.verdict(place) == Verdict::Count {
                 continue;
@@ -51,7 +52,7 @@ impl Sums {
             // It lands where a new row's sum belongs.
             let (sums, rest) = floats.split_at_mut(rows.len() * dim);
             let term = &mut rest[..dim];
-            block.decode_gradient(at, term);
+            reader.decode_gradient(at, term);
             let id_at = |&place: &u32| rows[place as usize].0;
             match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
             {

@@ -105,7 +105,7 @@ impl ShardTable {
         let (spec, mut places) = (self.spec, 0..);
         let (mut scratch, mut decayed) = (vec![0.0; spec.row_floats()], Vec::new());
         for block in blocks {
-            let mut most_steps = 0;
+            let (mut reader, mut most_steps) = (block.reader(spec.dim), 0);
             for ((place, (pushed, update_at)), i) in block.iter(&spec).enumerate().zip(&mut places) {
                 most_steps = update_at.steps().max(most_steps);
                 if block.verdict(place) == Verdict::Count {
@@ -118,10 +118,10 @@ impl ShardTable {
                 }
                 let row = self.change(at, (&probe, i, pushed.id), update_at.steps(), &mut before_change);
                 if block.is_overwrite() {
-                    block.decode_gradient(update_at, &mut row.floats[..spec.dim]);
+                    reader.decode_gradient(update_at, &mut row.floats[..spec.dim]);
                     continue;
                 }
-                let update = block.decode(update_at, spec.dim, &mut scratch);
+                let update = reader.decode(update_at, &mut scratch);
                 planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
                 let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut decayed);
                 spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update });

@@ -3,27 +3,33 @@
 //! The compact format predicts them in two ways. A young row is sent as its change since its first values, which the
 //! worker can compute. And the first rows of a large answer wait until the directions of all have been fitted to them.
 
-use embank_rows::{Basis, Block, BlockBuilder, Format, Init, Precision, RowAt, RowId, TableSpec};
+use embank_rows::{Basis, BlockBuilder, BlockReader, Format, Init, Precision, RowId, TableSpec};
 
 /// No directions pay in a smaller answer.
 const MIN_ROWS_FOR_BASIS: usize = 100;
 const SAMPLE_ROWS: usize = Basis::SAMPLE_ROWS / 2;
 
-/// One row's values, still encoded.
+/// Where one row's values lie in an answer, for [`ValuesReader`].
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct FoundValues<'a> {
-    pub(crate) block: Block<'a>,
-    pub(crate) at: RowAt,
+pub struct FoundValues {
+    pub(crate) row: usize,
     pub(crate) is_change: bool,
 }
 
-impl FoundValues<'_> {
-    /// Writes the `values` of row `id`, in a table whose rows start from `init`.
+/// Decodes an answer's values in their order. Rows may be left out.
+#[derive(Debug)]
+pub struct ValuesReader<'a> {
+    pub(crate) block: BlockReader<'a>,
+    pub(crate) init: Init,
+}
+
+impl ValuesReader<'_> {
+    /// Writes the `values` that were `found` for row `id`.
     #[inline]
-    pub fn decode(self, init: &Init, id: RowId, values: &mut [f32]) {
-        self.block.decode(self.at, values);
-        if self.is_change {
-            init.add_to(id, values);
+    pub fn decode(&mut self, found: FoundValues, id: RowId, values: &mut [f32]) {
+        self.block.decode(found.row, values);
+        if found.is_change {
+            self.init.add_to(id, values);
         }
     }
 }
@@ -78,7 +84,7 @@ impl ValuesBuilder {
         let (floats, precision) =
             size.map_or((values, precision), |size| (&self.change, precision.as_for(size)));
         match &mut self.stage {
-            Stage::Encoding(block) => _ = block.add(floats, precision, noise),
+            Stage::Encoding(block) => block.add(floats, precision, noise),
             Stage::Sampling(sample) => {
                 sample.floats.extend_from_slice(floats);
                 sample.rounding.push((precision, noise));
@@ -108,14 +114,14 @@ impl Sample {
         let mut block = BlockBuilder::new(Format::Compact, self.dim, rows, &basis);
         sample
             .zip(&self.rounding)
-            .for_each(|(floats, &(precision, noise))| _ = block.add(floats, precision, noise));
+            .for_each(|(floats, &(precision, noise))| block.add(floats, precision, noise));
         block
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use embank_rows::{Optimizer, accumulate, mean_square, mix};
+    use embank_rows::{Block, Optimizer, accumulate, mean_square, mix};
 
     use super::*;
 
@@ -139,9 +145,10 @@ mod tests {
         }
         let block = Block { format: Format::Compact, bytes: &builder.finish() };
         assert!(block.is_whole(sent.len(), 64));
-        for (at, (id, values, is_change)) in block.rows(64).zip(sent) {
+        let mut reader = ValuesReader { block: block.reader(64), init: INIT };
+        for (row, (id, values, is_change)) in sent.into_iter().enumerate() {
             let mut error = vec![0.0; 64];
-            FoundValues { block, at, is_change }.decode(&INIT, id, &mut error);
+            reader.decode(FoundValues { row, is_change }, id, &mut error);
             accumulate(&mut error, &values, -1.0);
             assert!(mean_square(&error) < 0.04 * mean_square(&values));
         }

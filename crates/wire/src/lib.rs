@@ -33,13 +33,13 @@ pub use cluster::{Catalog, ClusterId, Epoch, History, JobId, LogIndex, Routes, S
 pub use columns::{MAX_REQUEST_FRAME_BYTES, MAX_ROWS_BYTES, MAX_TABLES_NAMED};
 pub use error::{Cause, DeltaFault, Error, FileFault, Full, Lost, Outage, Result};
 pub use forecast::{Forecast, InForecast, Marks, Overlap, RowList};
-pub use found_values::FoundValues;
+pub use found_values::{FoundValues, ValuesReader};
 pub use hello::{Hello, Role, Secret, Welcome};
 pub use histogram::Histogram;
 pub use malformed::Malformed;
 pub use protobuf::strict;
 pub use pulled::{Found, FoundRows, FoundRowsBuilder, RowLease, WantedRow, WantedRows, WantedRowsBuilder};
-pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt};
+pub use pushed::{PushedRow, PushedRows, PushedRowsBuilder, UpdateAt, UpdateReader};
 pub use retention::{RemovalCause, Retention, RetentionCounts, Verdict};
 pub use round_times::RoundTimes;
 pub use short_ids::{IdExpander, IdShortener, Remember, RingSize};

@@ -5,7 +5,7 @@ use embank_rows::{Block, BlockBuilder, Format, Precision, RowId, TableSpec, Vers
 use serde::{Deserialize, Serialize};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
-use crate::found_values::{FoundValues, ValuesBuilder};
+use crate::found_values::{FoundValues, ValuesBuilder, ValuesReader};
 use crate::malformed::Malformed;
 use crate::retention::Retention;
 
@@ -174,7 +174,7 @@ pub enum Found<'a> {
     /// The host's copy is still the row.
     Unchanged { lease: RowLease },
     /// The row. If its `state` was asked for, it is for [`Format::decode_state`], and otherwise it is empty.
-    Row { version: Version, lease: RowLease, values: FoundValues<'a>, state: &'a [u8] },
+    Row { version: Version, lease: RowLease, values: FoundValues, state: &'a [u8] },
 }
 
 const UNWRITTEN: u8 = 0;
@@ -219,6 +219,11 @@ impl FoundRows {
         self.counts.len() + self.values.len()
     }
 
+    /// Decodes the values that [`Self::iter`] finds.
+    pub fn reader(&self, format: Format, spec: &TableSpec) -> ValuesReader<'_> {
+        ValuesReader { block: Block { format, bytes: &self.values }.reader(spec.dim), init: spec.init }
+    }
+
     /// Each row. Stops early where malformed, so count them against the rows wanted.
     #[inline]
     pub fn iter(
@@ -228,7 +233,7 @@ impl FoundRows {
     ) -> impl Iterator<Item = Found<'_>> + Clone + use<'_> {
         let (block, state_bytes) =
             (Block { format, bytes: &self.values }, format.state_bytes(spec.state_floats()));
-        let (mut counts, mut rows) = (&self.counts[..], block.rows(spec.dim));
+        let (mut counts, mut rows) = (&self.counts[..], 0..block.rows(spec.dim));
         std::iter::from_fn(move || {
             let &flags = counts.split_off_first()?;
             let (is_lasting, is_urgent) = (flags & IS_LASTING != 0, flags & IS_URGENT != 0);
@@ -244,7 +249,7 @@ impl FoundRows {
                 _ => Found::Row {
                     version: take_version(&mut counts, flags)?,
                     lease,
-                    values: FoundValues { block, at: rows.next()?, is_change: flags & IS_CHANGE != 0 },
+                    values: FoundValues { row: rows.next()?, is_change: flags & IS_CHANGE != 0 },
                     state: counts.split_off(..if flags & HAS_STATE == 0 { 0 } else { state_bytes })?,
                 },
             })
@@ -380,8 +385,8 @@ mod tests {
         builder.row(row, none, &[3.0], &[], Precision::FINEST, 0);
         builder.unchanged(lease);
         let found = builder.finish(Version(0), Retention::default());
-        let block = Block { format: Format::F32, bytes: &[1f32, 3.0].map(f32::to_le_bytes).concat() };
-        let values = |row| FoundValues { block, at: block.rows(1).nth(row).unwrap(), is_change: false };
+        assert_eq!(found.values, [1f32, 3.0].map(f32::to_le_bytes).concat());
+        let values = |row| FoundValues { row, is_change: false };
         assert_eq!(
             found.iter(Format::F32, &spec).collect::<Vec<_>>(),
             [

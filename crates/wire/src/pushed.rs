@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use embank_rows::{
-    Basis, Block, BlockBuilder, Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowAt, RowId, RowUpdate,
-    TableSpec, Uses,
+    Basis, Block, BlockBuilder, BlockReader, Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowId,
+    RowUpdate, TableSpec, Uses,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,12 +33,12 @@ pub struct PushedRow {
     pub occurrences: u32,
 }
 
-/// Where one row's update lies in its push, for [`PushedRows::decode`].
+/// Where one row's update lies in its push, for [`UpdateReader`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct UpdateAt {
     lr: f32,
     state_offset: u32,
-    gradient: RowAt,
+    row: u32,
     steps: u16,
     has_state: bool,
     uses: Uses,
@@ -100,12 +100,12 @@ impl PushedRows {
     #[inline]
     pub fn iter(&self, spec: &TableSpec) -> impl Iterator<Item = (PushedRow, UpdateAt)> + use<'_> {
         let state_bytes = self.format.state_bytes(spec.state_floats());
-        let (mut counts, mut gradients, mut states_end) = (&self.counts[..], self.block().rows(spec.dim), 0);
-        self.ids().map_while(move |id| {
+        let (mut counts, mut states_end) = (&self.counts[..], 0);
+        self.ids().zip(0..self.block().rows(spec.dim) as u32).map_while(move |(id, row)| {
             let mut at = UpdateAt {
                 lr: self.lr,
                 state_offset: states_end as u32,
-                gradient: gradients.next()?,
+                row,
                 steps: 1,
                 has_state: false,
                 uses: Uses::NOW,
@@ -176,23 +176,9 @@ impl PushedRows {
         self.verdicts = bits.into();
     }
 
-    /// Decodes a row's gradient alone.
-    #[inline]
-    pub fn decode_gradient(&self, at: UpdateAt, gradient: &mut [f32]) {
-        self.block().decode(at.gradient, gradient);
-    }
-
-    /// Decodes the update of a row of `dim` values into `scratch`, which is as wide as the row with its state.
-    #[inline]
-    pub fn decode<'a>(&self, at: UpdateAt, dim: usize, scratch: &'a mut [f32]) -> RowUpdate<'a> {
-        let (gradient, state) = scratch.split_at_mut(dim);
-        self.block().decode(at.gradient, gradient);
-        if !at.has_state {
-            return RowUpdate { steps: at.steps, uses: at.uses, ..RowUpdate::plain(gradient, at.lr) };
-        }
-        let encoded = &self.states[at.state_offset as usize..][..self.format.state_bytes(state.len())];
-        self.format.decode_state(encoded, state);
-        RowUpdate { lr: at.lr, steps: at.steps, gradient, state, uses: at.uses }
+    /// Decodes the updates of rows of `dim` values.
+    pub fn reader(&self, dim: usize) -> UpdateReader<'_> {
+        UpdateReader { rows: self, dim, gradients: self.block().reader(dim) }
     }
 
     /// Makes sure that the rows are whole, fit the table, and cannot overflow what they are applied to.
@@ -222,6 +208,35 @@ impl PushedRows {
     #[inline]
     fn block(&self) -> Block<'_> {
         Block { format: self.format, bytes: &self.gradients }
+    }
+}
+
+/// Decodes a push's updates in their order. Rows may be left out.
+#[derive(Debug)]
+pub struct UpdateReader<'a> {
+    rows: &'a PushedRows,
+    dim: usize,
+    gradients: BlockReader<'a>,
+}
+
+impl UpdateReader<'_> {
+    /// Decodes a row's gradient alone.
+    #[inline]
+    pub fn decode_gradient(&mut self, at: UpdateAt, gradient: &mut [f32]) {
+        self.gradients.decode(at.row as usize, gradient);
+    }
+
+    /// Decodes a row's update into `scratch`, which is as wide as the row with its state.
+    #[inline]
+    pub fn decode<'a>(&mut self, at: UpdateAt, scratch: &'a mut [f32]) -> RowUpdate<'a> {
+        let (gradient, state) = scratch.split_at_mut(self.dim);
+        self.decode_gradient(at, gradient);
+        if !at.has_state {
+            return RowUpdate { steps: at.steps, uses: at.uses, ..RowUpdate::plain(gradient, at.lr) };
+        }
+        let PushedRows { format, states, .. } = self.rows;
+        format.decode_state(&states[at.state_offset as usize..][..format.state_bytes(state.len())], state);
+        RowUpdate { lr: at.lr, steps: at.steps, gradient, state, uses: at.uses }
     }
 }
 
@@ -264,10 +279,10 @@ impl PushedRowsBuilder {
         (MAX_ROWS_BYTES - BlockBuilder::MAX_HEADER_BYTES) / Self::max_row_bytes(format, spec)
     }
 
-    /// The size of the rows so far.
+    /// The size of the rows so far, or [a little more](BlockBuilder::bytes).
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.ids.len() + self.counts.len() + self.gradients.block().bytes.len() + self.states.len()
+        self.ids.len() + self.counts.len() + self.gradients.bytes() + self.states.len()
     }
 
     /// Adds a row with a plain gradient, at the push's own learning rate.
@@ -288,11 +303,12 @@ impl PushedRowsBuilder {
         let at = UpdateAt {
             lr: update.lr,
             state_offset: self.states.len() as u32,
-            gradient: self.gradients.add(update.gradient, precision, noise),
+            row: self.rows() as u32,
             steps: update.steps,
             has_state,
             uses: update.uses,
         };
+        self.gradients.add(update.gradient, precision, noise);
         self.ids.extend_from_slice(&row.id.0.to_le_bytes());
         let flags = IS_LONG | (HAS_LR * u64::from(has_lr)) | (HAS_STATE * u64::from(has_state));
         let has_uses = update.uses != Uses::NOW;
@@ -314,12 +330,6 @@ impl PushedRowsBuilder {
             self.format.encode_state(update.state, &mut self.states);
         }
         at
-    }
-
-    /// Writes the `gradient` of a row that was added, as its shard will decode it.
-    #[inline]
-    pub fn decode_gradient(&self, at: UpdateAt, gradient: &mut [f32]) {
-        self.gradients.block().decode(at.gradient, gradient);
     }
 
     /// How many rows were added.
@@ -385,7 +395,7 @@ mod tests {
         rows.check(&spec(2)).unwrap();
         assert_eq!(rows.iter(&spec(2)).collect::<Vec<_>>(), added);
         for ((_, at), update) in added.into_iter().zip(updates) {
-            assert_eq!(rows.decode(at, 2, &mut [0.0; 4]), update);
+            assert_eq!(rows.reader(2).decode(at, &mut [0.0; 4]), update);
         }
     }
 
@@ -403,21 +413,18 @@ mod tests {
     }
 
     #[test]
-    fn compact_rows_of_any_length_decode_on_the_shard_as_their_sender_sees_them() {
+    fn compact_rows_of_any_length_come_back_and_their_block_must_be_whole() {
         let (spec, mut builder) = (spec(16), PushedRowsBuilder::new(Format::Compact, 16, 0.1, 1));
-        let precision = Precision { absolute: 0.01, relative: 1.0 };
-        let sent = [1.0, 0.0, 0.03, 1.0].map(|size| {
-            let (at, mut seen) =
-                (builder.add_update(ROW, RowUpdate::plain(&[size; 16], 0.1), precision, 7), [0.0; 16]);
-            builder.decode_gradient(at, &mut seen);
-            assert!(seen.iter().all(|x| (x - size).abs() < 0.05), "{seen:?}");
-            seen
-        });
-        assert_ne!(sent[0], sent[3], "each row has noise of its own");
+        let (precision, sizes) = (Precision { absolute: 0.01, relative: 1.0 }, [1.0, 0.0, 0.03, 1.0]);
+        let added = sizes
+            .map(|size| (ROW, builder.add_update(ROW, RowUpdate::plain(&[size; 16], 0.1), precision, 7)));
         let rows = builder.finish();
         rows.check(&spec).unwrap();
-        let decoded = rows.iter(&spec).map(|(_, at)| rows.decode(at, 16, &mut [0.0; 32]).gradient.to_vec());
-        assert_eq!(decoded.collect::<Vec<_>>(), sent);
+        assert_eq!(rows.iter(&spec).collect::<Vec<_>>(), added);
+        let mut reader = rows.reader(16);
+        let decoded = added.map(|(_, at)| reader.decode(at, &mut [0.0; 32]).gradient.to_vec());
+        assert!(decoded.iter().zip(sizes).all(|(row, size)| row.iter().all(|x| (x - size).abs() < 0.05)));
+        assert_ne!(decoded[0], decoded[3], "each row has noise of its own");
 
         for gradients in [&rows.gradients[..rows.gradients.len() - 1], &[&rows.gradients[..], &[0]].concat()]
         {

@@ -6,8 +6,9 @@ use embank_rows::{Basis, Block, BlockBuilder, Format, MAX_PUSHED_GRADIENT, Preci
 
 fn decode_all(bytes: &[u8], dim: usize) {
     let (block, mut floats) = (Block { format: Format::Compact, bytes }, vec![f32::NAN; dim]);
-    for at in block.rows(dim) {
-        block.decode(at, &mut floats);
+    let mut reader = block.reader(dim);
+    for row in 0..block.rows(dim) {
+        reader.decode(row, &mut floats);
         assert!(largest_magnitude(&floats) <= MAX_PUSHED_GRADIENT);
     }
 }
@@ -23,10 +24,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     // Rows that overlap make a sample out of few floats.
     let rows = || floats.windows(dim).take(Basis::SAMPLE_ROWS);
     let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, &Basis::fit(rows(), dim));
-    let places: Vec<_> =
-        rows().map(|row| builder.add(row, Precision { absolute, relative }, noise)).collect();
-    let block = builder.block();
-    assert!(block.is_whole(places.len(), dim) && block.rows(dim).eq(places));
+    rows().for_each(|row| builder.add(row, Precision { absolute, relative }, noise));
+    let block = Block { format: Format::Compact, bytes: &builder.finish() };
+    assert!(block.is_whole(rows().count(), dim));
     assert!(
         block.bytes.len() <= BlockBuilder::MAX_HEADER_BYTES + rows().count() * Format::Compact.row_bytes(dim)
     );

@@ -12,7 +12,8 @@ use embank_rows::{Format, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::Shard;
 use embank_wire::{
     Catalog, Epoch, Found, FoundRows, History, JobId, LogIndex, Part, Push, Read, ReadKind, Reply, ReplyBody,
-    RequestId, Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder, WriterId,
+    RequestId, Rows, Sequence, Step, TableInfo, TableRead, TableRows, Time, ValuesReader, WantedRowsBuilder,
+    WriterId,
 };
 
 #[derive(Default)]
@@ -119,14 +120,20 @@ pub(crate) fn read_row(state: &Shard, table: TableId, id: RowId) -> Option<(Vers
     let answer =
         state.read(&Read { id: RequestId(0), writer, after, confirm: false, kind, tables }, None).ok()?;
     let TableRows::Found { rows, .. } = &answer.tables[0] else { return None };
-    decode(rows.iter(Format::F32, spec).next()?, rows, spec, id)
+    decode(rows.iter(Format::F32, spec).next()?, rows, &mut rows.reader(Format::F32, spec), spec, id)
 }
 
-fn decode(found: Found, among: &FoundRows, spec: &TableSpec, id: RowId) -> Option<(Version, Vec<f32>)> {
+fn decode(
+    found: Found,
+    among: &FoundRows,
+    reader: &mut ValuesReader,
+    spec: &TableSpec,
+    id: RowId,
+) -> Option<(Version, Vec<f32>)> {
     let mut floats = vec![0.0; spec.dim];
     match found {
         Found::Row { version, values, .. } => {
-            values.decode(&spec.init, id, &mut floats);
+            reader.decode(values, id, &mut floats);
             Some((version, floats))
         }
         Found::Unwritten { .. } => {
@@ -294,9 +301,10 @@ impl Oracle {
     pub fn check_answer(&mut self, read: &Read, answer: &Rows, asked: Time) {
         for (TableRead { table, rows: wanted, .. }, found) in read.tables.iter().zip(&answer.tables) {
             let (TableRows::Found { rows, .. }, spec) = (found, self.specs[table]) else { continue };
+            let mut reader = rows.reader(wanted.format(), &spec);
             for (row, found) in wanted.iter().zip(rows.iter(wanted.format(), &spec)) {
                 let is_exact = wanted.format() == Format::F32;
-                match (found, decode(found, rows, &spec, row.id)) {
+                match (found, decode(found, rows, &mut reader, &spec, row.id)) {
                     (Found::Unchanged { .. }, _) => {
                         self.check_version(*table, row.id, row.held.expect("a copy was named"), asked);
                     }

@@ -234,6 +234,7 @@ impl Arrived {
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
         let values = &mut state.copies.values;
         let first_version = found.map_or(Version(0), |(_, rows)| rows.first_version());
+        let mut reader = found.map(|(_, rows)| rows.reader(format, spec));
         let decode = |(row, found): (WantedRow, Found<'_>)| {
             let (version, lease, sent) = match found {
                 Found::Deferred => return Answer::Deferred,
@@ -246,10 +247,10 @@ impl Arrived {
             };
             let buffer = values.take(if row.with_state { spec.row_floats() } else { spec.dim });
             let (floats, ()) = values.get_mut(buffer);
-            match sent {
+            match sent.zip(reader.as_mut()) {
                 None => spec.create(row.id, floats),
-                Some((values, state)) => {
-                    values.decode(&spec.init, row.id, &mut floats[..spec.dim]);
+                Some(((values, state), reader)) => {
+                    reader.decode(values, row.id, &mut floats[..spec.dim]);
                     format.decode_state(state, &mut floats[spec.dim..]);
                 }
             }
@@ -340,13 +341,13 @@ pub(super) fn decode_exact(
 ) -> Option<Piece> {
     let (spec, table) = (section.table.spec(), section.table.handle);
     let (mut values, mut versions) = (vec![0.0; section.rows.ids().len() * spec.dim], Vec::new());
-    let first_version = found.first_version();
+    let (first_version, mut reader) = (found.first_version(), found.reader(Format::F32, spec));
     for ((id, found), row) in
         section.rows.ids().zip(found.iter(Format::F32, spec)).zip(values.chunks_exact_mut(spec.dim))
     {
         let version = match found {
             Found::Row { version, values, .. } => {
-                values.decode(&spec.init, id, row);
+                reader.decode(values, id, row);
                 version
             }
             _ => {

@@ -110,7 +110,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     let typical = &known.typical;
     let mut builder = PushedRowsBuilder::with_basis(format, dim, known.lr, rows.len(), &typical.basis);
     let most_for_a_row = PushedRowsBuilder::max_row_bytes(format, spec) + BlockBuilder::MAX_HEADER_BYTES;
-    let (noise, mut rounded) = (mix(table.noise ^ mix(state.step)), vec![0.0; dim]);
+    let (noise, mut to_amend) = (mix(table.noise ^ mix(state.step)), Vec::new());
     let (mut entries, mut all_updates, mut most_steps, mut cleaned) = (Vec::new(), 0, 0, 0);
 
     for (i, row) in rows.iter().enumerate() {
@@ -143,8 +143,7 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
         let at = builder.add_update(pushed, update, precision, mix(noise ^ entry.id.0));
         if is_solo {
             if earlier.is_some() && format != Format::F32 {
-                builder.decode_gradient(at, &mut rounded);
-                spec.optimizer.amend(values.get_mut(entry.copy).0, update, &rounded);
+                to_amend.push((at, entry.copy, entry.held, held.steps));
             }
             all_entries[row.slot as usize].pins += 1;
             all_entries[row.slot as usize].flags |= Flags::PUSHED;
@@ -169,8 +168,18 @@ fn encode_block(plan: &Plan, rows: &[Row], room: usize, push: &mut Outgoing, sta
     push.last_step = push
         .last_step
         .min((state.step + u64::from(table.info.staleness.write_bound)).saturating_sub(most_steps + 1));
-    push.bytes += builder.bytes() + entries.len() * table.row_bytes as usize;
-    let push = TablePush { table: table.info.id, rows: builder.finish() };
+    let rows = builder.finish();
+    if !to_amend.is_empty() {
+        // The buffers have been given back, but nothing has taken them yet.
+        let Copies { values, held: buffers, .. } = &mut state.copies;
+        let (mut reader, mut rounded) = (rows.reader(dim), vec![0.0; dim]);
+        for (at, copy, held, steps) in to_amend {
+            reader.decode_gradient(at, &mut rounded);
+            spec.optimizer.amend(values.get_mut(copy).0, steps.update(buffers.floats(held), dim), &rounded);
+        }
+    }
+    push.bytes += rows.bytes() + entries.len() * table.row_bytes as usize;
+    let push = TablePush { table: table.info.id, rows };
     Block { handle: table.handle, push, updates: all_updates, entries }
 }
 

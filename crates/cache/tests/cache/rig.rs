@@ -273,7 +273,7 @@ impl Rig {
         else {
             return (values, Version(0));
         };
-        encoded.decode(&self.table.spec.init, id, &mut values);
+        rows.reader(Format::F32, &self.table.spec).decode(encoded, id, &mut values);
         (values, version)
     }
 

@@ -269,7 +269,7 @@ fn row_in(replies: &[ReplyBody]) -> (u64, f32) {
     let TableRows::Found { rows, .. } = &rows.tables[0] else { panic!("{rows:?}") };
     let (found, mut value) = (rows.iter(Format::F32, &SPEC).next().unwrap(), [0.0]);
     let Found::Row { version, values, .. } = found else { return (0, 0.0) };
-    values.decode(&SPEC.init, RowId(7), &mut value);
+    rows.reader(Format::F32, &SPEC).decode(values, RowId(7), &mut value);
     (version.0, value[0])
 }
 

@@ -5,7 +5,6 @@
 
 use zerocopy::IntoBytes;
 
-use super::grid::Step;
 use super::{MAX_DIRECTIONS, MAX_FLOAT, MAX_WIDTH};
 use crate::simd::{add_scaled, dot, largest_magnitude, vectorised};
 
@@ -40,7 +39,7 @@ impl Basis {
             let (mut sample, mut directions) =
                 (Sample::new(sample.filter(|_| dim <= MAX_WIDTH), dim), Vec::new());
             while directions.len() < MAX_DIRECTIONS
-                && sample.lengths.len() >= MIN_SAMPLE_ROWS
+                && sample.count >= MIN_SAMPLE_ROWS
                 && let Some(direction) = sample.take_direction()
             {
                 directions.push(direction);
@@ -50,70 +49,61 @@ impl Basis {
     }
 
     /// The directions that save more than they take, in a block of so many `rows`.
-    pub(super) fn worth_sending(&self, rows: usize) -> Vec<Direction> {
+    pub(super) fn worth_sending(&self, rows: usize) -> &[Direction] {
         let pays = |it: &&Direction| it.bits_saved_a_row * rows as f32 > 8.0 * it.bytes.len() as f32;
-        self.0.iter().take_while(pays).cloned().collect()
+        &self.0[..self.0.iter().take_while(pays).count()]
     }
 }
 
-/// What a direction takes in a block: the exponent of a typical coefficient, a scale, and a byte for each float.
+/// What a direction takes in a block: a scale, and a byte for each float.
 pub(super) const fn direction_bytes(dim: usize) -> usize {
-    3 + dim
+    2 + dim
 }
 
 /// The factor for the floats of the `direction` that starts with these bytes.
 #[inline(always)]
 pub(super) fn scale(direction: &[u8]) -> f32 {
-    f32::from(u16::from_le_bytes([direction[1], direction[2]])) * SCALE_UNIT
-}
-
-/// The order of the code for the coefficients of the `direction` that starts with these bytes.
-#[inline(always)]
-pub(super) fn coefficient_order(direction: &[u8], step: Step) -> u32 {
-    (u32::from(direction[0]) + 1).saturating_sub(step.0.to_bits() >> 23).min(12)
+    f32::from(u16::from_le_bytes([direction[0], direction[1]])) * SCALE_UNIT
 }
 
 /// Rows that are scaled to a length of 1, so that none outweighs the others, less their parts along the directions so far.
 struct Sample {
     dim: usize,
     rows: Vec<f32>,
-    lengths: Vec<f32>,
+    count: usize,
 }
 
 impl Sample {
     #[inline(always)]
     fn new<'a>(sample: impl Iterator<Item = &'a [f32]>, dim: usize) -> Self {
-        let (mut rows, mut lengths) =
-            (Vec::with_capacity(Basis::SAMPLE_ROWS * dim.min(MAX_WIDTH)), Vec::new());
+        let (mut rows, mut count) = (Vec::with_capacity(Basis::SAMPLE_ROWS * dim.min(MAX_WIDTH)), 0);
         for row in sample {
             let length = dot(row, row).sqrt();
             if (MAX_FLOAT.recip()..MAX_FLOAT).contains(&length) {
                 let inverse = length.recip();
                 rows.extend(row.iter().map(|x| x * inverse));
-                lengths.push(length);
+                count += 1;
             }
         }
-        Self { dim, rows, lengths }
+        Self { dim, rows, count }
     }
 
     /// Takes the strongest direction out of the rows, if it would save anything.
     #[inline(always)]
     fn take_direction(&mut self) -> Option<Direction> {
-        let (mut bytes, floats) = round(&self.strongest_direction())?;
-        let (all, mut along, mut exponents) = (dot(&self.rows, &self.rows), 0.0, 0);
-        for (row, length) in self.rows.chunks_exact_mut(self.dim).zip(&self.lengths) {
+        let (bytes, floats) = round(&self.strongest_direction())?;
+        let (all, mut along) = (dot(&self.rows, &self.rows), 0.0);
+        for row in self.rows.chunks_exact_mut(self.dim) {
             let coefficient = dot(row, &floats);
             add_scaled(row, &floats, -coefficient);
             along += coefficient * coefficient;
-            exponents += ((coefficient * length).abs().to_bits() >> 23) as usize;
         }
-        bytes[0] = exponents.div_ceil(self.lengths.len()) as u8;
         // Even rows of pure noise have a direction with this share.
-        let by_chance = (self.lengths.len() as f32).sqrt().recip() + (self.dim as f32).sqrt().recip();
+        let by_chance = (self.count as f32).sqrt().recip() + (self.dim as f32).sqrt().recip();
         let left = (1.0 - along / all).max(1e-4) / (1.0 - by_chance * by_chance).max(0.0);
         let bits_saved_a_row =
             -BITS_SAVED_BY_HALVING * self.dim as f32 * libm::log2f(left) - COEFFICIENT_BITS;
-        let is_left_enough = all > 1e-3 * self.lengths.len() as f32;
+        let is_left_enough = all > 1e-3 * self.count as f32;
         (bits_saved_a_row > 0.0 && is_left_enough).then_some(Direction { bytes, floats, bits_saved_a_row })
     }
 
@@ -132,12 +122,12 @@ impl Sample {
     }
 }
 
-/// The bytes of a `direction`, but for the first, and the floats that they decode to.
+/// The bytes of a `direction`, and the floats that they decode to.
 fn round(direction: &[f32]) -> Option<(Vec<u8>, Vec<f32>)> {
     let to_code = Some(127.0 / largest_magnitude(direction)).filter(|factor| factor.is_normal())?;
     let codes: Vec<_> = direction.iter().map(|x| (x * to_code + 0.5f32.copysign(*x)) as i8).collect();
     let length = codes.iter().map(|&code| f32::from(code) * f32::from(code)).sum::<f32>().sqrt();
-    let bytes = [&[0], &((length.recip() / SCALE_UNIT) as u16).to_le_bytes()[..], codes.as_bytes()].concat();
+    let bytes = [&((length.recip() / SCALE_UNIT) as u16).to_le_bytes()[..], codes.as_bytes()].concat();
     let scale = scale(&bytes);
     Some((bytes, codes.iter().map(|&code| f32::from(code) * scale).collect()))
 }

@@ -1,8 +1,9 @@
 //! The grid that floats are rounded on: the choice of its step, and the dither that makes rounding unbiased.
 
+use super::group::Column;
 use super::{MAX_DIRECTIONS, MAX_WIDTH};
 use crate::ids::mix;
-use crate::simd::{ROUNDER, unit};
+use crate::simd::{ROUNDER, unit, vector};
 
 /// An error that is uniform over one step has a root mean square of the step over this.
 const SQRT_12: f32 = 3.464_101_6;
@@ -84,7 +85,7 @@ impl Step {
 }
 
 /// The random bits of one row, which its encoder and its decoders share.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Noise(u64);
 
 /// A product with any odd number is as uniform as the row's own bits, and each lane's differs from the others'.
@@ -98,10 +99,10 @@ static MULTIPLIERS: [u32; MAX_DIRECTIONS + MAX_WIDTH] = {
 };
 
 impl Noise {
-    /// For the row that starts at this `offset` of the block with this `seed`.
+    /// For a group that starts with this row of the block with this `seed`.
     #[inline(always)]
-    pub fn new(seed: u32, offset: usize) -> Self {
-        Self(mix(u64::from(seed) << 32 | offset as u64))
+    pub fn of_rows(seed: u32, first_row: usize) -> Column<Self> {
+        vector(|i| Self(mix((u64::from(seed) << 32 | first_row as u64).wrapping_add(i as u64))))
     }
 
     /// Uniform from 0 to 1, and independent of the dithers.
@@ -131,14 +132,14 @@ pub(super) struct Dither(u32);
 impl Dither {
     /// The rank of the point nearest to `x`, which is given in steps.
     #[inline(always)]
-    pub fn rank(self, x: f32) -> u32 {
+    pub fn rank(self, x: f32) -> u16 {
         let rounded = self.signed(x) + self.offset() + ROUNDER;
         zigzag((rounded.to_bits() as i32).wrapping_sub(ROUNDER.to_bits() as i32))
     }
 
     /// The point of this `rank`, in steps.
     #[inline(always)]
-    pub fn point(self, rank: u32) -> f32 {
+    pub fn point(self, rank: u16) -> f32 {
         self.signed(unzigzag(rank) as f32 - self.offset())
     }
 
@@ -156,12 +157,12 @@ impl Dither {
 
 /// Numbers 0, 1, -1, 2, -2 and so on from 0.
 #[inline(always)]
-pub(super) fn zigzag(number: i32) -> u32 {
-    let negated = number.wrapping_neg();
-    ((negated << 1) ^ (negated >> 31)) as u32
+pub(super) fn zigzag(number: i32) -> u16 {
+    let negated = (number as i16).wrapping_neg();
+    ((negated << 1) ^ (negated >> 15)) as u16
 }
 
 #[inline(always)]
-pub(super) fn unzigzag(rank: u32) -> i32 {
-    ((rank >> 1) as i32 ^ -((rank & 1) as i32)).wrapping_neg()
+pub(super) fn unzigzag(rank: u16) -> i32 {
+    ((rank >> 1) as i16 ^ -((rank & 1) as i16)).wrapping_neg().into()
 }

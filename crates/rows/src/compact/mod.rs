@@ -9,24 +9,30 @@
 //! knows them, before any rounding. So every part is unbiased by construction, and a poor prediction only costs bytes.
 //!
 //! ```text
-//! block  seed: u32 | usual step: u16 | number of directions: u8 | directions | rows
-//! row    its length x 2, plus 1 if it follows a key, in one or two bytes. With length 0 it is zeros, or its key.
-//!        Then bits: its step against the usual one | a coefficient for each direction | the residual, if sent
+//! block  seed: u32 | usual step: u16 | number of directions: u8 | directions | groups of up to 32 rows
+//! group  its rows, and the lengths of its two streams: u32 | Rice codes, as a stream of low bits and one of unary parts
+//! codes  for every row: what it is predicted from | its step against the usual one | its residual's order, if sent
+//!        for every key: a coefficient for each direction
+//!        the residuals that are sent
 //! ```
+//!
+//! One row's work is a long chain in which each operation waits for the last. So both sides take a whole group through
+//! one stage after another. Each stage is a short loop that the compiler vectorises, and whose rows the processor overlaps.
 //!
 //! Decoding cannot fail: any bytes give floats within [`MAX_DECODED`], and the same ones on every processor.
 
 mod basis;
-mod bits;
 mod decode;
 mod encode;
 mod grid;
+mod group;
+mod rice;
 #[cfg(test)]
 mod tests;
 
 pub use self::basis::Basis;
 use self::basis::direction_bytes;
-pub(crate) use self::decode::{decode, header_bytes, take_row};
+pub(crate) use self::decode::{BlockDecoder, count_rows};
 pub(crate) use self::encode::BlockEncoder;
 pub use self::grid::Precision;
 use crate::optimizer::MAX_PUSHED_GRADIENT;
@@ -44,27 +50,11 @@ const _: () = assert!(MAX_DECODED <= MAX_PUSHED_GRADIENT);
 /// The part of a block's header that comes before its directions.
 const FIXED_HEADER_BYTES: usize = 7;
 /// The most that a block takes besides its rows.
-pub(crate) const MAX_HEADER_BYTES: usize = FIXED_HEADER_BYTES + MAX_DIRECTIONS * direction_bytes(MAX_WIDTH);
+pub(crate) const MAX_HEADER_BYTES: usize =
+    FIXED_HEADER_BYTES + MAX_DIRECTIONS * direction_bytes(MAX_WIDTH) + group::MAX_GROUP_BYTES;
 
-/// The most that a row of `dim` floats takes: ten bits for each, and its length, step and coefficients.
+/// The most that a row of `dim` floats takes: ten bits for each, and its step and coefficients.
 #[inline]
 pub(crate) const fn max_row_bytes(dim: usize) -> usize {
     dim * 5 / 4 + 24
 }
-
-/// Calls `$function::<CAPACITY>(dim, ...)`, where the capacity is at least `dim` and a multiple of eight.
-///
-/// For the usual widths `dim` is then a constant, which lets the compiler unroll everything and keep it in registers.
-macro_rules! for_width {
-    ($dim:expr, $($function:ident).+($($argument:expr),*)) => {
-        match $dim {
-            16 => $($function).+::<16>(16, $($argument),*),
-            32 => $($function).+::<32>(32, $($argument),*),
-            64 => $($function).+::<64>(64, $($argument),*),
-            128 => $($function).+::<128>(128, $($argument),*),
-            dim @ ..128 => $($function).+::<128>(dim, $($argument),*),
-            dim => $($function).+::<{ $crate::compact::MAX_WIDTH }>(dim, $($argument),*),
-        }
-    };
-}
-use for_width;

@@ -1,9 +1,7 @@
 use proptest::prelude::*;
-use zerocopy::IntoBytes;
 
-use super::decode::decode_portably;
 use super::*;
-use crate::simd::largest_magnitude;
+use crate::simd::{ARCH, largest_magnitude};
 use crate::{Block, BlockBuilder, Format, Init, MAX_DIM, RowId, mix};
 
 /// Gives every row an error of 1, and so skips most of those that are far smaller.
@@ -43,24 +41,28 @@ fn fit(rows: &Rows) -> Basis {
 fn round_trip(rows: &[Vec<f32>], basis: &Basis, precision: Precision, noise: u64) -> (Vec<u8>, Rows) {
     let dim = rows[0].len();
     let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, basis);
-    let places: Vec<_> = rows.iter().map(|row| builder.add(row, precision, noise)).collect();
-    let block = builder.block();
-    assert!(block.is_whole(rows.len(), dim));
-    assert_eq!(block.rows(dim).collect::<Vec<_>>(), places);
-    let ends = places.iter().skip(1).map(|at| at.offset()).chain([block.bytes.len()]);
-    assert!(places.iter().zip(ends).all(|(at, end)| end - at.offset() <= Format::Compact.row_bytes(dim)));
-    (block.bytes.to_vec(), decode_all(block.bytes, dim))
+    rows.iter().for_each(|row| builder.add(row, precision, noise));
+    let (most_bytes, bytes) = (builder.bytes() + group::MAX_GROUP_BYTES, builder.finish());
+    let block = Block { format: Format::Compact, bytes: &bytes };
+    assert!(block.is_whole(rows.len(), dim) && bytes.len() <= most_bytes);
+    let header_bytes = FIXED_HEADER_BYTES + basis.worth_sending(1000).len() * direction_bytes(dim);
+    assert!(
+        bytes.len() <= header_bytes + group::MAX_GROUP_BYTES + rows.len() * Format::Compact.row_bytes(dim)
+    );
+    let found = decode_all(&bytes, dim);
+    (bytes, found)
 }
 
 fn decode_all(bytes: &[u8], dim: usize) -> Rows {
     let block = Block { format: Format::Compact, bytes };
-    let decode = |at| {
+    let mut reader = block.reader(dim);
+    let decode = |row| {
         let mut floats = vec![f32::NAN; dim];
-        block.decode(at, &mut floats);
+        reader.decode(row, &mut floats);
         assert!(largest_magnitude(&floats) <= MAX_DECODED);
         floats
     };
-    block.rows(dim).map(decode).collect()
+    (0..block.rows(dim)).map(decode).collect()
 }
 
 /// As a root mean square.
@@ -117,20 +119,26 @@ fn a_shared_direction_saves_bytes_and_noise_has_none() {
 }
 
 #[test]
-fn the_gradients_of_a_bag_take_a_byte_each_after_the_first() {
-    let bag = vec![normal_row(64, 10.0, 0); 50];
+fn the_gradients_of_a_bag_take_less_than_a_byte_each_after_the_first() {
+    let bag = vec![normal_row(64, 10.0, 0); 1000];
     let (one, (all, found)) =
         (round_trip(&bag[..1], &fit(&bag), ABSOLUTE, 0).0, round_trip(&bag, &fit(&bag), ABSOLUTE, 0));
-    assert_eq!(all.len(), one.len() + 49);
+    assert!(all.len() < one.len() + 750, "{} bytes", all.len());
     assert!(found.iter().all(|row| *row == found[0]));
+}
 
-    let longer_than_a_key_reaches = vec![normal_row(2, 10.0, 0); 70_000];
-    assert!(
-        error(
-            &round_trip(&longer_than_a_key_reaches, &Basis::default(), ABSOLUTE, 0).1,
-            &longer_than_a_key_reaches
-        ) < 2.0
-    );
+#[test]
+fn a_reader_that_leaves_rows_out_finds_the_same_floats() {
+    // Rows that follow a key are in every fourth place, and so also at the start of a group.
+    let rows = &related_rows(64, 200)[3..];
+    let (bytes, found) = round_trip(rows, &Basis::default(), ABSOLUTE, 0);
+    assert!(error(&found, rows) < 1.6);
+    let (mut reader, mut floats) =
+        (Block { format: Format::Compact, bytes: &bytes }.reader(64), vec![0.0; 64]);
+    for row in [32, 33, 128, 196] {
+        reader.decode(row, &mut floats);
+        assert_eq!(floats, found[row]);
+    }
 }
 
 /// Published codecs that round to the nearest level after a fast rotation fail this test: the small columns
@@ -205,14 +213,14 @@ fn a_small_row_is_mostly_skipped_unless_its_precision_is_relative() {
 }
 
 #[test]
-fn zeros_stay_zeros_in_one_byte_and_are_no_key() {
+fn zeros_stay_zeros_in_a_byte_and_are_no_key() {
     let mut rows = related_rows(16, 32);
     let basis = fit(&rows);
     rows.splice(1.., [vec![-0.0; 16], rows[0].clone()]);
     for precision in [Precision::FINEST, ABSOLUTE] {
         let bytes = |count| round_trip(&rows[..count], &basis, precision, 1).0.len();
         let (_, found) = round_trip(&rows, &basis, precision, 1);
-        assert_eq!((bytes(2), &found[1]), (bytes(1) + 1, &vec![0.0; 16]));
+        assert!(bytes(2) <= bytes(1) + 1 && found[1] == [0.0; 16]);
         assert!(error(&found, &rows) < 1.5);
     }
 }
@@ -220,32 +228,23 @@ fn zeros_stay_zeros_in_one_byte_and_are_no_key() {
 /// The digest pins the format: logs hold these bytes, and replicas on other processors must agree with it.
 #[test]
 fn the_bits_are_the_same_with_and_without_wide_vectors_and_never_change() {
-    let mut digest = 0;
-    for dim in (1..=130).chain([256, 1000, 1024]) {
-        let rows = related_rows(dim, 20);
-        for precision in [Precision::FINEST, Precision::relative(0.09), ABSOLUTE] {
-            let (bytes, found) = round_trip(&rows, &fit(&rows), precision, digest);
-            let (mut encoder, mut portable) = (BlockEncoder::new(dim, 1000, &fit(&rows)), Vec::new());
-            for (row, found) in rows.iter().zip(&found) {
-                let (at, mut floats) =
-                    (encoder.add_portably(row, precision, digest, &mut portable), vec![0.0; dim]);
-                decode_portably(&portable, at, &mut floats);
-                assert_eq!(floats.as_bytes(), found.as_bytes());
-                #[cfg(target_arch = "x86_64")]
-                if let Some(avx2) = pulp::x86::V3::try_new() {
-                    avx2.vectorize(
-                        #[inline(always)]
-                        || decode_portably(&portable, at, &mut floats),
-                    );
-                    assert_eq!(floats.as_bytes(), found.as_bytes());
-                }
+    let mut archs = vec![pulp::Arch::Scalar, pulp::Arch::new()];
+    #[cfg(target_arch = "x86_64")]
+    archs.extend(pulp::x86::V3::try_new().map(pulp::Arch::V3));
+    for arch in archs {
+        ARCH.set(arch);
+        let mut digest = 0;
+        for dim in (1..=130).chain([256, 1000, 1024]) {
+            let rows = related_rows(dim, 40);
+            for precision in [Precision::FINEST, Precision::relative(0.09), ABSOLUTE] {
+                let (bytes, found) = round_trip(&rows, &fit(&rows), precision, digest);
+                let words =
+                    bytes.into_iter().map(u32::from).chain(found.concat().into_iter().map(f32::to_bits));
+                digest = words.fold(digest, |digest, word| mix(digest ^ u64::from(word)));
             }
-            assert_eq!(portable, bytes);
-            let words = bytes.into_iter().map(u32::from).chain(found.concat().into_iter().map(f32::to_bits));
-            digest = words.fold(digest, |digest, word| mix(digest ^ u64::from(word)));
         }
+        assert_eq!(digest, 8_227_896_639_328_952_499, "{arch:?}");
     }
-    assert_eq!(digest, 1_547_899_950_039_484_889);
 }
 
 proptest! {
@@ -268,7 +267,7 @@ proptest! {
     fn a_damaged_block_decodes_within_the_limit(
         dim in 1..70usize, damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..20),
     ) {
-        let rows = related_rows(dim, 20);
+        let rows = related_rows(dim, 40);
         let (mut bytes, _) = round_trip(&rows, &fit(&rows), ABSOLUTE, 0);
         for (i, (at, byte)) in damage.into_iter().enumerate() {
             let reach = if i % 2 == 0 { bytes.len() } else { 10 };

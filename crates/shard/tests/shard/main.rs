@@ -130,7 +130,7 @@ impl Logged {
             Found::Unchanged { lease } => Answer::Unchanged(lease),
             Found::Row { version, lease, values, .. } => {
                 let mut floats = [0.0; 2];
-                values.decode(&spec.init, RowId(id), &mut floats);
+                rows.reader(Format::F32, &spec).decode(values, RowId(id), &mut floats);
                 Answer::Row(version.0, floats, lease)
             }
         }
