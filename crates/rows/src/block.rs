@@ -10,7 +10,7 @@ use crate::format::{Format, decode_int8, encode_int8};
 pub struct BlockBuilder {
     format: Format,
     bytes: Vec<u8>,
-    compact: Option<Box<compact::BlockEncoder>>,
+    compact: Option<compact::BlockEncoder>,
 }
 
 impl BlockBuilder {
@@ -24,7 +24,7 @@ impl BlockBuilder {
         Self {
             format,
             bytes: Vec::with_capacity(rows * if is_compact { dim / 2 + 4 } else { format.row_bytes(dim) }),
-            compact: is_compact.then(|| Box::new(compact::BlockEncoder::new(dim, rows, basis))),
+            compact: is_compact.then(|| compact::BlockEncoder::new(dim, rows, basis)),
         }
     }
 
@@ -86,7 +86,7 @@ impl<'a> Block<'a> {
         BlockReader(match self.format.at_width(dim) {
             Format::F32 => Reader::F32(self.bytes),
             Format::Int8 => Reader::Int8(self.bytes),
-            Format::Compact => Reader::Compact(Box::new(compact::BlockDecoder::new(self.bytes, dim))),
+            Format::Compact => Reader::Compact(compact::BlockDecoder::new(self.bytes, dim)),
         })
     }
 
@@ -110,7 +110,7 @@ pub struct BlockReader<'a>(Reader<'a>);
 enum Reader<'a> {
     F32(&'a [u8]),
     Int8(&'a [u8]),
-    Compact(Box<compact::BlockDecoder<'a>>),
+    Compact(compact::BlockDecoder<'a>),
 }
 
 impl BlockReader<'_> {
@@ -122,7 +122,19 @@ impl BlockReader<'_> {
         match &mut self.0 {
             Reader::F32(bytes) => floats.as_mut_bytes().copy_from_slice(&bytes[range(Format::F32)]),
             Reader::Int8(bytes) => decode_int8(&bytes[range(Format::Int8)], floats),
-            Reader::Compact(decoder) => decoder.decode(number, floats),
+            Reader::Compact(decoder) => floats.copy_from_slice(decoder.row(number)),
+        }
+    }
+
+    /// Like [`Self::decode`], but it uses the `scratch` only if it has not got the floats somewhere already.
+    #[inline]
+    pub fn row<'a>(&'a mut self, number: usize, scratch: &'a mut [f32]) -> &'a [f32] {
+        match self {
+            Self(Reader::Compact(decoder)) => decoder.row(number),
+            _ => {
+                self.decode(number, scratch);
+                scratch
+            }
         }
     }
 }

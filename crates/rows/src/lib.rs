@@ -33,5 +33,5 @@ pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
 };
 pub use precision::{PullPrecision, TypicalGradient};
-pub use simd::{accumulate, largest_magnitude, mean_square, prefetch, prefetch_at};
+pub use simd::{accumulate, accumulate_within, largest_magnitude, mean_square, prefetch, prefetch_at};
 pub use table::{MAX_DIM, TableSpec};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::invalid::Invalid;
 use crate::require;
-use crate::simd::{accumulate, largest_magnitude, mean_of, vectorised, vectorised_row};
+use crate::simd::{accumulate, largest_magnitude, mean_of, update, vectorised, vectorised_row};
 
 /// The largest magnitude allowed in one update's gradient.
 pub const MAX_GRADIENT: f32 = 1e12;
@@ -309,7 +309,7 @@ pub(crate) fn rowwise_step(values: &mut [f32], sum: &mut f32, gradient: &[f32], 
     let squares = mean_of(gradient, square);
     *sum = add_squares(*sum, squares, values[0]);
     let scale = lr / (sum.sqrt() + eps);
-    values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
+    update(values, gradient, |value, g| value - scale * g);
     squares
 }
 

@@ -83,12 +83,15 @@ pub(crate) fn vector<T: Copy + Default, const N: usize>(lane: impl Fn(usize) -> 
     lanes
 }
 
-/// Sets each item of the whole vectors of `out` from its old value and the same item of `other`.
+/// Sets each item of `out` from its old value and the same item of `other`, which is as long.
 #[inline(always)]
 pub(crate) fn update<T: Copy + Default, U: Copy>(out: &mut [T], other: &[U], new: impl Fn(T, U) -> T) {
-    for (out, other) in vectors_mut(out).zip(vectors(other)) {
-        *out = vector(|i| new(out[i], other[i]));
+    let other = &other[..out.len()];
+    let ((out, out_rest), (other, other_rest)) = (out.as_chunks_mut::<VECTOR>(), other.as_chunks::<VECTOR>());
+    for i in one_by_one(0..out.len()) {
+        out[i] = vector(|lane| new(out[i][lane], other[i][lane]));
     }
+    out_rest.iter_mut().zip(other_rest).for_each(|(out, &other)| *out = new(*out, other));
 }
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
@@ -101,6 +104,12 @@ const CACHE_LINE_BYTES: usize = 64;
 #[inline]
 pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
     vectorised_row!(sum.len(), |dim| { add_scaled(&mut sum[..dim], &addend[..dim], scale) })
+}
+
+/// `sum += addend`, but no further from zero than `limit`.
+#[inline]
+pub fn accumulate_within(sum: &mut [f32], addend: &[f32], limit: f32) {
+    vectorised_row!(sum.len(), |dim| { update(&mut sum[..dim], addend, |x, y| (x + y).clamp(-limit, limit)) })
 }
 
 /// The largest absolute value: NaN if there is one, and 0 for no floats.
@@ -167,9 +176,11 @@ pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32) -> f32 {
     let (groups, rest) = floats.as_chunks::<LANES>();
     let mut sums = [0.0; LANES];
     for group in groups {
-        sums.iter_mut().zip(group).for_each(|(sum, &x)| *sum += term(x));
+        sums = vector(|i| sums[i] + term(group[i]));
     }
-    sums.iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>() / floats.len() as f32
+    // As in `sum_of_pairs`.
+    std::hint::black_box(&sums).iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>()
+        / floats.len() as f32
 }
 
 /// The sum of the floats' products. Call it in [`vectorised`] code.
@@ -196,7 +207,7 @@ pub(crate) fn sum_of_pairs(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32)
 #[inline(always)]
 pub(crate) fn add_scaled(sum: &mut [f32], addend: &[f32], scale: f32) {
     debug_assert_eq!(sum.len(), addend.len());
-    sum.iter_mut().zip(addend).for_each(|(sum, addend)| *sum += scale * addend);
+    update(sum, addend, |sum, addend| sum + scale * addend);
 }
 
 /// The `lane`th of a stream of random bits named by `key`.

@@ -268,23 +268,27 @@ impl IdExpander {
         column.resize(start + 8 * count as usize, 0);
 
         let ids = column[start..].as_chunks_mut().0;
+        let kind = |i: usize| kinds[i / 4] >> (2 * (i % 4)) & 3;
+        // First each new id or place, and then the ids at those places, so that their cache misses overlap.
         for (i, bytes) in ids.iter_mut().enumerate() {
-            let id = match kinds[i / 4] >> (2 * (i % 4)) & 3 {
+            let number = match kind(i) {
                 kind @ (NEW | ELSEWHERE) => {
-                    let is_new = kind == NEW;
-                    let number = take(&mut short, select_unpredictable(is_new, id_bytes, place_bytes))?;
-                    let named = self.ring.get(select_unpredictable(is_new, 0, number as usize));
-                    select_unpredictable(is_new, number, named)
+                    take(&mut short, select_unpredictable(kind == NEW, id_bytes, place_bytes))?
                 }
                 kind => {
                     cursor = match if kind == NEXT { 0 } else { take(&mut short, 1)? as u8 } {
                         JUMP => take(&mut short, place_bytes)? as usize,
                         distance => cursor + usize::from(distance),
                     } + 1;
-                    self.ring.get(cursor - 1)
+                    cursor as u64 - 1
                 }
             };
-            *bytes = id.to_le_bytes();
+            *bytes = number.to_le_bytes();
+        }
+        for (i, bytes) in ids.iter_mut().enumerate() {
+            let (number, is_new) = (u64::from_le_bytes(*bytes), kind(i) == NEW);
+            let named = self.ring.get(select_unpredictable(is_new, 0, number as usize));
+            *bytes = select_unpredictable(is_new, number, named).to_le_bytes();
         }
         if remember == Remember::Yes {
             ids.iter().for_each(|&id| _ = self.ring.add(u64::from_le_bytes(id)));

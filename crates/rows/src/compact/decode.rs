@@ -1,13 +1,18 @@
 //! Reading a compact block.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::basis::{direction_bytes, scale};
+use super::buffers::{Borrowed, Buffers, room};
 use super::grid::{Noise, Step, unzigzag};
-use super::group::{Column, Floats, GROUP_ROWS, Group, RowList, columns, prediction, room, stride};
-use super::rice::{RiceReader, Runs};
+use super::group::{Column, GROUP_ROWS, Group, RowList, columns, prediction, stride};
+use super::rice::Runs;
 use super::{FIXED_HEADER_BYTES, MAX_DECODED, MAX_DIRECTIONS};
-use crate::simd::{update, vector, vectorised_row};
+use crate::simd::{largest_of, update, vector, vectorised_row};
+
+/// With no larger steps, no codes bring a row near [`MAX_DECODED`], or change a key that is there.
+const HARMLESS_STEP: f32 = 1e5;
 
 /// How many rows of `dim` floats the whole groups at the start of a `block` have, and whether nothing follows them.
 pub(crate) fn count_rows(block: &[u8], dim: usize) -> (usize, bool) {
@@ -34,83 +39,82 @@ impl<'a> Header<'a> {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct BlockDecoder<'a> {
     dim: usize,
     header: Header<'a>,
-    /// Without their scales.
-    directions: Floats,
     groups_left: &'a [u8],
-    /// The last key before the current group, and then that group's rows.
-    rows: Floats,
+    /// The numbers of the current group's rows.
     numbers: Range<usize>,
-    /// Which of them is the last key.
+    /// Where the last key is in the buffers.
     key: usize,
-    ranks: Vec<u16>,
-    codes: RiceReader,
+    /// Their directions lack their scales.
+    buffers: Borrowed,
 }
 
 impl<'a> BlockDecoder<'a> {
     pub fn new(block: &'a [u8], dim: usize) -> Self {
-        let ((header, groups_left), mut directions) =
-            (Header::split(block, dim).unwrap_or_default(), Floats::default());
-        let encoded = header.directions.chunks_exact(direction_bytes(dim));
+        let ((header, groups_left), mut buffers) =
+            (Header::split(block, dim).unwrap_or_default(), Borrowed::new());
+        let (encoded, stride) = (header.directions.chunks_exact(direction_bytes(dim)), stride(dim));
         for (floats, bytes) in
-            directions.first(encoded.len() * stride(dim)).chunks_mut(stride(dim)).zip(encoded)
+            buffers.directions.first(encoded.len() * stride).chunks_mut(stride).zip(encoded)
         {
             floats.iter_mut().zip(&bytes[2..]).for_each(|(x, &code)| *x = f32::from(code as i8));
         }
-        Self { dim, header, directions, groups_left, ..Self::default() }
+        Self { dim, header, groups_left, numbers: 0..0, key: 0, buffers }
     }
 
-    /// Reads the row with this `number`, which [`count_rows`] must have counted. No earlier one can be read afterwards.
+    /// The row with this `number`, which [`count_rows`] must have counted. No earlier one can be read afterwards.
     #[inline]
-    pub fn decode(&mut self, number: usize, floats: &mut [f32]) {
+    pub fn row(&mut self, number: usize) -> &[f32] {
         while number >= self.numbers.end {
             self.next_group();
         }
         let place = number.checked_sub(self.numbers.start).expect("rows are read in order");
         let (start, stride) = ((1 + place) * stride(self.dim), stride(self.dim));
-        floats.copy_from_slice(&self.rows.first(start + stride)[start..][..self.dim]);
+        &self.buffers.key_and_rows.first(start + stride)[start..][..self.dim]
     }
 
     #[inline(never)]
     fn next_group(&mut self) {
-        vectorised_row!(self.dim, |dim| { self.read_group(dim) }, 16, 32, 64, 128);
+        vectorised_row!(self.dim, |dim| { self.read_group(dim) });
     }
 
     /// Leaves the rows at zero if their codes are cut short.
     #[inline(always)]
-    pub(super) fn read_group(&mut self, dim: usize) -> Option<()> {
+    fn read_group(&mut self, dim: usize) -> Option<()> {
         let group = Group::take(&mut self.groups_left, dim).expect("the block has the row");
-        let (count, stride) = (group.rows, stride(dim));
+        let (count, stride, key) = (group.rows, stride(dim), std::mem::take(&mut self.key));
         self.numbers = self.numbers.end..self.numbers.end + count;
-        let key = std::mem::take(&mut self.key);
-        self.rows.first((1 + key.max(count)) * stride).copy_within(key * stride..(key + 1) * stride, 0);
-        let key_and_rows = self.rows.first((1 + count) * stride);
+        let Buffers { key_and_rows, directions, ranks, reader, .. } = &mut *self.buffers;
+        key_and_rows.first((1 + key.max(count)) * stride).copy_within(key * stride..(key + 1) * stride, 0);
+        let key_and_rows = key_and_rows.first((1 + count) * stride);
         let rows = &mut key_and_rows[stride..];
         rows.fill(0.0);
 
+        // Read the codes.
         let mut about_rows = [[0; GROUP_ROWS]; 3];
-        self.codes.start(group.lows, group.unary, stride.max(GROUP_ROWS));
-        self.codes.take_with_orders(columns(count), about_rows.as_flattened_mut())?;
+        reader.start(group.lows, group.unary, stride.max(GROUP_ROWS));
+        reader.take_with_orders(columns(count), about_rows.as_flattened_mut())?;
         let [predictions, shifts, orders] = &about_rows;
         let keys = RowList::of(count, |i| predictions[i] == prediction::DIRECTIONS);
         let encoded = self.header.directions.chunks_exact(direction_bytes(dim));
         let mut coefficient_ranks = [[0; GROUP_ROWS]; MAX_DIRECTIONS];
         let coefficient_ranks = &mut coefficient_ranks[..encoded.len()];
-        self.codes.take_with_orders(columns(keys.len()), coefficient_ranks.as_flattened_mut())?;
+        reader.take_with_orders(columns(keys.len()), coefficient_ranks.as_flattened_mut())?;
         let sent = RowList::of(count, |i| orders[i] > 0);
         let (ranks, orders) =
-            (room(&mut self.ranks, sent.len() * stride), sent.pick(orders).map(|it| it.wrapping_sub(1)));
-        self.codes.take(Runs { count: dim, stride }, ranks, &orders[..sent.len()])?;
+            (room(ranks, sent.len() * stride), sent.pick(&vector(|i| orders[i].wrapping_sub(1))));
+        reader.take(Runs { count: dim, stride }, ranks, &orders[..sent.len()])?;
 
+        // Add up the keys' parts along the directions, and the residuals.
         let noises = Noise::of_rows(self.header.seed, self.numbers.start);
         let steps: Column<f32> = vector(|i| self.header.usual_step.shifted(unzigzag(shifts[i])).0);
         let (key_noises, key_steps) = (keys.pick(&noises), keys.pick(&steps));
-        let directions = self.directions.first(encoded.len() * stride).chunks_exact(stride);
+        let directions = directions.first(encoded.len() * stride).chunks_exact(stride);
         for (d, ((direction, bytes), ranks)) in directions.zip(encoded).zip(&*coefficient_ranks).enumerate() {
-            let scale = scale(bytes);
+            let (direction, scale) = (&direction[..stride], scale(bytes));
             let factors: Column<f32> =
                 vector(|i| key_noises[i].of_coefficient(d).point(ranks[i]) * key_steps[i] * scale);
             for (i, &factor) in keys.iter().zip(&factors) {
@@ -121,17 +125,20 @@ impl<'a> BlockDecoder<'a> {
             add_points(&mut rows[i * stride..][..stride], ranks, steps[i], noises[i]);
         }
 
-        let mut last_keys = [0; GROUP_ROWS];
+        // Add each key to the rows that follow it.
+        let (mut last_keys, mut key) = ([0; GROUP_ROWS], 0);
         for (i, last_key) in last_keys.iter_mut().enumerate().take(count) {
-            self.key = if predictions[i] == prediction::DIRECTIONS { i + 1 } else { self.key };
-            *last_key = self.key;
+            key = select_unpredictable(predictions[i] == prediction::DIRECTIONS, i + 1, key);
+            *last_key = key;
         }
+        self.key = key;
         for i in RowList::of(count, |i| predictions[i] == prediction::KEY).iter() {
             let (earlier, row) = key_and_rows.split_at_mut((1 + i) * stride);
-            let key = &earlier[last_keys[i] * stride..][..stride];
-            update(&mut row[..stride], key, |x, key| key + x);
+            update(&mut row[..stride], &earlier[last_keys[i] * stride..][..stride], |x, key| key + x);
         }
-        key_and_rows.iter_mut().for_each(|x| *x = x.clamp(-MAX_DECODED, MAX_DECODED));
+        if largest_of(&steps[..count]) > HARMLESS_STEP {
+            key_and_rows.iter_mut().for_each(|x| *x = x.clamp(-MAX_DECODED, MAX_DECODED));
+        }
         Some(())
     }
 }

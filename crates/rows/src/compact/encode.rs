@@ -1,11 +1,10 @@
 //! Writing a compact block.
 
 use super::basis::Basis;
+use super::buffers::{Borrowed, Buffers, room};
 use super::grid::{Noise, Precision, Step, zigzag};
-use super::group::{
-    Column, Floats, GROUP_ROWS, Group, RowList, columns, most_rows, prediction, room, stride,
-};
-use super::rice::{RiceWriter, Runs};
+use super::group::{Column, GROUP_ROWS, Group, RowList, columns, most_rows, prediction, stride};
+use super::rice::Runs;
 use super::{MAX_DIRECTIONS, MAX_FLOAT, max_row_bytes};
 use crate::simd::{
     VECTOR, largest_magnitude, one_by_one, sum_of_pairs, update, vector, vectorised_row, vectors,
@@ -21,65 +20,60 @@ const FOLLOWING_SHARE: f32 = 0.5;
 #[derive(Debug)]
 pub(crate) struct BlockEncoder {
     dim: usize,
-    /// As they are in the header, and as they are decoded.
+    /// As they are in the header.
     direction_bytes: Vec<u8>,
-    directions: Floats,
     direction_count: usize,
     seed: u32,
     usual_step: Step,
     rows_written: usize,
-    /// The last key that was written, as it was before rounding, and then the rows that wait for their group to fill.
-    rows: Floats,
+    /// How many rows wait for their group to fill, and how many fill it.
     rows_waiting: usize,
+    most_rows: usize,
     precisions: Column<Precision>,
-    /// Infinite if no row may follow that key.
+    /// That of the last key, or infinite if no row may follow it.
     key_step: f32,
-    residuals: Floats,
-    ranks: Vec<u16>,
-    codes: RiceWriter,
+    /// Their key is as it was before rounding.
+    buffers: Borrowed,
 }
 
 impl BlockEncoder {
     /// For a block of about so many `rows`.
     pub fn new(dim: usize, rows: usize, basis: &Basis) -> Self {
-        let (chosen, mut directions, mut floats) =
-            (basis.worth_sending(rows), Floats::default(), Floats::default());
+        let (chosen, stride, mut buffers) = (basis.worth_sending(rows), stride(dim), Borrowed::new());
         for (padded, direction) in
-            directions.first(chosen.len() * stride(dim)).chunks_mut(stride(dim)).zip(chosen)
+            buffers.directions.first(chosen.len() * stride).chunks_mut(stride).zip(chosen)
         {
             padded[..dim].copy_from_slice(&direction.floats);
         }
-        floats.first((1 + rows.min(most_rows(dim))) * stride(dim));
+        let most_rows = most_rows(dim);
+        buffers.key_and_rows.first((1 + rows.min(most_rows)) * stride);
         Self {
             dim,
             direction_bytes: chosen.iter().flat_map(|it| &it.bytes).copied().collect(),
-            directions,
             direction_count: chosen.len(),
             seed: 0,
             usual_step: Step::default(),
             rows_written: 0,
-            rows: floats,
             rows_waiting: 0,
+            most_rows,
             precisions: [Precision::FINEST; GROUP_ROWS],
             key_step: f32::INFINITY,
-            residuals: Floats::default(),
-            ranks: Vec::new(),
-            codes: RiceWriter::default(),
+            buffers,
         }
     }
 
-    /// Adds finite `floats`, which reach `block` with the rest of their group. The first row's `noise` becomes the seed of all.
+    /// Adds finite `floats`, which reach `block` with the rest of their group. The first row's `noise` becomes the
+    /// seed of all.
     #[inline]
     pub fn add(&mut self, floats: &[f32], precision: Precision, noise: u64, block: &mut Vec<u8>) {
         if block.is_empty() {
             self.start(floats, precision, noise as u32, block);
         }
-        let stride = stride(self.dim);
         self.precisions[self.rows_waiting] = precision;
         self.rows_waiting += 1;
-        let start = self.rows_waiting * stride;
-        self.rows.first(start + stride)[start..][..self.dim].copy_from_slice(floats);
-        if self.rows_waiting == GROUP_ROWS || self.rows_waiting == most_rows(self.dim) {
+        let (start, stride) = (self.rows_waiting * stride(self.dim), stride(self.dim));
+        self.buffers.key_and_rows.first(start + stride)[start..][..self.dim].copy_from_slice(floats);
+        if self.rows_waiting == self.most_rows {
             self.flush(block);
         }
     }
@@ -93,7 +87,7 @@ impl BlockEncoder {
     /// Appends the waiting rows to `block`.
     pub fn flush(&mut self, block: &mut Vec<u8>) {
         if self.rows_waiting > 0 {
-            vectorised_row!(self.dim, |dim| { self.write_group(dim, block) }, 16, 32, 64, 128);
+            vectorised_row!(self.dim, |dim| { self.write_group(dim, block) });
         }
     }
 
@@ -110,62 +104,40 @@ impl BlockEncoder {
     }
 
     #[inline(always)]
-    pub(super) fn write_group(&mut self, dim: usize, block: &mut Vec<u8>) {
+    fn write_group(&mut self, dim: usize, block: &mut Vec<u8>) {
         let (count, stride) = (std::mem::take(&mut self.rows_waiting), stride(dim));
+        let Buffers { key_and_rows, directions, residuals, ranks, writer, .. } = &mut *self.buffers;
+        let (key_and_rows, residuals) =
+            (key_and_rows.first((1 + count) * stride), residuals.first(count * stride));
         let noises = Noise::of_rows(self.seed, self.rows_written);
         self.rows_written += count;
-        let key_and_rows = self.rows.first((1 + count) * stride);
+
+        // Choose each row's step.
         let squares = saturate(&mut key_and_rows[stride..], stride);
         let (mut shifts, mut steps) = ([0; GROUP_ROWS], [0.0; GROUP_ROWS]);
-        for i in 0..count.min(GROUP_ROWS) {
+        for i in 0..GROUP_ROWS {
             shifts[i] = self.usual_step.shift_to(self.precisions[i].step((squares[i] / dim as f32).sqrt()));
             steps[i] = self.usual_step.shifted(shifts[i]).0;
         }
-
-        // The directions are nearly orthogonal, so no coefficient need wait for the one before.
-        let (rows, residuals) = (&key_and_rows[stride..], self.residuals.first(count * stride));
-        let mut coefficients = [[0.0; GROUP_ROWS]; MAX_DIRECTIONS];
-        let directions = self.directions.first(self.direction_count * stride);
-        residuals.copy_from_slice(rows);
-        for (coefficients, direction) in coefficients.iter_mut().zip(directions.chunks_exact(stride)) {
-            *coefficients = sums(rows.chunks_exact(stride).map(|row| (row, direction)), |x, y| x * y);
-            for (residual, coefficient) in residuals.chunks_exact_mut(stride).zip(&*coefficients) {
-                update(residual, direction, |x, along| x - coefficient * along);
-            }
-        }
-        let mut squares_left = sums_of_squares(residuals, stride);
-
-        let from_previous =
-            sums(rows.chunks_exact(stride).zip(key_and_rows.chunks_exact(stride)), squared_difference);
-        let (mut predictions, mut key) = ([0; GROUP_ROWS], 0);
-        for (i, (row, residual)) in
-            rows.chunks_exact(stride).zip(residuals.chunks_exact_mut(stride)).take(GROUP_ROWS).enumerate()
-        {
-            let key_row = &key_and_rows[key * stride..][..stride];
-            let from_key =
-                if key == i { from_previous[i] } else { sum_of_pairs(row, key_row, squared_difference) };
-            if squares[i] == 0.0 {
-                (predictions[i], squares_left[i], self.key_step) = (prediction::NONE, 0.0, f32::INFINITY);
-            } else if from_key <= FOLLOWING_SHARE * squares_left[i] && self.key_step <= 1.5 * steps[i] {
-                (predictions[i], squares_left[i]) = (prediction::KEY, from_key);
-                residual.copy_from_slice(row);
-                update(residual, key_row, |x, key| x - key);
-            } else {
-                (key, self.key_step) = (i + 1, steps[i]);
-            }
-        }
-        key_and_rows.copy_within(key * stride..(key + 1) * stride, 0);
-
         let per_step: Column<f32> = vector(|i| steps[i].recip());
+
+        // Predict it.
+        let directions = directions.first(self.direction_count * stride);
+        let coefficients = take_directions(&key_and_rows[stride..], directions, residuals, stride);
+        let squares_left = if directions.is_empty() { squares } else { sums_of_squares(residuals, stride) };
+        let mut left = Residuals { floats: residuals, squares: squares_left, stride };
+        let predictions = left.follow_keys(key_and_rows, &squares, &steps, &mut self.key_step);
+
+        // Round what is left, if that is sent.
         let (mut scales, mut is_sent) = ([0.0; GROUP_ROWS], [false; GROUP_ROWS]);
         for i in 0..GROUP_ROWS {
-            let chance = (squares_left[i] / dim as f32).sqrt() * per_step[i] / MIN_RESIDUAL_STEPS;
+            let chance = (left.squares[i] / dim as f32).sqrt() * per_step[i] / MIN_RESIDUAL_STEPS;
             (is_sent[i], scales[i]) = (noises[i].draw() < chance, per_step[i] / chance.min(1.0));
         }
         let sent = RowList::of(count, |i| is_sent[i]);
-        let (ranks, runs) = (room(&mut self.ranks, sent.len() * stride), Runs { count: dim, stride });
+        let (ranks, runs) = (room(ranks, sent.len() * stride), Runs { count: dim, stride });
         for (ranks, i) in ranks.chunks_exact_mut(stride).zip(sent.iter()) {
-            round(ranks, &residuals[i * stride..][..stride], scales[i], noises[i]);
+            round(ranks, &left.floats[i * stride..][..stride], scales[i], noises[i]);
         }
         let (mut orders, mut orders_by_row) = ([0; GROUP_ROWS], [0; GROUP_ROWS]);
         for ((order, ranks), i) in
@@ -175,23 +147,85 @@ impl BlockEncoder {
             orders_by_row[i] = *order + 1;
         }
 
-        let keys = RowList::of(count, |i| predictions[i] == prediction::DIRECTIONS);
-        let mut coefficient_ranks = [[0; GROUP_ROWS]; MAX_DIRECTIONS];
+        // Round the keys' coefficients.
+        let is_key = |i: usize| (i < count) & (predictions[i] == prediction::DIRECTIONS);
+        let (keys, mut coefficient_ranks) = (RowList::of(count, is_key), [[0; GROUP_ROWS]; MAX_DIRECTIONS]);
         let coefficient_ranks = &mut coefficient_ranks[..self.direction_count];
         for (d, (ranks, coefficients)) in coefficient_ranks.iter_mut().zip(&coefficients).enumerate() {
             *ranks = keys.pick(&vector(|i| noises[i].of_coefficient(d).rank(coefficients[i] * per_step[i])));
         }
-        let has_coefficients =
-            |i: usize| (predictions[i] == prediction::DIRECTIONS) & (self.direction_count > 0);
-        let shifts = vector(|i| if is_sent[i] | has_coefficients(i) { zigzag(shifts[i]) } else { 0 });
+        let needs_step = |i: usize| is_sent[i] | is_key(i) & (self.direction_count > 0);
+        let shifts = vector(|i| if needs_step(i) { zigzag(shifts[i]) } else { 0 });
 
-        self.codes.put_with_orders(columns(count), [predictions, shifts, orders_by_row].as_flattened());
-        self.codes.put_with_orders(columns(keys.len()), coefficient_ranks.as_flattened());
-        self.codes.put(runs, ranks, &orders[..sent.len()]);
+        writer.start();
+        writer.put_with_orders(columns(count), [predictions, shifts, orders_by_row].as_flattened());
+        writer.put_with_orders(columns(keys.len()), coefficient_ranks.as_flattened());
+        writer.put(runs, ranks, &orders[..sent.len()]);
         let start = block.len();
         block.extend([0; 4]);
-        let header = Group::header(count, self.codes.finish(block));
+        let header = Group::header(count, writer.finish(block));
         block[start..][..4].copy_from_slice(&header);
+    }
+}
+
+/// Writes what the `directions` leave of the `rows`, and returns their coefficients.
+#[inline(always)]
+fn take_directions(
+    rows: &[f32],
+    directions: &[f32],
+    residuals: &mut [f32],
+    stride: usize,
+) -> [Column<f32>; MAX_DIRECTIONS] {
+    let mut coefficients = [[0.0; GROUP_ROWS]; MAX_DIRECTIONS];
+    residuals.copy_from_slice(rows);
+    // They are nearly orthogonal, so each coefficient is that of the whole row.
+    for (coefficients, direction) in coefficients.iter_mut().zip(directions.chunks_exact(stride)) {
+        *coefficients = sums(rows.chunks_exact(stride).map(|row| (row, direction)), |x, y| x * y);
+        for (residual, &coefficient) in residuals.chunks_exact_mut(stride).zip(&*coefficients) {
+            update(residual, &direction[..stride], |x, along| x - coefficient * along);
+        }
+    }
+    coefficients
+}
+
+/// What is left of a group's rows once they are predicted.
+struct Residuals<'a> {
+    floats: &'a mut [f32],
+    squares: Column<f32>,
+    stride: usize,
+}
+
+impl Residuals<'_> {
+    /// Lets each row follow the last key if that is better than the directions, and returns the [`prediction`]s. The
+    /// group's last key takes the place of the one before it.
+    #[inline(always)]
+    fn follow_keys(
+        &mut self,
+        key_and_rows: &mut [f32],
+        squares: &Column<f32>,
+        steps: &Column<f32>,
+        key_step: &mut f32,
+    ) -> Column<u16> {
+        let (stride, mut predictions, mut key) = (self.stride, [prediction::DIRECTIONS; GROUP_ROWS], 0);
+        let rows = key_and_rows[stride..].chunks_exact(stride);
+        // Mostly the key is the row before, and then no row need wait for that one's choice.
+        let from_previous = sums(rows.clone().zip(key_and_rows.chunks_exact(stride)), squared_difference);
+        for (i, (row, residual)) in (0..GROUP_ROWS).zip(rows.zip(self.floats.chunks_exact_mut(stride))) {
+            let key_row = &key_and_rows[key * stride..][..stride];
+            let from_key =
+                if key == i { from_previous[i] } else { sum_of_pairs(row, key_row, squared_difference) };
+            if squares[i] == 0.0 {
+                (predictions[i], self.squares[i], *key_step) = (prediction::NONE, 0.0, f32::INFINITY);
+            } else if from_key <= FOLLOWING_SHARE * self.squares[i] && *key_step <= 1.5 * steps[i] {
+                (predictions[i], self.squares[i]) = (prediction::KEY, from_key);
+                residual.copy_from_slice(row);
+                update(residual, key_row, |x, key| x - key);
+            } else {
+                (key, *key_step) = (i + 1, steps[i]);
+            }
+        }
+        key_and_rows.copy_within(key * stride..(key + 1) * stride, 0);
+        predictions
     }
 }
 
@@ -211,13 +245,13 @@ fn sums_of_squares(rows: &[f32], stride: usize) -> Column<f32> {
     sums(rows.chunks_exact(stride).map(|row| (row, row)), |x, y| x * y)
 }
 
-/// [`sum_of_pairs`] for each pair of rows.
+/// The sum of `term` over the floats of each of these pairs of rows.
 #[inline(always)]
 fn sums<'a>(
-    pairs: impl Iterator<Item = (&'a [f32], &'a [f32])>,
+    pairs: impl ExactSizeIterator<Item = (&'a [f32], &'a [f32])>,
     term: impl Fn(f32, f32) -> f32,
 ) -> Column<f32> {
-    let mut lanes = [[0.0; VECTOR]; GROUP_ROWS];
+    let (mut len, mut lanes) = (pairs.len() * VECTOR, [[0.0; VECTOR]; GROUP_ROWS]);
     for (lanes, (a, b)) in one_by_one(lanes.iter_mut().zip(pairs)) {
         let mut sums = [-0.0; VECTOR];
         for (a, b) in vectors(a).zip(vectors(b)) {
@@ -225,14 +259,15 @@ fn sums<'a>(
         }
         *lanes = sums;
     }
-    let lanes = add_neighbours::<{ 8 * GROUP_ROWS }>(lanes.as_flattened());
-    add_neighbours(&add_neighbours::<{ 2 * GROUP_ROWS }>(&add_neighbours::<{ 4 * GROUP_ROWS }>(&lanes)))
-}
-
-#[inline(always)]
-fn add_neighbours<const N: usize>(floats: &[f32]) -> [f32; N] {
-    let pairs = &std::hint::black_box(floats).as_chunks::<2>().0[..N];
-    vector(|i| pairs[i][0] + pairs[i][1])
+    // Adding up neighbours, over all rows at once, takes fewer shuffles than adding up each row's lanes.
+    for _ in 0..VECTOR.ilog2() {
+        len /= 2;
+        for half in one_by_one(0..len.div_ceil(VECTOR).min(GROUP_ROWS / 2)) {
+            let pairs = [lanes[2 * half], lanes[2 * half + 1]];
+            lanes[half] = vector(|i| pairs.as_flattened()[2 * i] + pairs.as_flattened()[2 * i + 1]);
+        }
+    }
+    vector(|i| if i < len { lanes.as_flattened()[i] } else { 0.0 })
 }
 
 #[inline(always)]

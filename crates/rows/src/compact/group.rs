@@ -1,8 +1,7 @@
-//! A group of rows: its header, and the arrays in which the encoder and the decoder work on it.
-
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+//! A group of rows: its header, and the columns that hold something about each row.
 
 use super::rice::Runs;
+use crate::simd::VECTOR;
 
 /// The most rows in a group.
 pub(super) const GROUP_ROWS: usize = 32;
@@ -29,7 +28,7 @@ pub(super) mod prediction {
 /// Rows are padded with zeros to whole vectors.
 #[inline(always)]
 pub(super) fn stride(dim: usize) -> usize {
-    dim.next_multiple_of(16)
+    dim.next_multiple_of(VECTOR)
 }
 
 #[inline(always)]
@@ -104,34 +103,4 @@ impl RowList {
         picked.iter_mut().zip(self.iter()).for_each(|(picked, row)| *picked = column[row]);
         picked
     }
-}
-
-/// Padded rows, aligned so that no vector straddles two cache lines.
-#[derive(Debug, Default)]
-pub(super) struct Floats(Vec<Line>);
-
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C, align(64))]
-struct Line([f32; 16]);
-
-impl Floats {
-    /// The first so many floats. Those that it did not have yet are 0.
-    #[inline(always)]
-    pub fn first(&mut self, floats: usize) -> &mut [f32] {
-        let lines = room(&mut self.0, floats / 16).as_mut_bytes();
-        &mut <[f32]>::mut_from_bytes(lines).expect("lines are floats")[..floats]
-    }
-}
-
-/// The first so many items of a buffer that only grows.
-#[inline(always)]
-pub(super) fn room<T: Copy + Default>(buffer: &mut Vec<T>, len: usize) -> &mut [T] {
-    #[cold]
-    fn grow<T: Copy + Default>(buffer: &mut Vec<T>, len: usize) {
-        buffer.resize(len, T::default());
-    }
-    if buffer.len() < len {
-        grow(buffer, len);
-    }
-    &mut buffer[..len]
 }

@@ -22,6 +22,7 @@
 //! Decoding cannot fail: any bytes give floats within [`MAX_DECODED`], and the same ones on every processor.
 
 mod basis;
+mod buffers;
 mod decode;
 mod encode;
 mod grid;

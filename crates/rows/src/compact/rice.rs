@@ -9,14 +9,13 @@ use std::ops::Range;
 
 use zerocopy::IntoBytes;
 
-use super::group::room;
+use super::buffers::room;
 use crate::simd::{one_by_one, vector, vectors, vectors_mut};
 
 /// Eight numbers' low bits must fit in a word.
 pub(super) const MAX_ORDER: u16 = 7;
 /// The most bits that can be added to a word that holds part of a byte.
 const WORD_BITS: u32 = 56;
-const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
 
 /// How runs lie in memory: `count` numbers at the start of every `stride`, which is a multiple of 16.
 #[derive(Clone, Copy)]
@@ -54,6 +53,13 @@ pub(super) struct RiceWriter {
 }
 
 impl RiceWriter {
+    /// Starts new streams.
+    #[inline(always)]
+    pub fn start(&mut self) {
+        self.lows.clear();
+        self.highs.clear();
+    }
+
     /// Adds a run for each of the `orders`. The numbers after each run's end must be 0.
     #[inline(always)]
     pub fn put(&mut self, runs @ Runs { count, stride }: Runs, numbers: &[u16], orders: &[u16]) {
@@ -94,33 +100,37 @@ impl RiceWriter {
         self.put(runs, numbers, orders);
     }
 
-    /// Appends the streams to `out`, returns their lengths, and is empty again.
+    /// Appends the streams to `out`, and returns their lengths.
     #[inline(always)]
     pub fn finish(&mut self, out: &mut Vec<u8>) -> [usize; 2] {
         let Self { lows, highs, scratch } = self;
         let bits = highs.len() + highs.iter().map(|&high| u32::from(high)).sum::<u32>() as usize;
         let lengths = [lows.len(), bits.div_ceil(8)];
-        out.append(lows);
+        out.extend_from_slice(lows);
         highs.resize(highs.len().next_multiple_of(16), 0);
-        let octets = highs.as_chunks().0;
-        let codes = room(scratch, octets.len());
-        codes
-            .iter_mut()
-            .zip(octets)
-            .for_each(|(code, &octet)| *code = unary_codes(u64::from_le_bytes(octet)));
+        let (codes, code_bits) = room(scratch, highs.len() / 4).split_at_mut(highs.len() / 8);
+        let quads =
+            codes.as_mut_bytes().as_chunks_mut().0.iter_mut().zip(code_bits.as_mut_bytes().as_chunks_mut().0);
+        for ((code, bits), &numbers) in quads.zip(highs.as_chunks().0) {
+            [*code, *bits] = unary_codes(u32::from_le_bytes(numbers)).map(u32::to_le_bytes);
+        }
+        for (code, bits) in codes.iter_mut().zip(&mut *code_bits) {
+            (*code, *bits) =
+                (*code & 0xffff_ffff | (*code >> 32) << (*bits % 64), (*bits & 0xffff_ffff) + (*bits >> 32));
+        }
 
         let start = out.len();
         out.resize(start + lengths[1] + 16, 0);
-        let (bytes, mut end) = (&mut out[start..], End::default());
-        for (&[first, second], numbers) in codes.as_chunks().0.iter().zip(highs.as_chunks::<16>().0) {
-            let [first_bits, second_bits] = [first, second].map(bit_length);
-            end = match first_bits + second_bits {
-                bits @ ..=WORD_BITS => end.put(bytes, first | second << first_bits, bits),
-                _ => end.put_one_by_one(bytes, numbers),
+        let (stream, mut end) = (&mut out[start..], End::default());
+        let pairs = codes.as_chunks().0.iter().zip(code_bits.as_chunks().0);
+        for ((&[first, second], &[first_bits, second_bits]), numbers) in pairs.zip(highs.as_chunks::<16>().0)
+        {
+            end = match (first_bits + second_bits) as u32 {
+                bits @ ..=WORD_BITS => end.put(stream, first | second << first_bits, bits),
+                _ => end.put_one_by_one(stream, numbers),
             };
         }
         out.truncate(start + lengths[1]);
-        highs.clear();
         lengths
     }
 }
@@ -133,18 +143,13 @@ fn split(numbers: &[u16], order: u16, lows: &mut [u8], highs: &mut [u8]) {
     }
 }
 
-/// The unary codes of the eight bytes of `numbers`, or all ones if they may not fit in a word.
+/// The unary codes of the four bytes of `numbers` and their length, which is over [`WORD_BITS`] if they do not fit.
 #[inline(always)]
-fn unary_codes(numbers: u64) -> u64 {
-    let ends = numbers.wrapping_mul(EACH_BYTE).wrapping_add(0x0706_0504_0302_0100);
-    let codes = (0..8).fold(0, |codes, i| codes | 1u64.rotate_left((ends >> (8 * i)) as u32));
+fn unary_codes(numbers: u32) -> [u32; 2] {
+    let ends = numbers.wrapping_mul(0x0101_0101).wrapping_add(0x0302_0100);
+    let codes = (0..4).fold(0, |codes, i| codes | 1u32.wrapping_shl(ends >> (8 * i)));
     // No byte of the product has carried if none of the numbers is large.
-    if numbers & (0xf0 * EACH_BYTE) | ends >> 62 == 0 { codes } else { u64::MAX }
-}
-
-#[inline(always)]
-fn bit_length(codes: u64) -> u32 {
-    u64::BITS - codes.leading_zeros()
+    [codes, if (numbers | ends) & 0xe0e0_e0e0 == 0 { (ends >> 24) + 1 } else { u64::BITS }]
 }
 
 /// The end of a stream of bits: its whole bytes, the bits after those, and their number.
@@ -273,6 +278,7 @@ fn find_ones(word: &[u8; 8], first_bit: u8, positions: &mut [u8]) -> usize {
         }
         table
     };
+    const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
     let mut found = 0;
     for (i, &byte) in (0..).zip(word) {
         let ones = ONES[usize::from(byte)] + (u64::from(first_bit) + 8 * i) * EACH_BYTE;
