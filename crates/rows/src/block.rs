@@ -125,16 +125,4 @@ impl BlockReader<'_> {
             Reader::Compact(decoder) => floats.copy_from_slice(decoder.row(number)),
         }
     }
-
-    /// Like [`Self::decode`], but it uses the `scratch` only if it has not got the floats somewhere already.
-    #[inline]
-    pub fn row<'a>(&'a mut self, number: usize, scratch: &'a mut [f32]) -> &'a [f32] {
-        match self {
-            Self(Reader::Compact(decoder)) => decoder.row(number),
-            _ => {
-                self.decode(number, scratch);
-                scratch
-            }
-        }
-    }
 }

@@ -16,9 +16,8 @@ pub(crate) struct Sums {
     /// Each row's id, occurrences and uses.
     rows: Vec<(RowId, u32, Uses)>,
     dim: usize,
+    /// The rows' sums, and then room for more. It is never cleared, since a new row's first term overwrites its part.
     floats: Vec<f32>,
-    /// For one gradient.
-    scratch: Vec<f32>,
     updates: u64,
 }
 
@@ -33,17 +32,16 @@ pub(crate) struct RowSum<'a> {
 
 impl Sums {
     pub fn new(hash_seed: u64) -> Self {
-        let (places, rows, floats, scratch) = Default::default();
-        Self { hash_seed, places, rows, dim: 0, floats, scratch, updates: 0 }
+        Self { hash_seed, places: HashTable::new(), rows: Vec::new(), dim: 0, floats: Vec::new(), updates: 0 }
     }
 
     /// Adds the admitted rows of a `block` that has passed its check. All blocks until [`Self::clear`] must be of one table.
     pub fn add(&mut self, spec: &TableSpec, block: &PushedRows) {
-        let Self { hash_seed, places, rows, floats, scratch, .. } = self;
+        let Self { hash_seed, places, rows, floats, .. } = self;
         let (dim, hash) = (spec.dim, |id: RowId| mix(id.0 ^ *hash_seed));
-        floats.reserve(block.ids().len() * dim);
+        let most_floats = (rows.len() + block.ids().len()) * dim;
+        floats.resize(most_floats.max(floats.len()), 0.0);
         places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
-        scratch.resize(dim, 0.0);
         self.dim = dim;
         let mut reader = block.reader(dim);
         for (place, (pushed, at)) in block.iter(spec).enumerate() {
@@ -51,20 +49,23 @@ impl Sums {
                 continue;
             }
             self.updates += u64::from(pushed.updates);
-            let (term, id_at) = (reader.gradient(at, scratch), |&place: &u32| rows[place as usize].0);
+            // It lands where a new row's sum belongs.
+            let (sums, rest) = floats.split_at_mut(rows.len() * dim);
+            let term = &mut rest[..dim];
+            reader.decode_gradient(at, term);
+            let id_at = |&place: &u32| rows[place as usize].0;
             match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
             {
                 Entry::Vacant(entry) => {
                     entry.insert(rows.len() as u32);
                     rows.push((pushed.id, pushed.occurrences, at.uses()));
-                    floats.extend_from_slice(term);
                 }
                 Entry::Occupied(entry) => {
                     let place = *entry.get() as usize;
                     rows[place].1 = rows[place].1.saturating_add(pushed.occurrences);
                     rows[place].2 |= at.uses();
                     // The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
-                    accumulate_within(&mut floats[place * dim..][..dim], term, MAX_PUSHED_GRADIENT);
+                    accumulate_within(&mut sums[place * dim..][..dim], term, MAX_PUSHED_GRADIENT);
                 }
             }
         }
@@ -76,7 +77,6 @@ impl Sums {
         }
         self.places.clear();
         self.rows.clear();
-        self.floats.clear();
         self.updates = 0;
     }
 
@@ -97,6 +97,10 @@ impl Sums {
         self.rows.iter().map(|&(id, ..)| id)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = RowSum<'_>> {
+        (0..self.rows.len()).map(|place| self.at(place))
+    }
+
     /// A row's sum, and its place among all of them.
     #[inline]
     pub fn find(&self, id: RowId) -> Option<(usize, RowSum<'_>)> {
@@ -106,7 +110,7 @@ impl Sums {
     }
 
     #[inline]
-    pub fn at(&self, place: usize) -> RowSum<'_> {
+    fn at(&self, place: usize) -> RowSum<'_> {
         let (id, occurrences, uses) = self.rows[place];
         RowSum { id, occurrences, uses, gradient: &self.floats[place * self.dim..][..self.dim] }
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use embank_planted::planted;
 use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
-use embank_store::{Row, RowHeader, RowStore, Slot, SlotGuesses};
+use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{LogIndex, PushedRows, Retention, RetentionCounts, Staleness, Verdict};
 use serde::{Deserialize, Serialize};
@@ -20,10 +20,6 @@ use crate::lease::RowUsage;
 use crate::removed::RemovedIds;
 use crate::round::{RoundTerms, Stepper};
 use crate::sums::Sums;
-
-/// A round finds this many rows, and then steps them. A step is a long chain of roots and quotients, and the processor
-/// overlaps it with the next only if no branch that it may mispredict lies between.
-const STEPS_AT_ONCE: usize = 8;
 
 /// What the log has brought a table, apart from its rows.
 ///
@@ -120,8 +116,7 @@ impl ShardTable {
                 if done.get(i) == Some(&true) {
                     continue;
                 }
-                let slot = self.change(at, (&probe, i, pushed.id), update_at.steps(), &mut before_change);
-                let row = self.rows.row_mut(slot);
+                let row = self.change(at, (&probe, i, pushed.id), update_at.steps(), &mut before_change);
                 if block.is_overwrite() {
                     reader.decode_gradient(update_at, &mut row.floats[..spec.dim]);
                     continue;
@@ -158,17 +153,10 @@ impl ShardTable {
         self.push_stats.raise_version_bound(1);
         let probe = self.rows.probe(sums.ids());
         let done = self.already_applied(at, &probe, sums.ids());
-        let mut found = Vec::with_capacity(STEPS_AT_ONCE);
-        for start in (0..sums.len()).step_by(STEPS_AT_ONCE) {
-            for i in (start..sums.len().min(start + STEPS_AT_ONCE)).filter(|&i| done.get(i) != Some(&true)) {
-                let sum = sums.at(i);
-                found.push((self.change(at, (&probe, i, sum.id), 1, &mut before_change), sum));
-            }
-            for (slot, sum) in found.drain(..) {
-                planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), continue);
-                let row = self.rows.row_mut(slot);
-                row.header.usage = stepper.step(row.floats, RowUsage::of(row.header), sum).into();
-            }
+        for (i, sum) in sums.iter().enumerate().filter(|(i, _)| done.get(*i) != Some(&true)) {
+            let row = self.change(at, (&probe, i, sum.id), 1, &mut before_change);
+            planted!(Bug::HalfAppliedPush if at.index.0.is_multiple_of(64), continue);
+            row.header.usage = stepper.step(row.floats, RowUsage::of(row.header), sum).into();
         }
     }
 
@@ -185,8 +173,7 @@ impl ShardTable {
         for (i, &(id, occurrences)) in sightings.iter().enumerate() {
             self.push_stats.raise_version_bound(1);
             if done.get(i) != Some(&true) {
-                let slot = self.change(at, (&probe, i, id), 1, &mut before_change);
-                let row = self.rows.row_mut(slot);
+                let row = self.change(at, (&probe, i, id), 1, &mut before_change);
                 row.header.usage = RowUsage::of(row.header).after_plain_push(occurrences).into();
             }
         }
@@ -229,7 +216,7 @@ impl ShardTable {
         (probe, i, id): (&SlotGuesses, usize, RowId),
         steps: u16,
         before_change: &mut impl FnMut(Slot, Row<'_>),
-    ) -> Slot {
+    ) -> RowMut<'_> {
         self.rows.prefetch_for_change(probe, i);
         let (slot, is_new) = self.rows.find_or_insert(probe, i, id);
         if !is_new {
@@ -244,7 +231,7 @@ impl ShardTable {
         let to = Version(from.0.saturating_add(steps.into()));
         (row.header.version, row.header.changed_at) = (to, at.index);
         self.versions = self.versions.wrapping_add(to.age()).wrapping_sub(from.age());
-        slot
+        row
     }
 
     /// During a replay, whether each row has the entry `at` in it already. Otherwise empty.
