@@ -20,7 +20,12 @@ pub trait Session: Send + Sync {
 /// One trainer's calls on a cache in this process.
 pub trait Calls {
     /// Makes a call whose arrays are the cache's own, and also returns the rows of a lookup or a read.
-    fn make(&self, operation: &Operation, given: Given, timeout: Duration) -> Result<(Answer, Vec<FetchedRows>)>;
+    fn make(
+        &self,
+        operation: &Operation,
+        given: Given,
+        timeout: Duration,
+    ) -> Result<(Answer, Vec<FetchedRows>)>;
 }
 
 /// What a trainer gives with a call.

@@ -17,12 +17,11 @@ mod invalid;
 mod local_steps;
 mod optimizer;
 mod precision;
-mod row_at;
 mod simd;
 mod table;
 
 pub use batch::Batch;
-pub use block::{Block, BlockBuilder, BlockRows};
+pub use block::{Block, BlockBuilder, BlockReader};
 pub use compact::{Basis, Precision};
 pub use decay::Uses;
 pub use format::{Format, decode_int8, encode_int8};
@@ -31,9 +30,9 @@ pub use init::Init;
 pub use invalid::Invalid;
 pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
-    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr, copy_gradients, sum_gradients,
+    MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,
+    copy_gradients, sum_gradients,
 };
 pub use precision::{PullPrecision, TypicalGradient};
-pub use row_at::RowAt;
-pub use simd::{accumulate, largest_magnitude, mean_square, prefetch, prefetch_at};
+pub use simd::{accumulate, accumulate_within, largest_magnitude, mean_square, prefetch, prefetch_at};
 pub use table::{MAX_DIM, TableSpec};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::invalid::Invalid;
 use crate::require;
-use crate::simd::{accumulate, largest_magnitude, mean_of, vectorised, vectorised_row};
+use crate::simd::{accumulate, largest_magnitude, mean_of, update, vectorised, vectorised_row};
 
 /// The largest magnitude allowed in one update's gradient.
 pub const MAX_GRADIENT: f32 = 1e12;
@@ -85,7 +85,11 @@ pub fn copy_gradients(gradients: &[f32], copy: &mut [f32]) -> Result<(), Invalid
 ///
 /// They may lie in memory that another process can write, so a float that [`check_gradients`] refuses counts as zero.
 #[inline]
-pub fn sum_gradients<'a>(sum: &mut [f32], earlier: Option<&[f32]>, gradients: impl Iterator<Item = &'a [f32]>) {
+pub fn sum_gradients<'a>(
+    sum: &mut [f32],
+    earlier: Option<&[f32]>,
+    gradients: impl Iterator<Item = &'a [f32]>,
+) {
     vectorised_row!(sum.len(), |dim| {
         let sum = &mut sum[..dim];
         match earlier {
@@ -337,7 +341,7 @@ pub(crate) fn rowwise_step(values: &mut [f32], sum: &mut f32, gradient: &[f32], 
     let squares = mean_of(gradient, square);
     *sum = add_squares(*sum, squares, values[0]);
     let scale = lr / (sum.sqrt() + eps);
-    values.iter_mut().zip(gradient).for_each(|(value, g)| *value -= scale * g);
+    update(values, gradient, |value, g| value - scale * g);
     squares
 }
 

@@ -81,7 +81,10 @@ impl TypicalGradient {
         for (copy, row) in sample.chunks_exact_mut(dim).zip(rows().step_by(stride)) {
             sum_gradients(copy, None, std::iter::once(row));
         }
-        Self { size: if size.is_finite() { size } else { 0.0 }, basis: Basis::fit(sample.chunks_exact(dim), dim) }
+        Self {
+            size: if size.is_finite() { size } else { 0.0 },
+            basis: Basis::fit(sample.chunks_exact(dim), dim),
+        }
     }
 
     /// The precision of an update that stands for so many optimizer `steps`, to a row of which the cache last saw

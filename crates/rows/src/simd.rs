@@ -37,7 +37,61 @@ pub(crate) use vectorised_row;
 /// not inlined, and so is compiled without the wide vectors.
 #[inline(always)]
 pub(crate) fn dispatch<T>(body: impl FnOnce() -> T) -> T {
-    pulp::Arch::new().dispatch(body)
+    #[cfg(test)]
+    let arch = ARCH.get();
+    #[cfg(not(test))]
+    let arch = pulp::Arch::new();
+    arch.dispatch(body)
+}
+
+#[cfg(test)]
+thread_local! {
+    /// Lets a test use narrower vectors than its processor has.
+    pub(crate) static ARCH: std::cell::Cell<pulp::Arch> = pulp::Arch::new().into();
+}
+
+/// For a loop over `rows` whose body works on one row's vectors. The compiler would otherwise put a row in each lane, and
+/// gather their floats at several times the cost.
+#[inline(always)]
+pub(crate) fn one_by_one<I: Iterator>(rows: I) -> impl Iterator<Item = I::Item> {
+    rows.inspect(|_| std::hint::black_box(()))
+}
+
+/// Floats in the widest vector.
+pub(crate) const VECTOR: usize = 16;
+
+/// The whole vectors of `items`. A loop that works out a [`vector`] and then stores it is vectorised even if it is short,
+/// and whatever its slices might overlap.
+#[inline(always)]
+pub(crate) fn vectors<T>(items: &[T]) -> impl Iterator<Item = &[T; VECTOR]> {
+    items.as_chunks().0.iter()
+}
+
+#[inline(always)]
+pub(crate) fn vectors_mut<T>(items: &mut [T]) -> impl Iterator<Item = &mut [T; VECTOR]> {
+    one_by_one(items.as_chunks_mut().0.iter_mut())
+}
+
+/// Like [`std::array::from_fn`], which is not always inlined, and is then compiled without the wide vectors.
+#[inline(always)]
+pub(crate) fn vector<T: Copy + Default, const N: usize>(lane: impl Fn(usize) -> T) -> [T; N] {
+    let mut lanes = [T::default(); N];
+    #[allow(clippy::needless_range_loop)]
+    for i in 0..N {
+        lanes[i] = lane(i);
+    }
+    lanes
+}
+
+/// Sets each item of `out` from its old value and the same item of `other`, which is as long.
+#[inline(always)]
+pub(crate) fn update<T: Copy + Default, U: Copy>(out: &mut [T], other: &[U], new: impl Fn(T, U) -> T) {
+    let other = &other[..out.len()];
+    let ((out, out_rest), (other, other_rest)) = (out.as_chunks_mut::<VECTOR>(), other.as_chunks::<VECTOR>());
+    for i in one_by_one(0..out.len()) {
+        out[i] = vector(|lane| new(out[i][lane], other[i][lane]));
+    }
+    out_rest.iter_mut().zip(other_rest).for_each(|(out, &other)| *out = new(*out, other));
 }
 
 /// Adding this to a small float rounds it to an integer, which is then the low bits of the sum.
@@ -50,6 +104,12 @@ const CACHE_LINE_BYTES: usize = 64;
 #[inline]
 pub fn accumulate(sum: &mut [f32], addend: &[f32], scale: f32) {
     vectorised_row!(sum.len(), |dim| { add_scaled(&mut sum[..dim], &addend[..dim], scale) })
+}
+
+/// `sum += addend`, but no further from zero than `limit`.
+#[inline]
+pub fn accumulate_within(sum: &mut [f32], addend: &[f32], limit: f32) {
+    vectorised_row!(sum.len(), |dim| { update(&mut sum[..dim], addend, |x, y| (x + y).clamp(-limit, limit)) })
 }
 
 /// The largest absolute value: NaN if there is one, and 0 for no floats.
@@ -116,9 +176,11 @@ pub(crate) fn mean_of(floats: &[f32], term: impl Fn(f32) -> f32) -> f32 {
     let (groups, rest) = floats.as_chunks::<LANES>();
     let mut sums = [0.0; LANES];
     for group in groups {
-        sums.iter_mut().zip(group).for_each(|(sum, &x)| *sum += term(x));
+        sums = vector(|i| sums[i] + term(group[i]));
     }
-    sums.iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>() / floats.len() as f32
+    // As in `sum_of_pairs`.
+    std::hint::black_box(&sums).iter().copied().chain(rest.iter().map(|&x| term(x))).sum::<f32>()
+        / floats.len() as f32
 }
 
 /// The sum of the floats' products. Call it in [`vectorised`] code.
@@ -145,7 +207,7 @@ pub(crate) fn sum_of_pairs(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32)
 #[inline(always)]
 pub(crate) fn add_scaled(sum: &mut [f32], addend: &[f32], scale: f32) {
     debug_assert_eq!(sum.len(), addend.len());
-    sum.iter_mut().zip(addend).for_each(|(sum, addend)| *sum += scale * addend);
+    update(sum, addend, |sum, addend| sum + scale * addend);
 }
 
 /// The `lane`th of a stream of random bits named by `key`.

@@ -1,6 +1,6 @@
 //! Adds up one table's gradients, row by row, in the order in which they are given.
 
-use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate, largest_magnitude, mix};
+use embank_rows::{MAX_PUSHED_GRADIENT, RowId, TableSpec, Uses, accumulate_within, mix};
 use embank_wire::{PushedRows, Verdict};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -43,6 +43,7 @@ impl Sums {
         floats.resize(most_floats.max(floats.len()), 0.0);
         places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
         self.dim = dim;
+        let mut reader = block.reader(dim);
         for (place, (pushed, at)) in block.iter(spec).enumerate() {
             if block.verdict(place) == Verdict::Count {
                 continue;
@@ -51,7 +52,7 @@ impl Sums {
             // It lands where a new row's sum belongs.
             let (sums, rest) = floats.split_at_mut(rows.len() * dim);
             let term = &mut rest[..dim];
-            block.decode_gradient(at, term);
+            reader.decode_gradient(at, term);
             let id_at = |&place: &u32| rows[place as usize].0;
             match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
             {
@@ -63,7 +64,8 @@ impl Sums {
                     let place = *entry.get() as usize;
                     rows[place].1 = rows[place].1.saturating_add(pushed.occurrences);
                     rows[place].2 |= at.uses();
-                    add_within_limit(&mut sums[place * dim..][..dim], term);
+                    // The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
+                    accumulate_within(&mut sums[place * dim..][..dim], term, MAX_PUSHED_GRADIENT);
                 }
             }
         }
@@ -111,14 +113,5 @@ impl Sums {
     fn at(&self, place: usize) -> RowSum<'_> {
         let (id, occurrences, uses) = self.rows[place];
         RowSum { id, occurrences, uses, gradient: &self.floats[place * self.dim..][..self.dim] }
-    }
-}
-
-/// The optimizers cannot overflow a row as long as no gradient is larger than one push may be.
-#[inline]
-fn add_within_limit(sum: &mut [f32], term: &[f32]) {
-    accumulate(sum, term, 1.0);
-    if largest_magnitude(sum) > MAX_PUSHED_GRADIENT {
-        sum.iter_mut().for_each(|x| *x = x.clamp(-MAX_PUSHED_GRADIENT, MAX_PUSHED_GRADIENT));
     }
 }

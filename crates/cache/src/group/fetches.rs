@@ -11,8 +11,8 @@ use super::Orders;
 use crate::arena::{Arena, BatchRows};
 use crate::batch::{Piece, SplitBatch};
 use crate::call::FetchedRows;
-use crate::config::Rank;
 use crate::command::{Order, Ticket};
+use crate::config::Rank;
 
 #[derive(Default)]
 pub(super) struct Fetches {
@@ -28,7 +28,13 @@ struct Fetch {
 }
 
 impl Fetches {
-    pub fn look_up(&mut self, rank: Rank, batch: &Arc<SplitBatch>, horizon: Time, out: &mut Orders) -> Ticket {
+    pub fn look_up(
+        &mut self,
+        rank: Rank,
+        batch: &Arc<SplitBatch>,
+        horizon: Time,
+        out: &mut Orders,
+    ) -> Ticket {
         self.begin(rank, batch, out, |ticket, rows| Order::Lookup { ticket, rows, horizon })
     }
 

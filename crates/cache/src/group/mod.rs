@@ -319,8 +319,8 @@ impl Group {
         }
         let rows = ready!(self.fetches.take_all(fetches));
         if self.fetches.is_empty() && self.config.job.is_some() && self.config.mode() == Mode::Solo {
- self.out.send(Order::RowsTaken);
- }
+            self.out.send(Order::RowsTaken);
+        }
         batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));
         Poll::Ready(Ok(Outcome::Rows(rows)))
     }
@@ -338,8 +338,9 @@ impl Group {
             }
             let split =
                 tables.iter().zip(batches).map(|(table, (_, batch))| self.batches.split(table, batch));
-            *progress =
-                Progress::Fetching(split.map(|it| (self.fetches.read(rank, &it, &mut self.out), it)).collect());
+            *progress = Progress::Fetching(
+                split.map(|it| (self.fetches.read(rank, &it, &mut self.out), it)).collect(),
+            );
         }
         let Progress::Fetching(fetches) = progress else { unreachable!("a read only fetches") };
         self.fetches.take_all(fetches).map(|rows| Ok(Outcome::Rows(rows)))
@@ -420,7 +421,11 @@ impl Group {
             let horizon = self.horizon(now);
             for (rank, batch) in next.into_iter().filter(|(_, it)| self.tables.for_reading(it.table).is_ok())
             {
-                self.batches.note_early(rank, &batch, self.fetches.look_up(rank, &batch, horizon, &mut self.out));
+                self.batches.note_early(
+                    rank,
+                    &batch,
+                    self.fetches.look_up(rank, &batch, horizon, &mut self.out),
+                );
             }
         }
         self.has_news = true;

@@ -236,6 +236,7 @@ impl Arrived {
         let (spec, format, counts) = (table.spec(), wanted.format(), state.reports.counts(table.handle));
         let values = &mut state.copies.values;
         let first_version = found.map_or(Version(0), |(_, rows)| rows.first_version());
+        let mut reader = found.map(|(_, rows)| rows.reader(format, spec));
         let decode = |(row, found): (WantedRow, Found<'_>)| {
             let (version, lease, sent) = match found {
                 Found::Deferred => return Answer::Deferred,
@@ -248,10 +249,10 @@ impl Arrived {
             };
             let buffer = values.take(if row.with_state { spec.row_floats() } else { spec.dim });
             let (floats, ()) = values.get_mut(buffer);
-            match sent {
+            match sent.zip(reader.as_mut()) {
                 None => spec.create(row.id, floats),
-                Some((values, state)) => {
-                    values.decode(&spec.init, row.id, &mut floats[..spec.dim]);
+                Some(((values, state), reader)) => {
+                    reader.decode(values, row.id, &mut floats[..spec.dim]);
                     format.decode_state(state, &mut floats[spec.dim..]);
                 }
             }
@@ -341,13 +342,14 @@ pub(super) fn decode_exact(
     offset: usize,
     state: &mut State,
 ) -> Option<Piece> {
+    let mut reader = found.reader(Format::F32, section.table.spec());
     let (spec, table, shard) = (section.table.spec(), section.table.handle, state.shard);
     let (mut answers, mut versions) = (section.rows.ids().zip(found.iter(Format::F32, spec)), Vec::new());
     let written = into.write(shard, offset..offset + section.rows.ids().len(), |_, row| {
         let (id, answer) = answers.next()?;
         let version = match answer {
             Found::Row { version, values, .. } => {
-                values.decode(&spec.init, id, row);
+                reader.decode(values, id, row);
                 version
             }
             _ => {

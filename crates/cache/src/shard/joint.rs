@@ -74,7 +74,15 @@ impl Joint {
                     sources[std::mem::replace(&mut row.last, source) as usize].next = source;
                 } else {
                     entry.place = rows.len() as u32;
-                    rows.push(Row { slot, table, updates: 1, occurrences, due: 0, first: source, last: source });
+                    rows.push(Row {
+                        slot,
+                        table,
+                        updates: 1,
+                        occurrences,
+                        due: 0,
+                        first: source,
+                        last: source,
+                    });
                 }
             }
         }

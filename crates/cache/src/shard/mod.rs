@@ -172,7 +172,8 @@ impl ShardCache {
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
         self.state.recall_overtaken_rows();
-        self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || self.reader.has_lookups());
+        self.gives_way_until
+            .take_if(|until| *until <= now || !self.orders.is_empty() || self.reader.has_lookups());
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -180,13 +181,19 @@ impl ShardCache {
         self.requests.extend(std::iter::from_fn(|| self.state.stream.poll(now)));
         let stream =
             Some(&self.state.stream).filter(|stream| stream.is_connected).and_then(|it| it.deadline());
-        self.wakes_at = stream.into_iter().chain(self.flush_deadline()).chain(self.leaves_at).chain(self.gives_way_until).min();
+        self.wakes_at = stream
+            .into_iter()
+            .chain(self.flush_deadline())
+            .chain(self.leaves_at)
+            .chain(self.gives_way_until)
+            .min();
         planted!(Bug::DefaultRowOnTimeout, planted_bugs::wake_soon(&mut self.wakes_at, &self.state));
     }
 
     /// Does the second half of a step, unless there is none or its peek is unanswered. Returns whether it did.
     pub fn finish_step_if_due(&mut self, now: Time) -> bool {
-        let is_due = self.plan.is_some() && self.gives_way_until.is_none() && !self.reader.is_peeking(&self.state);
+        let is_due =
+            self.plan.is_some() && self.gives_way_until.is_none() && !self.reader.is_peeking(&self.state);
         if is_due {
             self.state.now = now;
             self.finish_step();
@@ -252,7 +259,8 @@ impl ShardCache {
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
         self.has_peeked = self.reader.begin_step(state);
-        self.gives_way_until = (state.mode == Mode::Solo && !plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
+        self.gives_way_until =
+            (state.mode == Mode::Solo && !plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
         (self.plan, self.owes_ready) = (Some(plan), true);
     }
 

@@ -118,7 +118,13 @@ impl Plan {
     }
 
     /// In a job of several hosts a row waits for the end of its lease, unless it has turned hot or there is no room.
-    fn add_leased(&mut self, rows: &[Row], planned: &mut Vec<Slot>, state: &mut State, calendar: &mut Calendar) {
+    fn add_leased(
+        &mut self,
+        rows: &[Row],
+        planned: &mut Vec<Slot>,
+        state: &mut State,
+        calendar: &mut Calendar,
+    ) {
         let (step, mut pushed_early) = (state.step, 0);
         for (i, &row) in rows.iter().enumerate() {
             let copies = &mut state.copies;

@@ -152,7 +152,8 @@ impl Reader {
         let (first, is_finished) = (pinned.len(), |id: &BatchId| finished.binary_search(id).is_ok());
         for (batch, _) in parts {
             let own = is_finished(&batch.id).then(|| self.batches.remove(&batch.id)).flatten();
-            pinned.push(own.map_or_else(|| state.copies.pin_all(table, batch.ids(state.shard)), |it| it.slots));
+            pinned
+                .push(own.map_or_else(|| state.copies.pin_all(table, batch.ids(state.shard)), |it| it.slots));
         }
         let is_of_these = |joint: &Joint| {
             joint.batches.iter().eq(parts.iter().map(|it| &it.0.id)) && joint.batches.iter().all(is_finished)

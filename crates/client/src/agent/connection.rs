@@ -62,7 +62,8 @@ impl Connection {
         let joined = if was_interrupted { Err(Error::Interrupted) } else { message };
         Ok(joined.and_then(|pid| {
             let memory = file.ok_or_else(|| ErrorKind::NotFound.into()).and_then(|file| memory::map(&file));
-            let memory = memory.map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
+            let memory =
+                memory.map_err(|why| Cause::CannotShare(format!("cannot map the agent's memory: {why}")))?;
             Ok((Self { channel, memory, area: 0..0, rows: Vec::new() }, pid))
         }))
     }

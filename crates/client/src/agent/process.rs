@@ -182,7 +182,8 @@ impl Agent {
             ))),
             None => {
                 let failed = |why| Cause::CannotShare(format!("the agent cannot share memory: {why}"));
-                let (arena, file) = memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
+                let (arena, file) =
+                    memory::create().map(|(arena, file)| (Arc::new(arena), file)).map_err(failed)?;
                 let service = Arc::new((Service::new(Trainer::new(host, *rank, arena.clone()), arena), file));
                 trainers.insert(*rank, (*secret, Arc::downgrade(&service)));
                 Ok(service)

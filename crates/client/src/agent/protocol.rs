@@ -111,7 +111,12 @@ impl Part {
     /// How many bytes its arrays take, if its rows have so many floats.
     pub(super) fn bytes(&self, dim: usize) -> usize {
         let (rows, (floats, versions)) = (self.rows as usize, self.payload_lengths(dim));
-        let sizes = [rows * size_of::<RowId>(), rows * size_of::<u32>(), floats * size_of::<f32>(), versions * size_of::<Version>()];
+        let sizes = [
+            rows * size_of::<RowId>(),
+            rows * size_of::<u32>(),
+            floats * size_of::<f32>(),
+            versions * size_of::<Version>(),
+        ];
         sizes.iter().map(|size| size.next_multiple_of(ALIGNMENT)).sum()
     }
 

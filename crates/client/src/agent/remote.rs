@@ -149,7 +149,8 @@ impl AgentSession {
         let written = connection
             .reserve(bytes, deadline)?
             .and_then(|()| operands.iter().zip(connection.arrays(&parts, &dims)).try_for_each(write));
-        let request = Request::Call { operation: operation.clone(), parts: parts.clone(), timeout: deadline.timeout };
+        let request =
+            Request::Call { operation: operation.clone(), parts: parts.clone(), timeout: deadline.timeout };
         let answer = match written {
             Ok(()) => connection.call(&request, deadline)?,
             Err(error) => Err(error),

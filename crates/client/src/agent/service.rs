@@ -56,7 +56,13 @@ impl<C: Calls> Service<C> {
         Some(Reply { answer, rows, area: lent.area.place().unwrap_or_default() })
     }
 
-    fn call(&self, operation: &Operation, parts: &[Part], timeout: Duration, lent: &mut Lent) -> Result<Answer> {
+    fn call(
+        &self,
+        operation: &Operation,
+        parts: &[Part],
+        timeout: Duration,
+        lent: &mut Lent,
+    ) -> Result<Answer> {
         lent.rows.clear();
         let dims = self.dims_of(parts)?;
         let given = self.take_arrays(operation, parts, &dims, &mut lent.area)?;
@@ -84,7 +90,13 @@ impl<C: Calls> Service<C> {
     }
 
     /// If a step's gradients lie in the `area`, they keep it, and another takes its place.
-    fn take_arrays(&self, operation: &Operation, parts: &[Part], dims: &[usize], area: &mut Buffer) -> Result<Given> {
+    fn take_arrays(
+        &self,
+        operation: &Operation,
+        parts: &[Part],
+        dims: &[usize],
+        area: &mut Buffer,
+    ) -> Result<Given> {
         let (mut given, mut in_place) = (Given::default(), Vec::new());
         let (start, mut memory) = (area.as_ptr().addr(), area.as_mut_bytes());
         for (part, &dim) in parts.iter().zip(dims) {
@@ -120,7 +132,8 @@ impl<C: Calls> Service<C> {
 
 /// Refuses a call whose rows, of so many floats each, would take more memory than one call may.
 pub(super) fn check_size(parts: &[Part], dims: &[usize]) -> Result<()> {
-    let with_floats = |(part, &dim): (&Part, &usize)| Part { payload: Payload::Gradients(0.0), ..*part }.bytes(dim);
+    let with_floats =
+        |(part, &dim): (&Part, &usize)| Part { payload: Payload::Gradients(0.0), ..*part }.bytes(dim);
     if parts.iter().zip(dims).map(with_floats).fold(0, usize::saturating_add) > MAX_MEMORY_BYTES {
         return Err(Error::Invalid("one call on a shared cache takes at most 2 GiB of rows".into()));
     }

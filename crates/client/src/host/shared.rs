@@ -63,7 +63,7 @@ impl Shared {
                 coordinator_trouble: None,
                 is_stopped: false,
                 is_broken: false,
- sleepers: Vec::new(),
+                sleepers: Vec::new(),
             }),
             partitions,
             traffic: Mutex::default(),
@@ -113,7 +113,9 @@ impl Shared {
                 Poll::Pending if now < next_check => {
                     let own = thread::current();
                     state.sleepers.push(own.clone());
-                    MutexGuard::unlocked(&mut state, || thread::park_timeout(next_check.min(began + timeout) - now));
+                    MutexGuard::unlocked(&mut state, || {
+                        thread::park_timeout(next_check.min(began + timeout) - now)
+                    });
                     state.sleepers.retain(|it| it.id() != own.id());
                     continue;
                 }

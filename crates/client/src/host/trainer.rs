@@ -80,7 +80,12 @@ impl Trainer {
 }
 
 impl Calls for Trainer {
-    fn make(&self, operation: &Operation, given: Given, timeout: Duration) -> Result<(Answer, Vec<FetchedRows>)> {
+    fn make(
+        &self,
+        operation: &Operation,
+        given: Given,
+        timeout: Duration,
+    ) -> Result<(Answer, Vec<FetchedRows>)> {
         let (shared, began) = (&self.host.shared, self.host.shared.now());
         let answer = match operation {
             Operation::Counts(table) => Answer::Counts(self.counts(*table).into()),
@@ -107,7 +112,13 @@ impl Session for Trainer {
             if let &Floats::Gradients { values, lr } = floats {
                 let mut copy = self.arena.take(values.len());
                 copy_gradients(values, &mut copy)?;
-                given.gradients.push(Gradients::in_place(*table, batch.clone(), copy.into(), 0..values.len(), lr)?);
+                given.gradients.push(Gradients::in_place(
+                    *table,
+                    batch.clone(),
+                    copy.into(),
+                    0..values.len(),
+                    lr,
+                )?);
             } else {
                 given.batches.push((*table, batch.clone()));
             }
