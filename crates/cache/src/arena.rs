@@ -22,14 +22,13 @@ use std::sync::{Arc, Mutex};
 use embank_rows::{ShardId, prefetch_at};
 use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
 
+use crate::ahead::{AHEAD, ahead};
 use crate::batch::SplitBatch;
 
 /// A buffer starts on a cache line.
 const LEAST_FLOATS: usize = 16;
 /// A larger buffer gives its pages back after each use, since it is probably for one large read.
 const MOST_KEPT_FLOATS: usize = 64 << 20;
-/// How many rows ahead a writer asks for the place of a row.
-const AHEAD: usize = 8;
 
 /// Where one trainer's buffers come from. The default has no mapping, and takes each from the allocator.
 #[derive(Debug, Default)]
@@ -202,7 +201,7 @@ impl BatchRows {
         let (positions, dim) = (self.batch.positions(shard), self.batch.dim());
         let row_at = |position: u32| self.buffer.start.as_ptr().wrapping_add(position as usize * dim);
         for i in rows {
-            if let Some(&later) = positions.get(i + AHEAD) {
+            for &later in ahead(positions, i, AHEAD / 2) {
                 prefetch_at(row_at(later).cast(), dim * size_of::<f32>());
             }
             // SAFETY: the buffer has a row for each position, and the lock makes those of this shard ours.

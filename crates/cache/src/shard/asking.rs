@@ -13,10 +13,11 @@ use embank_wire::{
 };
 
 use super::buffers::Buffer;
-use super::copies::{AHEAD, Copies, Flags};
+use super::copies::{Copies, Flags};
 use super::index::Slot;
 use super::state::State;
 use super::writing::push_held;
+use crate::ahead::{AHEAD, ahead};
 use crate::arena::BatchRows;
 use crate::batch::Piece;
 use crate::command::{Report, Ticket};
@@ -79,7 +80,7 @@ impl Wanted {
         let (was_named, mut is_outdated) = (self.tables.contains_key(&table), false);
         let listed = self.tables.entry(table).or_default();
         for (i, &slot) in slots.iter().enumerate() {
-            slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+            ahead(slots, i, AHEAD).for_each(|&slot| state.copies.prefetch_entry(slot));
             let entry = &mut state.copies[slot];
             let is_listed = if self.is_for_later {
                 listed.get(entry.place as usize) == Some(&slot)
@@ -288,7 +289,7 @@ impl Arrived {
         let mut held_until = self.held_until.iter().peekable();
         for (i, &slot) in self.slots.iter().enumerate() {
             let pushed_in = held_until.next_if(|held| held.0 == i).map_or(u64::MAX, |held| held.1);
-            self.slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+            ahead(&self.slots, i, AHEAD).for_each(|&slot| state.copies.prefetch_entry(slot));
             let Copies { entries, values, .. } = &mut state.copies;
             let entry = &mut entries[slot as usize];
             let is_late = entry.is(Flags::ANSWER_IS_LATE);

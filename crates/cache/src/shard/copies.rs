@@ -15,10 +15,9 @@ use super::buffers::{Buffer, Buffers};
 use super::index::{self, Slot, Tag};
 use super::pages::Pages;
 use super::reports::Reports;
+use crate::ahead::{AHEAD, ahead};
 use crate::config::{Handle, Table};
 
-/// How many rows ahead a loop asks for what it will need.
-pub(super) const AHEAD: usize = 20;
 const MAX_USES: u8 = 4;
 /// A solo cache keeps rows at first sight while they take under one part in so many of it, as all of a small table do.
 const TRIAL_SHARE: u64 = 16;
@@ -160,8 +159,8 @@ impl Copies {
         self.row_bytes[table.handle.0 as usize] = table.row_bytes;
         let tags = Vec::from_iter(ids.clone().map(|id| self.tag(table.handle, id)));
         let pinned = ids.enumerate().map(|(i, id)| {
-            tags.get(i + 2 * AHEAD).inspect(|&&tag| self.index.prefetch(tag));
-            tags.get(i + AHEAD).inspect(|&&tag| self.prefetch_entry(self.index.guess(tag)));
+            ahead(&tags, i, 2 * AHEAD).for_each(|&tag| self.index.prefetch(tag));
+            ahead(&tags, i, AHEAD).for_each(|&tag| self.prefetch_entry(self.index.guess(tag)));
             let slot =
                 self.search(tags[i], table.handle, id).unwrap_or_else(|| self.insert(tags[i], table, id));
             self[slot].pins += 1;
@@ -177,10 +176,7 @@ impl Copies {
     /// Takes a pin off each of these entries, and frees those that nothing needs any more.
     pub fn unpin_all(&mut self, slots: &[Slot]) {
         for (i, &slot) in slots.iter().enumerate() {
-            slots.get(i + 2 * AHEAD).inspect(|&&slot| self.prefetch_entry(slot));
-            if let Some(entry) =
-                slots.get(i + AHEAD).map(|&slot| &self[slot]).filter(|it| it.pins == 1 && !it.is_kept())
-            {
+            for entry in self.look_ahead(slots, i, |&slot| slot).filter(|it| it.pins == 1 && !it.is_kept()) {
                 self.index.prefetch(self.tag(entry.table, entry.id));
             }
             self.unpin(slot);
@@ -241,7 +237,7 @@ impl Copies {
     /// Counts a solo host's use of these rows, and lets in those that are worth keeping.
     pub fn record_uses(&mut self, slots: &[Slot], reports: &mut Reports) {
         for (i, &slot) in slots.iter().enumerate() {
-            if let Some(&later) = slots.get(i + AHEAD).filter(|&&later| !self[later].is_kept()) {
+            for &later in ahead(slots, i, AHEAD).filter(|&&later| !self[later].is_kept()) {
                 let set = self.sighting(later).0;
                 prefetch(self.sightings.get(set..=set).unwrap_or_default());
             }
@@ -294,12 +290,17 @@ impl Copies {
         prefetch(self.entries.get(slot as usize..=slot as usize).unwrap_or_default());
     }
 
-    /// In a loop over `items`, at `i`: asks for a later entry, and returns one that was asked for earlier, whose floats
-    /// are now to be asked for.
+    /// In a loop over `items`, at `i`: asks for later entries, and returns those that were asked for earlier, whose
+    /// floats are now to be asked for.
     #[inline]
-    pub fn look_ahead<T>(&self, items: &[T], i: usize, slot_of: impl Fn(&T) -> Slot) -> Entry {
-        items.get(i + 2 * AHEAD).inspect(|item| self.prefetch_entry(slot_of(item)));
-        items.get(i + AHEAD).map(|item| self[slot_of(item)]).unwrap_or_default()
+    pub fn look_ahead<'a, T>(
+        &'a self,
+        items: &'a [T],
+        i: usize,
+        slot_of: impl Fn(&T) -> Slot + 'a,
+    ) -> impl Iterator<Item = &'a Entry> {
+        ahead(items, i, 2 * AHEAD).for_each(|item| self.prefetch_entry(slot_of(item)));
+        ahead(items, i, AHEAD).map(move |item| &self[slot_of(item)])
     }
 
     /// `pinned` has each slot once for each thing that pins it.

@@ -6,11 +6,12 @@ use embank_rows::{
 };
 use embank_wire::{PushedRow, PushedRowsBuilder, TablePush};
 
-use super::copies::{AHEAD, Copies, Flags};
+use super::copies::{Copies, Flags};
 use super::index::Slot;
 use super::joint::{Joint, Row};
 use super::plan::Plan;
 use super::state::State;
+use crate::ahead::{AHEAD, ahead};
 use crate::arena::BatchRows;
 use crate::batch::Piece;
 use crate::command::TableGradients;
@@ -43,7 +44,7 @@ impl<'a> Summands<'a> {
         let terms = |row| {
             joint.sources_of(row).map(|it| &self.parts[it.part as usize][it.position as usize * dim..][..dim])
         };
-        if let Some(later) = rows.get(i + AHEAD / 2) {
+        for later in ahead(rows, i, AHEAD / 2) {
             terms(later).for_each(|term| prefetch_at(term.as_ptr().cast(), size_of_val(term)));
         }
         sum_gradients(&mut self.sum, earlier, terms(&rows[i]));
@@ -197,7 +198,7 @@ pub(super) fn gather(
 ) -> Option<(Piece, u64)> {
     let (mut oldest, mut versions) = (u64::MAX, Vec::with_capacity(slots.len()));
     into.write(state.shard, 0..slots.len(), |i, row| {
-        state.copies.values.prefetch(state.copies.look_ahead(slots, i, |&slot| slot).copy);
+        state.copies.look_ahead(slots, i, |&slot| slot).for_each(|it| state.copies.values.prefetch(it.copy));
         let entry = Some(&state.copies[slots[i]]).filter(|entry| entry.is_good(step, oldest_clock))?;
         row.copy_from_slice(&state.copies.values.floats(entry.copy)[..row.len()]);
         versions.push(entry.version);
@@ -210,14 +211,15 @@ pub(super) fn gather(
 /// Asks for what a later row holds, and for its copy or else just for the optimizer's state at the end of that.
 #[inline]
 fn prefetch_floats(copies: &Copies, rows: &[Row], i: usize, with_copy: bool) {
-    let later = copies.look_ahead(rows, i, |row| row.slot);
-    copies.held.prefetch_note(later.held);
-    copies.held.prefetch(later.held);
-    match with_copy && (later.held.exists() || later.is_kept()) {
-        true => copies.values.prefetch(later.copy),
-        false => {
-            let floats = copies.values.floats(later.copy);
-            prefetch(&floats[floats.len().saturating_sub(1)..]);
+    for later in copies.look_ahead(rows, i, |row| row.slot) {
+        copies.held.prefetch_note(later.held);
+        copies.held.prefetch(later.held);
+        match with_copy && (later.held.exists() || later.is_kept()) {
+            true => copies.values.prefetch(later.copy),
+            false => {
+                let floats = copies.values.floats(later.copy);
+                prefetch(&floats[floats.len().saturating_sub(1)..]);
+            }
         }
     }
 }

@@ -6,10 +6,11 @@ use std::iter::repeat;
 use embank_rows::Format;
 use embank_wire::{Forecast, Marks, ReadKind};
 
-use super::copies::{AHEAD, Flags};
+use super::copies::Flags;
 use super::index::Slot;
 use super::state::State;
 use super::writing::room_in_round;
+use crate::ahead::{AHEAD, ahead};
 
 /// The urgent rows that the shard has been told to expect in the next round.
 #[derive(Default)]
@@ -47,7 +48,7 @@ impl ExpectedPushes {
     /// Lets the rows that nobody will peek at go in the last part of the step that `state` is about to take.
     pub fn settle(self, state: &mut State) {
         for (i, &slot) in self.slots.iter().enumerate() {
-            self.slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+            ahead(&self.slots, i, AHEAD).for_each(|&slot| state.copies.prefetch_entry(slot));
             let entry = &mut state.copies[slot];
             if !self.peeked.has(i) && entry.due() <= state.step {
                 entry.flags -= Flags::URGENT;
@@ -62,7 +63,7 @@ fn urgent_and_due<'a>(lists: impl Iterator<Item = &'a [Slot]>, state: &mut State
     let mut listed = Vec::new();
     for slots in lists {
         for (i, &slot) in slots.iter().enumerate() {
-            slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+            ahead(slots, i, AHEAD).for_each(|&slot| state.copies.prefetch_entry(slot));
             let held_until = state.copies.held_until(slot);
             let entry = &mut state.copies[slot];
             let is_due = entry.due().min(held_until) <= state.step;

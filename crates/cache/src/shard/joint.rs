@@ -3,9 +3,10 @@
 
 use embank_planted::planted;
 
-use super::copies::{AHEAD, Entry};
+use super::copies::Entry;
 use super::index::Slot;
 use super::state::State;
+use crate::ahead::{AHEAD, ahead};
 use crate::batch::{BatchId, SplitBatch};
 use crate::config::{Handle, Mode};
 
@@ -63,7 +64,7 @@ impl Joint {
         for (part, &(batch, slots)) in (0..).zip(parts) {
             let (table, counts) = (batch.table, batch.batch.counts());
             for (i, (&slot, &position)) in slots.iter().zip(batch.positions(state.shard)).enumerate() {
-                slots.get(i + AHEAD).inspect(|&&slot| state.copies.prefetch_entry(slot));
+                ahead(slots, i, AHEAD).for_each(|&slot| state.copies.prefetch_entry(slot));
                 let (entry, source) = (&mut state.copies[slot], sources.len() as u32);
                 let occurrences = counts[position as usize];
                 sources.push(Source { part, position, next: NONE });

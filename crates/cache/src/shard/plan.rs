@@ -94,7 +94,10 @@ impl Plan {
         let (row_floats, may_hold) = (known.table.spec().row_floats(), self.number >= known.shared_until);
         let can_step = known.table.can_step_copies();
         for (i, &row) in rows.iter().enumerate() {
-            state.copies.held.prefetch_note(state.copies.look_ahead(rows, i, |row| row.slot).held);
+            state
+                .copies
+                .look_ahead(rows, i, |row| row.slot)
+                .for_each(|it| state.copies.held.prefetch_note(it.held));
             let Copies { entries, values, held, .. } = &mut state.copies;
             let entry = &mut entries[row.slot as usize];
             let (is_needed, stays) = (entry.pins > row.updates, entry.is_kept() && may_hold);
@@ -128,7 +131,7 @@ impl Plan {
         let (step, mut pushed_early) = (state.step, 0);
         for (i, &row) in rows.iter().enumerate() {
             let copies = &mut state.copies;
-            copies.held.prefetch_note(copies.look_ahead(rows, i, |row| row.slot).held);
+            copies.look_ahead(rows, i, |row| row.slot).for_each(|it| copies.held.prefetch_note(it.held));
             let (has_room, held) = (copies.has_room_for(row.slot), *copies.held.note(copies[row.slot].held));
             let entry = &mut copies[row.slot];
             entry.place = planned.len() as u32;
@@ -158,7 +161,10 @@ impl Plan {
     /// Adds the rows whose leases end in this step, though no trainer has used them in it.
     fn add_due(&mut self, listed: Vec<Slot>, mut planned: Vec<Slot>, state: &mut State) {
         for (i, &slot) in listed.iter().enumerate() {
-            state.copies.held.prefetch_note(state.copies.look_ahead(&listed, i, |&slot| slot).held);
+            state
+                .copies
+                .look_ahead(&listed, i, |&slot| slot)
+                .for_each(|it| state.copies.held.prefetch_note(it.held));
             let due = state.copies.held.note(state.copies[slot].held).due;
             state.copies.count_as_kept(slot, false, &mut state.reports);
             let entry = &mut state.copies[slot];

@@ -5,12 +5,12 @@ use embank_wire::{
     Lost, MAX_ROUND_BYTES, MAX_ROWS_BYTES, Part, PushedRow, PushedRowsBuilder, RoundTag, Step, TablePush,
 };
 
-use super::copies::AHEAD;
 use super::execute::encode;
 use super::index::Slot;
 use super::joint::Row;
 use super::plan::Plan;
 use super::state::State;
+use crate::ahead::{AHEAD, ahead};
 use crate::batch::SplitBatch;
 use crate::command::Report;
 use crate::config::{Handle, Mode};
@@ -107,7 +107,7 @@ pub(super) fn settle(state: &mut State) -> Vec<Handle> {
     for (Block { handle, updates, entries, .. }, fate) in state.stream.pushes.take_fates() {
         let is_applied = matches!(fate, Fate::Acknowledged);
         for (i, &(slot, steps)) in entries.iter().enumerate() {
-            entries.get(i + 2 * AHEAD).inspect(|it| state.copies.prefetch_entry(it.0));
+            ahead(&entries, i, 2 * AHEAD).for_each(|it| state.copies.prefetch_entry(it.0));
             let version = &mut state.copies[slot].version.0;
             *version = version.saturating_add(u64::from(steps) * u64::from(is_applied));
         }

@@ -1,0 +1,12 @@
+//! Asking memory for a row some turns before a loop needs it, so that the loop's cache misses overlap.
+
+/// How many rows ahead a loop usually asks.
+pub(crate) const AHEAD: usize = 20;
+
+/// The items to ask for in turn `i` of a loop that stays so far ahead. In the first turn those are all up to there,
+/// because with many shards or tables most lists are no longer than that.
+#[inline(always)]
+pub(crate) fn ahead<T>(items: &[T], i: usize, distance: usize) -> std::slice::Iter<'_, T> {
+    let end = items.len().min(i + distance + 1);
+    items[if i == 0 { 0 } else { end.min(i + distance) }..end].iter()
+}
