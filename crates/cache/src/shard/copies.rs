@@ -340,7 +340,7 @@ impl Copies {
             self.sightings = vec![[0; SIGHTINGS_A_SET]; sets];
         }
         let (set, fingerprint) = self.sighting(slot);
-        let set = &mut self.sightings[set as usize];
+        let set = &mut self.sightings[set];
         let was_seen = set.contains(&fingerprint);
         if !was_seen {
             self.turned_away += 1;
