@@ -14,7 +14,7 @@
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
-use embank_rows::Format;
+use embank_rows::{Format, prefetch_at};
 
 use crate::columns::{self, MAX_ROWS_BYTES, ensure};
 use crate::malformed::Malformed;
@@ -77,6 +77,11 @@ impl Ring {
     #[inline]
     fn get(&self, place: usize) -> u64 {
         self.ids[self.wrap(place)]
+    }
+
+    #[inline]
+    fn prefetch(&self, place: usize) {
+        prefetch_at(std::ptr::from_ref(&self.ids[self.wrap(place)]).cast(), 1);
     }
 
     /// Returns the id's place.
@@ -283,6 +288,7 @@ impl IdExpander {
                     cursor as u64 - 1
                 }
             };
+            self.ring.prefetch(select_unpredictable(kind(i) == NEW, 0, number as usize));
             *bytes = number.to_le_bytes();
         }
         for (i, bytes) in ids.iter_mut().enumerate() {
