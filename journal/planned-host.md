@@ -28,6 +28,8 @@ in `crates/cache/src/shard/mod.rs` are those two lists.
 
 ## Rows are copied through the agent
 
+[Arenas](arenas.md) have since removed the agent's two copies.
+
 The prototype let ranks map the agent's slab and gather from it. I kept the old agent's rule instead: the agent trusts nothing in shared memory,
 copies gradients out before it checks them, and copies rows in. A trainer that scribbles can then harm nobody, and a rank that is slow to gather
 cannot hold a slot that the agent wants to reuse.

@@ -96,4 +96,4 @@ for 3% to 19% more CPU. So a cache now takes at least four threads, if the machi
 - **Reading gradients where they lie in shared memory** (`40b6402`) should have saved one host 0.6 of its 4 ms. A trainer could change them after their check, so the partitions checked each as they used it.
   The wait *rose*, from 5.6–6.2 to 6.0–8.3 ms in six pairs of runs on a busy machine, and so did the CPU. The copy is one sequential pass, and the partitions then find the rows in the agent's own memory. In place they are scattered reads
   from small pages that another core has just written. Asking for huge pages (`MADV_COLLAPSE`) failed for most mappings, which were not aligned, and with it the wait was 5.4 to 6.4 ms. I kept the copy.
-- **One host's wait is unchanged.** [planned-host](planned-host.md#rows-are-copied-through-the-agent) has its stages. The cure is still to put the next batch's cold rows where its trainer can see them while the model computes, and to patch only the hot ones after the step.
+- **One host's wait was unchanged.** [arenas](arenas.md) tells how it was shortened later, and why gradients are now read in place after all.

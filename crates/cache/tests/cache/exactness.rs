@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embank_cache::{CacheConfig, Call, Gradients};
-use embank_rows::{Batch, Optimizer, RowId, ShardId};
+use embank_rows::{Batch, Format, Optimizer, RowId, ShardId};
 use embank_wire::Staleness;
 use rand::prelude::*;
 
@@ -158,4 +158,28 @@ fn the_steps_of_a_cache_whose_copy_lacks_anothers_updates_are_not_merged_with_ea
     }
     let (found, wanted) = (rig.truth(RowId(1)).0[0], plain.row(RowId(1))[0]);
     assert!((found / wanted - 1.0).abs() < 0.1, "the row moved to {found}, not {wanted}");
+}
+
+#[test]
+fn a_float_that_a_trainer_spoils_after_its_check_counts_as_zero_on_every_wire() {
+    for (wire, bytes) in
+        [Format::F32, Format::Int8, Format::Compact].into_iter().flat_map(|it| [(it, 0), (it, 1 << 20)])
+    {
+        let config = CacheConfig { wire: Some(wire), bytes, ..CacheConfig::default() };
+        let (mut rig, rows) = (Rig::new(Optimizer::sgd(1.0), fixed(1000, 64), &[config]), batch(0..600));
+        let junk = [f32::NAN, f32::INFINITY, -3e38];
+        let floats = (0..600).flat_map(|row| [junk.get(row % 6).copied().unwrap_or(-1.0); DIM]);
+        let buffer = Arc::new(Vec::from_iter(floats).into());
+        rig.lookup(0, &rows);
+        let gradients = Gradients::in_place(TABLE, rows.clone(), buffer, 0..600 * DIM, 1.0).unwrap();
+        rig.call(0, Call::Step(vec![gradients])).unwrap().unwrap();
+        rig.flush(0);
+        for row in 0..600 {
+            let ((values, version), wanted) = (rig.truth(RowId(row)), f32::from(row % 6 >= 3));
+            assert!(
+                version.0 == 1 && values.iter().all(|it| (it - wanted).abs() < 0.4),
+                "{wire}: {values:?}"
+            );
+        }
+    }
 }
