@@ -32,8 +32,9 @@ A solo host also knows then which rows the next lookups need. Only those are pla
 
 **Bulk work gives way.** The partitions were now done after 2 ms, but a trainer often got its rows after 4. A partition begins the second half of its step at once, and the kernel had put the waking trainer on that
 partition's core, where it waited for a whole time slice. That is probably what spoiled the earlier attempt too: the sooner the first half ends, the more of the wake-ups meet bulk work.
-A solo host now holds the second half back until the trainers have taken their rows, or for 4 ms. In six pairs of runs the mean wait fell every time, by 13% to 40%.
-A synchronous job does not do this, since its last parts have to keep slow links busy.
+A host now holds the second half back until the trainers have taken their rows, or for 4 ms. In six pairs of runs the mean wait fell every time, by 13% to 40%.
+I first left synchronous jobs out, since their last parts have to keep slow links busy. But the 4 ms count from the beginning of the step, so on a slow link they are over before the peek is answered.
+With 2 hosts on `clicks` and a model of 30 ms, the median wait fell from 6.6–7.1 to 4.8–5.5 ms in three pairs. With a model of only 3 ms and a limit of 8, one pair was level and one 11% slower.
 
 Two smaller things were kept. A condition variable woke a host's callers one after another, about 90 µs apart, so they are now woken together. And loops asked memory for the row 20 turns ahead, and so never for the first 20.
 With many shards or tables that is most of a list. Asking for them first took 3% to 15% off the host's CPU in five of six pairs of runs, and added 8% in the sixth.

@@ -318,7 +318,7 @@ impl Group {
             }
         }
         let rows = ready!(self.fetches.take_all(fetches));
-        if self.fetches.is_empty() && self.config.job.is_some() && self.config.mode() == Mode::Solo {
+        if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);
         }
         batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));

@@ -37,7 +37,7 @@ use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
 
-/// How long a solo host's second half of a step waits for the trainers to take their next rows. If it began at once, it
+/// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
 /// would keep the cores on which they are about to wake.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
 
@@ -172,8 +172,8 @@ impl ShardCache {
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
         self.state.recall_overtaken_rows();
-        self.gives_way_until
-            .take_if(|until| *until <= now || !self.orders.is_empty() || self.reader.has_lookups());
+        let is_needed = self.reader.has_lookups() && !self.reader.is_peeking(&self.state);
+        self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || is_needed);
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -259,8 +259,7 @@ impl ShardCache {
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
         self.has_peeked = self.reader.begin_step(state);
-        self.gives_way_until =
-            (state.mode == Mode::Solo && !plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
+        self.gives_way_until = (!plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
         (self.plan, self.owes_ready) = (Some(plan), true);
     }
 
