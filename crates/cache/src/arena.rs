@@ -165,6 +165,17 @@ impl Drop for Buffer {
     }
 }
 
+/// Some of a buffer's floats.
+#[derive(Clone, Debug)]
+pub(crate) struct Values(pub Arc<Buffer>, pub Range<usize>);
+
+impl Values {
+    #[inline]
+    pub fn get(&self) -> &[f32] {
+        &self.0[self.1.clone()]
+    }
+}
+
 /// The values of a batch's distinct rows, which all shards fill in at the same time.
 #[derive(Debug)]
 pub(crate) struct BatchRows {

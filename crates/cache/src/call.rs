@@ -6,7 +6,7 @@ use std::sync::Arc;
 use embank_rows::{Batch, Invalid, ShardId, TableId, Version, check_gradients, check_lr};
 use embank_wire::{Error, History, TableInfo, Time};
 
-use crate::arena::{BatchRows, Buffer};
+use crate::arena::{BatchRows, Buffer, Values};
 use crate::batch::{Piece, SplitBatch};
 use crate::command::Ticket;
 use crate::config::{Handle, Rank};
@@ -68,10 +68,6 @@ pub struct Gradients {
     pub(crate) lr: f32,
 }
 
-/// Some of a buffer's floats.
-#[derive(Clone, Debug)]
-pub(crate) struct Values(Arc<Buffer>, Range<usize>);
-
 impl Gradients {
     /// `values` has a gradient for each distinct row of `batch`. Refuses those that could harm a row.
     pub fn new(table: Handle, batch: Arc<Batch>, values: Vec<f32>, lr: f32) -> Result<Self, Invalid> {
@@ -91,13 +87,6 @@ impl Gradients {
     ) -> Result<Self, Invalid> {
         check_lr(lr)?;
         Ok(Self { table, batch, values: Values(buffer, at), lr })
-    }
-}
-
-impl Values {
-    #[inline]
-    pub fn get(&self) -> &[f32] {
-        &self.0[self.1.clone()]
     }
 }
 

@@ -5,9 +5,8 @@ use std::sync::{Arc, OnceLock};
 use embank_rows::{ShardId, TypicalGradient, number};
 use embank_wire::{Error, History, Lost, Time};
 
-use crate::arena::BatchRows;
+use crate::arena::{BatchRows, Values};
 use crate::batch::{BatchId, Piece, SplitBatch};
-use crate::call::Values;
 use crate::config::{Handle, Table};
 use crate::stats::Stats;
 

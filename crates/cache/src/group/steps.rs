@@ -7,8 +7,9 @@ use embank_planted::planted;
 use embank_rows::ShardId;
 use embank_wire::{Error, Result};
 
+use crate::arena::Values;
 use crate::batch::SplitBatch;
-use crate::call::{Gradients, Values};
+use crate::call::Gradients;
 use crate::command::{JointStep, TableGradients};
 use crate::config::{HostConfig, Rank, Table};
 

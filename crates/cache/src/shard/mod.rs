@@ -5,6 +5,7 @@
 //! trainers wait for. The second is done while they compute.
 
 mod asking;
+mod batches;
 mod buffers;
 mod copies;
 mod execute;
@@ -250,7 +251,7 @@ impl ShardCache {
             }
         }
         std::mem::take(&mut self.expected).settle(state);
-        let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
+        let mut plan = Plan::new(step, state, &mut self.reader.batches, &mut self.calendar);
         state.step += 1;
         match state.mode {
             Mode::Solo => execute::hold(&mut plan, state),
@@ -263,7 +264,7 @@ impl ShardCache {
         (self.plan, self.owes_ready) = (Some(plan), true);
     }
 
-    /// The second half: the other rows' gradients, and the reads for later steps.
+    /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
         plan.add_cold_rows(state);
@@ -277,9 +278,9 @@ impl ShardCache {
             let due = self.calendar.get(&state.step).map(Vec::as_slice);
             self.expected = ExpectedPushes::announce(batches.chain(due), state);
         }
-        self.reader.release(&plan.step.finished, state);
+        self.reader.batches.release(&plan.step.finished, state);
         plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));
-        self.reader.join_ahead(&plan.step.next, state);
+        self.reader.batches.join_ahead(&plan.step.next, state);
 
         if self.flush_deadline().is_some() {
             self.push_old_gradients();
@@ -329,7 +330,7 @@ impl ShardCache {
                     .prefetch(&Vec::from_iter(batches.iter().map(|it| (state.step, it.clone()))), state);
             }
             Order::Release(batches) => {
-                self.reader.release(batches, state);
+                self.reader.batches.release(batches, state);
                 self.reader.cancel_unwanted_reads(state);
             }
             Order::Lookup { ticket, rows, horizon } => {
@@ -343,7 +344,7 @@ impl ShardCache {
             Order::Step(step) if state.config.job.is_some() || step.touches(state.shard) => {
                 self.begin_step(step.clone())
             }
-            Order::Step(step) => self.reader.release(&step.finished, state),
+            Order::Step(step) => self.reader.batches.release(&step.finished, state),
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
             Order::Overwrite { ticket, batch, values } => {
                 writing::overwrite(batch, values.get(), state);
@@ -430,7 +431,7 @@ impl ShardCache {
         }
         state.stream.pushes.leave_rounds();
         state.mode = Mode::Solo;
-        self.reader.join_ahead(&[], state);
+        self.reader.batches.join_ahead(&[], state);
         self.reader.begin_step(state);
         for question in state.stream.reads.cancel(|question| question.kind != ReadKind::Plain) {
             self.reader.handle_answer(question, &[], state.now, state);

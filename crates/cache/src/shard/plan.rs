@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use embank_wire::Lost;
 
+use super::batches::Batches;
 use super::copies::{Copies, Entry, Flags};
 use super::index::Slot;
 use super::joint::{Joint, Row};
-use super::reading::Reader;
 use super::state::State;
 use crate::command::{JointStep, Report, TableGradients};
 use crate::config::Mode;
@@ -41,13 +41,13 @@ impl Plan {
     pub fn new(
         step: Arc<JointStep>,
         state: &mut State,
-        reader: &mut Reader,
+        batches: &mut Batches,
         calendar: &mut Calendar,
     ) -> Self {
         let mut plan = Self { step: step.clone(), number: state.step, ..Self::default() };
         let mut planned = Vec::new();
         for gradients in &step.tables {
-            let joint = plan.join(gradients, state, reader);
+            let joint = plan.join(gradients, state, batches);
             match state.mode {
                 _ if joint.hot.is_empty() => {}
                 Mode::Solo => plan.add_local_steps(&joint.hot, state),
@@ -68,7 +68,7 @@ impl Plan {
     }
 
     /// Lists each row of one table once, with the gradients of all trainers that have it.
-    fn join(&mut self, gradients: &TableGradients, state: &mut State, reader: &mut Reader) -> Joint {
+    fn join(&mut self, gradients: &TableGradients, state: &mut State, batches: &mut Batches) -> Joint {
         let table = gradients.table.handle;
         let Some(known) = state.tables.get_mut(&table) else {
             // It has failed since these were accepted, and the group knows why.
@@ -80,7 +80,7 @@ impl Plan {
             return Joint::default();
         };
         known.lr = gradients.lr;
-        let joint = reader.take_joint(gradients, &self.step.finished, &mut self.pinned, state);
+        let joint = batches.take_joint(gradients, &self.step.finished, &mut self.pinned, state);
         let rows = joint.hot.len() + joint.cold.len();
         if rows > 0 {
             state.reports.counts(table).host_rows += rows as u64;

@@ -1,28 +1,25 @@
-//! Serving lookups: the batches whose rows one shard's cache holds on to, and the lookups that wait for them.
+//! Serving lookups: reading ahead for the batches that are announced, and the lookups that wait for their rows.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embank_planted::planted;
 use embank_wire::{TableRows, Time};
 
 use super::asking::{Arrived, Occasion, Wanted, decode_exact};
+use super::batches::Batches;
 use super::execute::gather;
 use super::index::Slot;
-use super::joint::Joint;
 use super::state::State;
 use super::writing::push_held;
 use crate::arena::BatchRows;
 use crate::batch::{BatchId, SplitBatch};
-use crate::command::{Report, TableGradients, Ticket};
-use crate::config::{Handle, Mode};
+use crate::command::{Report, Ticket};
+use crate::config::Mode;
 use crate::stream::{Destination, Question, ReadNumber, Section};
 
 #[derive(Default)]
 pub(super) struct Reader {
-    batches: BTreeMap<BatchId, Pinned>,
-    /// Each is good until its table has another batch, which may turn more of its rows hot.
-    joints: BTreeMap<Handle, Joint>,
+    pub batches: Batches,
     lookups: Vec<Lookup>,
     /// Answers for the next step. Copies change only between steps, so that no lookup depends on when one came.
     parked: Vec<Arrived>,
@@ -30,13 +27,6 @@ pub(super) struct Reader {
     peek: ReadNumber,
     /// A synchronous job's batches that are announced, and their steps.
     upcoming: Vec<(u64, BatchId)>,
-}
-
-/// A batch's entries, which it pins.
-struct Pinned {
-    slots: Vec<Slot>,
-    /// The last read that was made for it.
-    awaits: ReadNumber,
 }
 
 struct Lookup {
@@ -65,7 +55,7 @@ impl Reader {
             let mut wanted = Wanted::new(of_one_step[0].0, state);
             let batches = || of_one_step.iter().map(|(_, batch)| batch);
             for batch in batches() {
-                let Some(pinned) = self.pin(batch, state) else { continue };
+                let Some(pinned) = self.batches.pin(batch, state) else { continue };
                 let known = &state.tables[&batch.table];
                 let is_news_old = known.heard.is_none_or(|(as_of, _)| as_of + half_delay < state.now);
                 wanted.add_lacking(batch.table, &pinned.slots, known.oldest_good_clock(known.clock), state);
@@ -76,7 +66,7 @@ impl Reader {
             wanted.ask(Occasion::Announcement, state);
             let awaits = state.stream.reads.last_number();
             for batch in batches() {
-                if let Some(pinned) = self.batches.get_mut(&batch.id) {
+                if let Some(pinned) = self.batches.all.get_mut(&batch.id) {
                     pinned.awaits = awaits;
                 }
             }
@@ -87,7 +77,7 @@ impl Reader {
     pub fn batches_of(&self, step: u64) -> Option<impl Iterator<Item = &[Slot]>> {
         let mut ids = self.upcoming.iter().filter(move |it| it.0 == step).peekable();
         ids.peek()?;
-        Some(ids.filter_map(|(_, id)| Some(&self.batches.get(id)?.slots[..])))
+        Some(ids.filter_map(|(_, id)| Some(&self.batches.all.get(id)?.slots[..])))
     }
 
     pub fn begin_lookup(&mut self, ticket: Ticket, rows: &Arc<BatchRows>, horizon: Time, state: &State) {
@@ -104,13 +94,6 @@ impl Reader {
         state.stream.reads.cancel(|question| question.sections.iter().any(|it| is_its(&it.destination)));
     }
 
-    pub fn release(&mut self, batches: &[BatchId], state: &mut State) {
-        batches
-            .iter()
-            .filter_map(|id| self.batches.remove(id))
-            .for_each(|it| state.copies.unpin_all(&it.slots));
-    }
-
     /// Cancels the reads whose rows nobody wants any more. Otherwise each batch that a trainer gives up on during an
     /// outage would stay in memory until the shard is back.
     pub fn cancel_unwanted_reads(&mut self, state: &mut State) {
@@ -124,44 +107,6 @@ impl Reader {
         for question in stream.reads.cancel(|question| question.sections.iter().all(is_unwanted)) {
             self.handle_answer(question, &[], state.now, state);
         }
-    }
-
-    /// Joins the batches that the `next` step will probably have gradients for. They are in order of table and rank.
-    pub fn join_ahead(&mut self, next: &[Arc<SplitBatch>], state: &mut State) {
-        self.joints.clear();
-        for batches in next.chunk_by(|a, b| a.table == b.table) {
-            let parts = batches.iter().map(|batch| match self.batches.get(&batch.id) {
-                Some(pinned) => Some((&**batch, &pinned.slots[..])),
-                None => batch.positions(state.shard).is_empty().then_some((&**batch, &[][..])),
-            });
-            if let Some(parts) = parts.collect::<Option<Vec<_>>>() {
-                self.joints.insert(batches[0].table, Joint::new(&parts, state));
-            }
-        }
-    }
-
-    /// Joins a table's batches in a step, unless that was done ahead, and adds a pin on each of their rows to `pinned`:
-    /// the batch's own, if it is among the `finished`.
-    pub fn take_joint(
-        &mut self,
-        TableGradients { table, parts, .. }: &TableGradients,
-        finished: &[BatchId],
-        pinned: &mut Vec<Vec<Slot>>,
-        state: &mut State,
-    ) -> Joint {
-        let (first, is_finished) = (pinned.len(), |id: &BatchId| finished.binary_search(id).is_ok());
-        for (batch, _) in parts {
-            let own = is_finished(&batch.id).then(|| self.batches.remove(&batch.id)).flatten();
-            pinned
-                .push(own.map_or_else(|| state.copies.pin_all(table, batch.ids(state.shard)), |it| it.slots));
-        }
-        let is_of_these = |joint: &Joint| {
-            joint.batches.iter().eq(parts.iter().map(|it| &it.0.id)) && joint.batches.iter().all(is_finished)
-        };
-        self.joints.remove(&table.handle).filter(is_of_these).unwrap_or_else(|| {
-            let parts = parts.iter().zip(&pinned[first..]).map(|((batch, _), slots)| (&**batch, &slots[..]));
-            Joint::new(&Vec::from_iter(parts), state)
-        })
     }
 
     /// Puts the answers that were read for the new step in their entries, and peeks at the rows that they left out.
@@ -257,28 +202,15 @@ impl Reader {
     /// Every slot that it pins, once for each pin.
     pub fn pinned(&self) -> impl Iterator<Item = Slot> {
         let parked = self.parked.iter().flat_map(|arrived| &arrived.slots);
-        self.batches.values().flat_map(|pinned| &pinned.slots).chain(parked).copied()
-    }
-
-    /// Finds or makes the entries of a batch, unless it has no rows here or its table cannot be read.
-    fn pin(&mut self, batch: &SplitBatch, state: &mut State) -> Option<&Pinned> {
-        let known = state.tables.get(&batch.table).filter(|it| !it.is_unreadable)?;
-        (!batch.positions(state.shard).is_empty()).then_some(())?;
-        Some(self.batches.entry(batch.id).or_insert_with(|| {
-            self.joints.remove(&batch.table);
-            let slots = state.copies.pin_all(&known.table, batch.ids(state.shard));
-            if state.mode == Mode::Solo && state.step >= known.shared_until {
-                state.copies.record_uses(&slots, &mut state.reports);
-            }
-            Pinned { slots, awaits: ReadNumber::default() }
-        }))
+        self.batches.all.values().flat_map(|pinned| &pinned.slots).chain(parked).copied()
     }
 
     /// Returns whether the lookup is over. It may add to `wanted` only if that is given.
     fn try_to_serve(&mut self, lookup: &mut Lookup, wanted: Option<&mut Wanted>, state: &mut State) -> bool {
         let batch = lookup.rows.batch();
         let table = batch.table;
-        let pinned = if wanted.is_some() { self.pin(batch, state) } else { self.batches.get(&batch.id) };
+        let pinned =
+            if wanted.is_some() { self.batches.pin(batch, state) } else { self.batches.all.get(&batch.id) };
         // If the table has failed, the group ends the lookup.
         let (Some(pinned), Some(known)) = (pinned, state.tables.get(&table)) else { return false };
         let is_waiting = !state.stream.reads.are_done_through(lookup.awaits.max(pinned.awaits));

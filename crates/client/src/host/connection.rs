@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::event::{ConnectionId, Event};
+use super::queues::Outbox;
 use super::shared::Shared;
 
 /// A server that owes an answer and sends nothing for this long is dialled again. After a partition
@@ -38,14 +39,6 @@ pub(super) struct Connection {
     task: AbortHandle,
 }
 
-/// Where any thread leaves requests for a connection.
-#[derive(Clone)]
-pub(super) struct Outbox {
-    pub id: ConnectionId,
-    /// Unbounded here because the caches bound what they have in flight.
-    queue: mpsc::UnboundedSender<Vec<Request>>,
-}
-
 impl Connection {
     /// Dials `address`, one of so many `servers`, after `pause`, and reports what happens as [`Event`]s.
     pub fn open(connector: &Arc<Connector>, address: &str, servers: usize, pause: Duration) -> Self {
@@ -66,13 +59,6 @@ impl Connection {
             task.report(Event::Disconnected(id, crate::error::link_error(&address, error).to_string())).await;
         });
         Self { outbox: Outbox { id, queue }, task: task.abort_handle() }
-    }
-}
-
-impl Outbox {
-    /// Sends `requests`, in one frame unless they are large. If the connection has failed, an event will say so.
-    pub fn send(&self, requests: Vec<Request>) {
-        let _ = self.queue.send(requests);
     }
 }
 

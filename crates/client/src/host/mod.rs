@@ -6,6 +6,7 @@
 mod connection;
 mod event;
 mod partitions;
+mod queues;
 mod report;
 mod route_watch;
 mod router;
@@ -22,7 +23,7 @@ use embank_rows::ShardId;
 use embank_wire::Routes;
 use parking_lot::Mutex;
 
-use self::partitions::{Message, Partitions};
+use self::queues::{Message, Partitions};
 use self::shared::Shared;
 pub(crate) use self::trainer::Trainer;
 use crate::control::{ControlClient, new_runtime};

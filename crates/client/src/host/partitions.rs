@@ -1,69 +1,23 @@
-//! The threads that own a cache's partitions, and the messages that reach them.
+//! The threads that own a cache's partitions.
 //!
 //! For each shard a partition sees one ordered stream at a time. Whenever the connection behind a shard changes, it
 //! sends again what is unanswered, and late replies on the old connection are dropped.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use embank_cache::{Command, Partition};
+use embank_cache::Partition;
 use embank_rows::ShardId;
-use embank_wire::{Reply, Request};
+use embank_wire::Request;
 
-use super::connection::Outbox;
 use super::event::ConnectionId;
+use super::queues::{Message, Outbox};
 use super::shared::Shared;
 
 /// A server acts on a frame only once it has all of it. So a frame goes once it has this many bytes of rows, and one
 /// shard's answer is on its way back while the next shard's rows are still on their way there.
 const FRAME_BYTES: usize = 16 << 10;
-
-/// The queues need no bound of their own: the group gives one step at a time, and replies answer requests.
-pub(super) struct Partitions {
-    inboxes: Vec<Sender<Message>>,
-    /// For each shard, its partition.
-    owners: Vec<usize>,
-}
-
-pub(super) enum Message {
-    Commands(Arc<[Command]>),
-    Replies(ConnectionId, Vec<Reply>),
-    Link(ShardId, Option<Outbox>),
-    Stop,
-}
-
-impl Partitions {
-    pub fn new(inboxes: Vec<Sender<Message>>, owned: &[Vec<ShardId>]) -> Self {
-        let mut owners = vec![0; owned.iter().map(Vec::len).sum()];
-        for (partition, shards) in owned.iter().enumerate() {
-            shards.iter().for_each(|shard| owners[shard.0 as usize] = partition);
-        }
-        Self { inboxes, owners }
-    }
-
-    /// A partition is gone only when its cache is broken or stopped, which callers are told.
-    pub fn tell_all(&self, message: impl Fn() -> Message) {
-        self.inboxes.iter().for_each(|inbox| drop(inbox.send(message())));
-    }
-
-    pub fn set_link(&self, shard: ShardId, outbox: Option<Outbox>) {
-        let _ = self.inboxes[self.owners[shard.0 as usize]].send(Message::Link(shard, outbox));
-    }
-
-    pub fn deliver(&self, via: ConnectionId, replies: Vec<Reply>) {
-        let mut dealt = BTreeMap::<usize, Vec<Reply>>::new();
-        for reply in replies {
-            if let Some(&owner) = self.owners.get(reply.shard.0 as usize) {
-                dealt.entry(owner).or_default().push(reply);
-            }
-        }
-        dealt
-            .into_iter()
-            .for_each(|(owner, replies)| drop(self.inboxes[owner].send(Message::Replies(via, replies))));
-    }
-}
 
 /// Runs a partition until it is told to stop.
 pub(super) fn run(shared: &Shared, mut partition: Partition, inbox: &Receiver<Message>) {

@@ -11,7 +11,7 @@ use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::partitions::{Message, Partitions};
+use super::queues::{Message, Partitions};
 use crate::error::{Error, Result, timed_out};
 use crate::options::{INTERRUPT_CHECK_INTERVAL, Options};
 use crate::session::NetworkStats;
