@@ -16,6 +16,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [max-age](max-age.md): how long a gradient may wait.
 - [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
 - [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
+- [faster-codec](faster-codec.md): why the codec now takes 32 rows at a time through stages, and what that saved a server.
 - [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
 - [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
 
