@@ -33,9 +33,16 @@ Nanoseconds and bytes for a row, old and new, with AVX-512. Each is the least of
 
 | Blocks from | Encoding | Times as fast | Decoding | Times as fast | Bytes |
 |---|--:|--:|--:|--:|--:|
-TABLE
+| `clicks`, 64 floats, pushed | 165, 79 | 2.1 | 85, 48 | 1.8 | 16.8, 15.6 |
+| `clicks`, 64 floats, pulled | 173, 79 | 2.2 | 92, 52 | 1.8 | 28.8, 27.5 |
+| `clicks`, 16 floats, pushed | 119, 45 | 2.6 | 60, 26 | 2.2 | 9.7, 8.6 |
+| `clicks`, 16 floats, pulled | 116, 42 | 2.8 | 57, 26 | 2.1 | 13.2, 11.9 |
+| `standin`, 64 floats, pushed | 193, 109 | 1.8 | 129, 61 | 2.1 | 16.7, 15.7 |
+| `standin`, 64 floats, pulled | 163, 73 | 2.2 | 86, 50 | 1.7 | 28.8, 27.6 |
+| `longtail`, 64 floats, pushed | 114, 68 | 1.7 | 107, 35 | 3.1 | 10.9, 10.3 |
+| `longtail`, 64 floats, pulled | 132, 59 | 2.2 | 58, 36 | 1.6 | 10.3, 8.9 |
 
-**Decoding at 64 floats misses the aim,** except where rows follow a key, which used to be decoded again for each of them. A quarter of it is now the dither, and a fifth is finding the ones in the unary stream.
+**Encoding misses the aim where many rows follow a key,** since those choices are still made one by one. **Decoding at 64 floats misses it,** except where rows follow a key, which used to be decoded again for each of them. A quarter of it is now the dither, and a fifth is finding the ones in the unary stream.
 A dither of 16 bits might save a tenth, but then the old codec could not have vouched for the new. `cargo bench -p embank-rows` times made-up rows.
 
 - **With AVX2 alone** the gain at 64 floats on `clicks` is 1.4 to 1.5 times in encoding, and 1.7 in decoding. At 16 floats it is 2.0 to 2.4. With only SSE2 it was 1.0 to 1.4, and 1.2 to 2.6. ARM has been neither timed nor tested since this change.
@@ -77,4 +84,4 @@ First values take 52 ns at 64 floats, and about 2% of a server. I left them. Nor
 
 - I expected the staged code to be fast as soon as it was right. It first encoded *slower* than the old, at 175 ns. Given a loop over rows, the compiler put a row in each lane and gathered their floats one by one.
   `simd::one_by_one` forbids that, and `simd::vector` stands in for a library function that was compiled without the wide vectors. A new compiler could undo either, and only the benchmark would show it.
-- Halving a quarter of the CPU should have saved an eighth. A host saved 6%. HOST
+- Halving a quarter of the CPU should have saved an eighth. A host saved 6%. In its cache's threads, vector code did fall from 32% to 20%, but copying rose by two points, and those threads are only a part of a host.
