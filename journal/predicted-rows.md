@@ -2,7 +2,7 @@
 
 [The first `compact` format](compact-wire.md) took a little over half of `int8`'s bytes. An 8-bit parameter server with no cache and no second
 copy still moved only 1.2 to 1.75 times as many bytes into its servers as we did, and we want to be 2 to 3 times as fast as it is.
-This entry replaces that format's codec, which is in `b2497cf`. [Short names for ids](short-ids.md) came with it.
+This entry replaces that format's codec, which is in `b2497cf`. [Short names for ids](short-ids.md) came with it. The layout of its bytes and its speed have [changed since](faster-codec.md).
 
 ## Where the bytes went
 
