@@ -80,6 +80,7 @@ A later review found three ways past a server's memory budget, which `crates/cli
 - The marks in an answer were not counted either, though a read of 20 bytes can get 256 kB of them. Five thousand reads took it to 642 MiB.
 
 One dependence on other jobs remains. A shard keeps 2 MiB of overlaps, which is about fifty large jobs' worth. If more are training at once, a job may lose its own before it reads. It then peeks at everything, and so rounds differently.
+The shard remembers the names of 1,024 jobs for longer, and tells such a job, which counts it in `unrepeatable_events`.
 
 ## More threads for a lone trainer
 

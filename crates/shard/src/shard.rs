@@ -186,9 +186,10 @@ impl Shard {
             Some((_, WriterState::Open { applied } | WriterState::Closed { applied })) => applied,
             Some((writer, WriterState::Unknown)) => return Err(self.writers.refuse_unknown(writer)),
         };
-        let (overlap, mut place) = match read.kind {
+        let (overlap, mut place, has_forgotten_forecast) = match read.kind {
             ReadKind::Ahead { forecast: Some(InForecast { job, host, place }), .. } => {
-                (self.overlaps.get(job, host).cloned().unwrap_or_default(), place as usize)
+                let overlap = self.overlaps.get(job, host).cloned().unwrap_or_default();
+                (overlap, place as usize, self.overlaps.has_forgotten(job))
             }
             _ => Default::default(),
         };
@@ -210,7 +211,7 @@ impl Shard {
             tables.push(answer(wanted, place)?);
             place += wanted.rows.ids().len();
         }
-        Ok(Rows { id: read.id, position: self.applied, applied, tables, peeked })
+        Ok(Rows { id: read.id, position: self.applied, applied, tables, peeked, has_forgotten_forecast })
     }
 
     /// A checksum of all replicated state. It reads every row, so it is for tests and simulations.

@@ -245,6 +245,8 @@ pub struct Rows {
     pub tables: Vec<TableRows>,
     /// For the first rows of a forecast: which of its [`Forecast::pushes`] some host will peek at.
     pub peeked: Marks,
+    /// The shard had no room to keep the job's forecasts, so other rows are peeked at than in another run.
+    pub has_forgotten_forecast: bool,
 }
 
 /// The answer to a [`TableRead`].

@@ -126,6 +126,9 @@ impl ShardCache {
                 ) {
                     self.expected.peeked = answer.peeked;
                 }
+                for section in question.sections.iter().filter(|_| answer.has_forgotten_forecast) {
+                    state.count_unrepeatable(section.table.handle);
+                }
                 self.reader.handle_answer(question, &answer.tables, as_of, state)
             }
             Some(News::Waiting(hosts)) => {

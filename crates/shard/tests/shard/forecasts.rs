@@ -1,7 +1,7 @@
 //! Which rows a read ahead defers, once hosts have said what they will push and read.
 
 use embank_rows::{Format, RowId};
-use embank_shard::{Loader, LogEntry, Round, Shard};
+use embank_shard::{JobOverlaps, Loader, LogEntry, Round, Shard};
 use embank_wire::{
     Forecast, Found, InForecast, JobId, Part, ReadKind, RoundTag, Staleness, Step, TableRows,
     WantedRowsBuilder, WriterId,
@@ -69,4 +69,30 @@ fn the_answer_outlasts_the_hosts_writer_and_a_copy_to_a_new_replica() {
     let loader = Loader::new(config(), Default::default(), header).unwrap();
     let (copy, _) = loader.finish(logged.shard.applied()).unwrap();
     assert_eq!(read_ahead(&copy, 0, 0, &[2, 3, 4]), (vec![2, 4], [false, true]));
+}
+
+#[test]
+fn a_job_whose_forecasts_other_jobs_have_crowded_out_is_told_so() {
+    let (mut logged, writers) = after_a_round_with_forecasts();
+    let is_told = |shard: &Shard| {
+        let kind = ReadKind::Ahead {
+            step: Step(2),
+            forecast: Some(InForecast { job: JobId(1), host: 0, place: 0 }),
+        };
+        shard
+            .read(&read(kind, WantedRowsBuilder::default(), Format::F32), None)
+            .unwrap()
+            .has_forgotten_forecast
+    };
+    let rows = || (0..1 << 20).map(|id| (0, RowId(id))).collect();
+    let large = Forecast::overlaps(&[&Forecast { pushes: rows(), reads: rows(), is_compact: false }]);
+    for job in 2..10 {
+        assert!(!is_told(&logged.shard));
+        let overlaps = JobOverlaps { job: JobId(job), hosts: large.clone() };
+        logged.apply(LogEntry::Round(Round { overlaps, ..Round::new(Some(Step(0)), 2, Vec::new()) }));
+    }
+    assert!(is_told(&logged.shard));
+    assert_eq!(read_ahead(&logged.shard, 0, 0, &[2, 3, 4]), (vec![2, 3, 4], [true, true]));
+    round(&mut logged, writers.map(|writer| (writer, None)));
+    assert!(!is_told(&logged.shard), "a round without forecasts is the same in every run");
 }
