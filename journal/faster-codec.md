@@ -67,6 +67,9 @@ Those runs cannot show a wait, since each job waits for the other's cores. In tu
 The marks for a server were 0.7 and 0.8 of `9f143e4`, with small and large pushes, and we stood at 0.84 and 0.82. Multiplied by the above, that is **0.81, a miss,** and 0.75. I did not run that commit again.
 With small pushes the codec was never the cost. The kernel has 24% of the data threads' time, much of it to wake threads, and the allocator 11%, for dozens of small buffers in each request. No one caller makes over a tenth of those.
 
+Since the noise is new, six lines of the [quality gate](passing-the-gate.md) were run again, with 8 hosts and 6 to 16 pairs each: `shop`, `search`, `news`, `clicks`, `rides` and `tutor`.
+Each mean is within 0.001% of what it was. The lines of real data were not repeated.
+
 ## The rest of the server
 
 | Change | Result |
