@@ -4,6 +4,8 @@ import contextlib
 import itertools
 import json
 import multiprocessing
+import os
+import shutil
 import statistics
 import subprocess
 import sys
@@ -22,7 +24,7 @@ from embank.workloads import Stream
 sys.path.append(str(ROOT / "tests"))
 from harness import NO_CACHE, Cluster, embank_command, wait_until
 
-DIM, BATCH, STEPS_AHEAD = 64, 512, 2
+BATCH, STEPS_AHEAD = 512, 2
 DELTAS_A_WINDOW = 3
 MARK = 0.95
 
@@ -33,18 +35,25 @@ def serving():
     First it times deltas of a few sizes, on that table and on one of a tenth of its rows. Then windows
     without the exporter alternate with windows of three deltas. Last, a primary is killed while a delta
     should be under way, some rows are deleted, and every row of the reader is compared with the cluster's.
-    It needs 16 cores, and for each million rows 1.5 GB of memory and 2.5 GB of disk. The exit status is 1
-    if training keeps under 95% of its speed.
+    The exporter and the reader have cores of their own, in place of other machines, so servers and trainers
+    have the same cores in every window. It needs 8 cores, and for each million rows of 64 floats 1.5 GB of
+    memory and 1.5 GB of disk. The exit status is 1 if training keeps under 95% of its speed.
     """
     parser = Options(serving)
     parser.add("--rows", 20_000_000)
+    parser.add("--dim", 64)
     parser.add("--hosts", 4)
+    parser.add("--cores-apart", 1, "how many cores the exporter has, and the reader too")
     parser.add("--step-ms", 0.0, "how long the model computes; with 0, the rows alone set the pace")
     parser.add("--every", 10.0, "seconds from one delta to the next")
     parser.add("--rounds", 3, "windows with the exporter")
     parser.add("--data", None, "where the servers keep their files")
     parser.add("--exports", None, "where the exporter writes, such as /dev/shm in place of another machine")
     args = parser.parse()
+    cores, apart = sorted(os.sched_getaffinity(0)), args.cores_apart
+    args.training_cores, args.exporter_cores = cores[: -2 * apart], cores[-2 * apart : -apart]
+    args.reader_cores = cores[-apart:]
+    os.sched_setaffinity(0, args.training_cores)
     with (
         tempfile.TemporaryDirectory(dir=args.data) as folder,
         tempfile.TemporaryDirectory(dir=args.exports) as exports,
@@ -52,16 +61,19 @@ def serving():
         embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
         sizes = {"small": args.rows // 10, "ads": args.rows}
-        print_table([time_deltas(client, name, rows, Path(exports, name)) for name, rows in sizes.items()])
+        print_table(
+            [time_deltas(client, name, rows, args.dim, Path(exports, name)) for name, rows in sizes.items()]
+        )
+        client.drop_table("small")
         row = train_and_serve(args, cluster, client, Path(exports, "ads"))
     save("serving", row)
     return row["speed_kept"] < MARK
 
 
-def time_deltas(client, name, rows, url):
+def time_deltas(client, name, rows, dim, url):
     """Fills and exports a table, and times deltas of rows at random places while nothing else runs."""
     rng = np.random.default_rng(0)
-    weights = rng.standard_normal((rows, 1), np.float32) * rng.standard_normal(DIM, np.float32)
+    weights = rng.standard_normal((rows, 1), np.float32) * rng.standard_normal(dim, np.float32)
     client.import_table(name, weights, optimizer=embank.RowwiseAdagrad(lr=0.05))
     table = client.table(name)
     times = {"Rows in the table": f"{rows:,}", "Full export": f"{timed(client.export, name, url):.1f} s"}
@@ -78,6 +90,7 @@ def time_deltas(client, name, rows, url):
 
 def train_and_serve(args, cluster, client, url):
     began = time.monotonic()
+    os.sched_setaffinity(0, args.reader_cores)
     reader = embank.serving.Reader(url)
     open_s, deltas, calm, followed = time.monotonic() - began, [], [], []
     with contextlib.ExitStack() as stack:
@@ -87,12 +100,12 @@ def train_and_serve(args, cluster, client, url):
             time.sleep(window_s / 2)
             calm.append(speed_during(time.sleep, window_s))
             for _ in range(args.rounds):
-                with following(cluster, url, args.every) as reports:
+                with following(args, cluster, url) as reports:
                     next(reports), next(reports)  # The first catches up, and may delay the second.
                     followed.append(speed_during(deltas.extend, itertools.islice(reports, DELTAS_A_WINDOW)))
                 calm.append(speed_during(time.sleep, window_s))
 
-            primary, reports = cluster.holders()[0], stack.enter_context(following(cluster, url, args.every))
+            primary, reports = cluster.holders()[0], stack.enter_context(following(args, cluster, url))
             next(reports)
             took = next(reports)["seconds"]
             time.sleep(max(0, args.every - took) + took / 3)
@@ -109,7 +122,10 @@ def train_and_serve(args, cluster, client, url):
     print("with:", *(f"{it / 1e3:.1f}" for it in followed))
     return {
         "rows": args.rows,
+        "dim": args.dim,
         "hosts": args.hosts,
+        "cores": len(args.training_cores),
+        "cores_apart": args.cores_apart,
         "step_ms": args.step_ms,
         "exports": args.exports,
         "every_s": args.every,
@@ -152,9 +168,10 @@ def training(args, address):
 
 
 def train(args, address, host, steps, last_step):
+    os.sched_setaffinity(0, args.training_cores)
     stream = batches(args.rows, host)
     ahead = list(itertools.islice(stream, STEPS_AHEAD))
-    gradients = np.random.default_rng(host).standard_normal((*ahead[0].shape, DIM), np.float32)
+    gradients = np.random.default_rng(host).standard_normal((*ahead[0].shape, args.dim), np.float32)
     with embank.connect(address) as client:
         table = client.table("ads")
         with client.job("serving", [table], host=host, hosts=args.hosts) as job:
@@ -171,11 +188,12 @@ def train(args, address, host, steps, last_step):
 
 
 @contextlib.contextmanager
-def following(cluster, url, every):
+def following(args, cluster, url):
     """Runs the exporter, and gives what it reports of each delta."""
-    flags = ["--follow", "--every", str(every), "--json"]
+    flags = ["--follow", "--every", str(args.every), "--json"]
+    cores = ",".join(map(str, args.exporter_cores))
     command = [*embank_command(), "export", cluster.address, "ads", url, *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as exporter:
+    with subprocess.Popen(["taskset", "--cpu-list", cores, *command], stdout=subprocess.PIPE) as exporter:
         try:
             yield map(json.loads, exporter.stdout)
         finally:
@@ -197,6 +215,10 @@ def serving_from(reader, rows):
             began = time.monotonic()
             if deltas := reader.refresh():
                 seconds["refresh"].append((time.monotonic() - began) / deltas)
+                latest = Path(reader.cursor)
+                for parts in latest.parent.glob("delta-*/"):
+                    if parts.is_dir() and parts.name <= latest.stem:
+                        shutil.rmtree(parts)
             time.sleep(0.2)
 
     with ThreadPoolExecutor() as pool:
