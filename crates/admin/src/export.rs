@@ -10,7 +10,7 @@ use embank_checkpoint::export::{
 use embank_checkpoint::row_file::OnProgress;
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
-use embank_wire::transfer::{Progress, SnapshotInfo};
+use embank_wire::transfer::{Progress, SnapshotInfo, TableBlock};
 use embank_wire::{Cause, LogIndex};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
@@ -237,7 +237,7 @@ impl Export<'_> {
         loop {
             let chunk = job.take()?;
             chunk.removed.into_iter().flat_map(|(_, ids)| ids).try_for_each(|id| writer.add_removed(id))?;
-            for (_, block) in chunk.blocks {
+            for TableBlock(_, block) in chunk.blocks {
                 bytes += block.len() as u64;
                 for row in
                     RowBlock::from_bytes(block).rows(self.index.spec.row_floats()).map_err(unexpected)?

@@ -60,7 +60,7 @@ pub fn write(
         let RowChunk { blocks, share, is_last, removed } = take()?;
         let removed =
             removed.iter().map(|(table, ids)| (TableId(table.0 | REMOVED), ids.as_bytes().to_vec().into()));
-        for (table, rows) in removed.chain(blocks) {
+        for (table, rows) in removed.chain(blocks.into_iter().map(|it| (it.0, it.1))) {
             file.checksum = chain(file.checksum, table, &rows);
             file.bytes += (size_of::<BlockHeader>() + rows.len()) as u64;
             let length = (rows.len() as u32).into();

@@ -78,7 +78,7 @@ pub struct SnapshotInfo {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowChunk {
     /// Blocks of rows; perhaps none this time.
-    pub blocks: Vec<(TableId, Bytes)>,
+    pub blocks: Vec<TableBlock>,
     /// The share of the shard that has been swept.
     pub share: f32,
     /// Whether these are the last.
@@ -87,6 +87,10 @@ pub struct RowChunk {
     /// among which are those that have come back since.
     pub removed: Vec<(TableId, Vec<RowId>)>,
 }
+
+/// Rows of one table, which are not copied into their frame or out of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableBlock(pub TableId, #[serde(with = "crate::zero_copy")] pub Bytes);
 
 /// How far a job has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_shard::{Shard, Snapshot};
+use embank_shard::{Shard, Snapshot, knob};
 use embank_wire::LogIndex;
-use embank_wire::transfer::{Progress, RowChunk, TransferReply};
+use embank_wire::transfer::{Progress, RowChunk, TableBlock, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
 use super::{PrimaryReplica, snapshot_error, visit};
@@ -70,9 +70,19 @@ impl Job {
     pub fn take(&self, primary: &dyn PrimaryReplica) -> Result<RowChunk> {
         self.rest();
         let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
-        visit(primary, |shard| {
-            self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard)
-        })
+        let mut chunk = RowChunk::default();
+        for turn in 0..knob(2) {
+            if turn > 0 && knob(3) > 0 {
+                std::thread::sleep(Duration::from_micros(knob(3) as u64));
+            }
+            visit(primary, |shard| {
+                self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard, &mut chunk)
+            })?;
+            if chunk.is_last {
+                break;
+            }
+        }
+        Ok(chunk)
     }
 
     /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.
@@ -137,7 +147,7 @@ impl Job {
         let began = Instant::now();
         let rest_left = |reader: &SnapshotReader| {
             let may_rest = began < reader.trained_until && reader.snapshot.backlog() < URGENT_BACKLOG;
-            let rest = ((began - reader.taken_at) * REST_PER_WORK).min(LONGEST_REST);
+            let rest = ((began - reader.taken_at) * knob(4) as u32).min(LONGEST_REST);
             rest.checked_sub(began.elapsed()).filter(|_| may_rest)
         };
         loop {
@@ -154,24 +164,23 @@ impl SnapshotReader {
         Self { rows: snapshot.rows_left(), snapshot, taken_at: now, position, trained_until: now }
     }
 
-    fn take(&mut self, shard: &Shard) -> Result<RowChunk> {
+    fn take(&mut self, shard: &Shard, chunk: &mut RowChunk) -> Result<()> {
         self.taken_at = Instant::now();
         if std::mem::replace(&mut self.position, shard.applied()) != shard.applied() {
             self.trained_until = self.taken_at + TRAINED_FOR;
         }
-        let mut chunk = RowChunk::default();
-        for _ in 0..BLOCKS_PER_CHUNK {
+        for _ in 0..knob(1) {
             if let Some(removed) = self.snapshot.next_removed() {
                 chunk.removed.push(removed);
                 continue;
             }
             match shard.next_rows(&self.snapshot).map_err(snapshot_error)? {
-                Some((table, block)) if block.bytes() > 0 => chunk.blocks.push((table, block.into_bytes())),
+                Some((table, block)) if block.bytes() > 0 => chunk.blocks.push(TableBlock(table, block.into_bytes())),
                 Some(_) => {}
                 None => chunk.is_last = true,
             }
         }
         chunk.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
-        Ok(chunk)
+        Ok(())
     }
 }
