@@ -8,7 +8,7 @@ use embank_rows::ShardId;
 use embank_wire::Time;
 
 use crate::env::{Clock, Env, Input, Message};
-use crate::fault::Host;
+use crate::hosts::Host;
 
 const TICK: Duration = Duration::from_millis(100);
 const RELOAD_INTERVAL: Duration = Duration::from_millis(250);

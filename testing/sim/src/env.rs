@@ -12,13 +12,13 @@ use embank_wire::{ClusterId, Reply, Request, ServerId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fault::{Fault, Host};
+use crate::fault::Fault;
+use crate::hosts::Host;
 use crate::oracle::Oracle;
 use crate::plan::{Plan, Trace, Training};
-use crate::promises::Caller;
 use crate::removals::Removals;
 use crate::retention::RetentionWatch;
-use crate::transcript::{Kind, Rows, Transcript};
+use crate::transcript::{Caller, Kind, Rows, Transcript};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 /// By then, after 6 s, a new connection would have got through.

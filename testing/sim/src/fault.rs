@@ -6,16 +6,7 @@ use std::time::Duration;
 use embank_placement::{Change, ClusterMap};
 use embank_replica::Headroom;
 
-/// A place where a process runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs, reason = "numbered from 0")]
-pub enum Host {
-    Server(usize),
-    Coordinator(usize),
-    Worker(usize),
-    /// The store that holds the map.
-    Etcd,
-}
+use crate::hosts::Host;
 
 /// A fault, its repair, or an operator's act. Servers are named by their hosts' numbers.
 #[derive(Clone, Debug)]

@@ -9,8 +9,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::coordinator;
 use crate::env::{Event, Message};
-use crate::fault::{DiskFault, Fault, Host, Stop};
-use crate::server::{DISK, ID_STRIDE};
+use crate::fault::{DiskFault, Fault, Stop};
+use crate::hosts::{Host, ID_STRIDE};
+use crate::server::DISK;
 use crate::world::World;
 
 impl World {

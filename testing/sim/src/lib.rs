@@ -12,6 +12,7 @@ mod cache;
 mod coordinator;
 mod env;
 mod fault;
+mod hosts;
 mod inject;
 mod mode;
 mod nemesis;
@@ -30,7 +31,8 @@ mod workload;
 mod world;
 
 pub use env::Counters;
-pub use fault::{DiskFault, Fault, Host, Stop};
+pub use fault::{DiskFault, Fault, Stop};
+pub use hosts::Host;
 pub use mode::Mode;
 pub use plan::{Plan, Trace, Training};
 pub use world::World;

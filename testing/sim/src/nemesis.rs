@@ -11,7 +11,8 @@ use embank_wire::{Staleness, TableInfo};
 use rand::Rng;
 
 use crate::env::Event;
-use crate::fault::{DiskFault, Fault, Host, Stop};
+use crate::fault::{DiskFault, Fault, Stop};
+use crate::hosts::Host;
 use crate::plan::{Training, pick};
 use crate::removals::{self, Removals};
 use crate::retention::{self, RetentionWatch};

@@ -10,7 +10,8 @@ use embank_placement::{Change, ClusterMap, Durability};
 use embank_wire::{ClusterId, TableInfo};
 
 use crate::env::Event;
-use crate::fault::{Fault, Host, Stop};
+use crate::fault::{Fault, Stop};
+use crate::hosts::Host;
 use crate::nemesis;
 use crate::plan::pick;
 use crate::world::World;

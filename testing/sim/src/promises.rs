@@ -9,7 +9,7 @@ use embank_wire::{History, Push, Sequence, TableInfo, Time, WriterId};
 use crate::env::Env;
 use crate::oracle::SentRow;
 use crate::plan::Training;
-use crate::transcript::Rows;
+use crate::transcript::{Caller, Rows};
 
 /// The checks on each table of one cache.
 #[derive(Default)]
@@ -61,14 +61,6 @@ struct RowRecord {
     shown: BTreeMap<(Rank, bool), Version>,
     /// Each rise in the highest version that any of the host's trainers has been shown, with its true time.
     told: Vec<(Time, Version)>,
-}
-
-/// Who makes a call, in which step, and since what true time.
-#[derive(Clone, Copy)]
-pub(crate) struct Caller {
-    pub rank: Rank,
-    pub step: u64,
-    pub began: Time,
 }
 
 impl AllPromises {

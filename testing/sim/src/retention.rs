@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use embank_replica::Replica;
 use embank_rows::{RowId, ShardId, TableId, Version, mix};
 use embank_shard::Shard;
-use embank_wire::{History, LogIndex, Retention, TableInfo};
+use embank_wire::{History, LogIndex, Retention, Time};
 use rand::rngs::SmallRng;
 
-use crate::env::Env;
-use crate::oracle::read_row;
-use crate::plan::pick;
+use crate::oracle::{Oracle, read_row};
+use crate::plan::{Plan, pick};
 use crate::workload::row;
 
 /// A checkpoint is taken after about one entry in this many.
@@ -36,65 +35,59 @@ pub(crate) fn draw(rows: u64, rng: &mut SmallRng) -> Retention {
     }
 }
 
-/// Checks a replica that has applied more of its log.
-pub(crate) fn watch(shard: ShardId, replica: &mut Replica, env: &mut Env) {
-    let is_serving = replica.is_serving();
-    let Some((mut watch, state)) = replica.shard_mut().and_then(|state| Some((env.retention.take()?, state)))
-    else {
-        return;
-    };
-    for table in state.catalog().tables.clone() {
-        if env.oracle.is_forgetful(table.id) {
-            watch.check_rows(shard, state, &table, is_serving, env);
-        }
-        if is_serving && mix(!state.applied().0).is_multiple_of(CHECKPOINT_ONE_IN) {
-            watch.check_checkpoint(shard, state, (table.id, table.spec.row_floats()), env);
-            watch.check_checkpoint(shard, state, (table.id.candidates(), 0), env);
-        }
-    }
-    env.retention = Some(watch);
-}
-
 impl RetentionWatch {
-    fn check_rows(
+    /// Checks a replica that has applied more of its log. Returns how many checkpoints of changes it took.
+    pub fn check(
         &mut self,
         shard: ShardId,
-        state: &Shard,
-        table: &TableInfo,
-        is_serving: bool,
-        env: &mut Env,
-    ) {
-        let (salt, shards) = (table.shard_salt(), env.plan.settings.shards);
-        for id in (0..env.plan.rows).map(row).filter(|id| id.shard(salt, shards) == shard) {
-            let (version, _) = read_row(state, table.id, id).expect("the table is listed");
-            let seen = self.seen.entry((state.catalog().history, table.id, id)).or_default();
-            let known = *seen.entry(state.applied()).or_insert(version);
-            assert_eq!(known, version, "resurrected or lost: row {id} has two states after one entry");
-            let before = seen.range(..state.applied()).next_back().map_or(Version(0), |(_, &it)| it);
-            assert!(before <= version, "version fell: row {id} went from {before} to {version} on its shard");
-            if is_serving {
-                env.oracle.note_version(env.now, table.id, id, version);
+        replica: &mut Replica,
+        plan: &Plan,
+        oracle: &mut Oracle,
+        now: Time,
+    ) -> u64 {
+        let (is_serving, mut checkpoints) = (replica.is_serving(), 0);
+        let Some(state) = replica.shard_mut() else { return 0 };
+        for table in state.catalog().tables.clone() {
+            if oracle.is_forgetful(table.id) {
+                let is_here = |id: &RowId| id.shard(table.shard_salt(), plan.settings.shards) == shard;
+                for id in (0..plan.rows).map(row).filter(is_here) {
+                    let version = self.check_row(state, table.id, id);
+                    if is_serving {
+                        oracle.note_version(now, table.id, id, version);
+                    }
+                }
+            }
+            if is_serving && mix(!state.applied().0).is_multiple_of(CHECKPOINT_ONE_IN) {
+                for saved in [(table.id, table.spec.row_floats()), (table.id.candidates(), 0)] {
+                    checkpoints += u64::from(self.check_checkpoint(shard, state, saved));
+                }
             }
         }
+        checkpoints
     }
 
-    /// Adds the changes since the last checkpoint to the chain, whichever primary that was taken from.
-    fn check_checkpoint(
-        &mut self,
-        shard: ShardId,
-        state: &mut Shard,
-        table: (TableId, usize),
-        env: &mut Env,
-    ) {
+    fn check_row(&mut self, state: &Shard, table: TableId, id: RowId) -> Version {
+        let (version, _) = read_row(state, table, id).expect("the table is listed");
+        let seen = self.seen.entry((state.catalog().history, table, id)).or_default();
+        let known = *seen.entry(state.applied()).or_insert(version);
+        assert_eq!(known, version, "resurrected or lost: row {id} has two states after one entry");
+        let before = seen.range(..state.applied()).next_back().map_or(Version(0), |(_, &it)| it);
+        assert!(before <= version, "version fell: row {id} went from {before} to {version} on its shard");
+        version
+    }
+
+    /// Adds the changes since the last checkpoint to the chain, whichever primary that was taken from. Says whether
+    /// that took a snapshot of changes alone.
+    fn check_checkpoint(&mut self, shard: ShardId, state: &mut Shard, table: (TableId, usize)) -> bool {
         let (since, restored) = self.chains.entry((state.catalog().history, shard, table.0)).or_default();
         if state.table_stats(table.0).is_none() || *since > state.applied() {
-            return;
+            return false;
         }
         let (is_whole, mut whole) = (restore(state, table, *since, restored), SavedRows::new());
         restore(state, table, LogIndex(0), &mut whole);
         assert!(*restored == whole, "resurrected or lost: a restore would not give the rows that were saved");
-        env.count("checkpoints of changes", (!is_whole).into());
         *since = state.applied();
+        !is_whole
     }
 }
 

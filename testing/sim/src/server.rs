@@ -12,12 +12,10 @@ use embank_wire::{LogIndex, Refusal, ServerId, Time};
 use rand::Rng;
 
 use crate::env::{Clock, Env, Event, Input, Message};
-use crate::fault::{Host, Stop};
+use crate::fault::Stop;
+use crate::hosts::{Host, host_number, host_of, worker_of};
 use crate::removals;
-use crate::worker::worker_of;
 
-/// A server's id is its host's number plus a multiple of this, raised when its disk is replaced.
-pub(crate) const ID_STRIDE: u32 = 100;
 /// A disk this large has room for the log, and none for an extent.
 const RESERVE_BYTES: u64 = 1 << 30;
 pub(crate) const DISK: DiskConfig = DiskConfig { log_file_bytes: 1024, reserve_bytes: RESERVE_BYTES };
@@ -69,10 +67,6 @@ pub(crate) struct Hosted {
     checked: LogIndex,
 }
 
-pub(crate) fn host_of(id: ServerId) -> Host {
-    Host::Server((id.0 % ID_STRIDE) as usize)
-}
-
 impl Server {
     pub fn new(number: usize) -> Self {
         Self {
@@ -94,7 +88,7 @@ impl Server {
             return;
         }
         let member = Member { server: self.id, incarnation: Incarnation(env.rng.random()) };
-        let machine = (self.id.0 % ID_STRIDE) as usize / env.plan.servers_per_machine;
+        let machine = host_number(self.id) / env.plan.servers_per_machine;
         let contact = Contact { machine: machine.to_string(), ..Contact::default() };
         let reporter =
             Reporter::new(member, contact, std::mem::take(&mut self.stopped_cleanly), self.saved_map.clone());
@@ -453,7 +447,10 @@ impl Hosted {
             if mix(applied.0).is_multiple_of(8) {
                 env.oracle.check_digest(shard, state.catalog().history, applied, state.digest());
             }
-            crate::retention::watch(shard, &mut self.replica, env);
+            if let Some(watch) = &mut env.retention {
+                let checkpoints = watch.check(shard, &mut self.replica, &env.plan, &mut env.oracle, env.now);
+                env.count("checkpoints of changes", checkpoints);
+            }
         }
     }
 

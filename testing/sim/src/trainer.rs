@@ -14,8 +14,7 @@ use embank_wire::{Cause, Error, Lost, Time};
 use crate::attempt::{Attempt, OpenTable};
 use crate::env::Env;
 use crate::plan::Trace;
-use crate::promises::Caller;
-use crate::transcript::{Kind, Rows};
+use crate::transcript::{Caller, Kind, Rows};
 use crate::workload::{Action, Batches, Workload};
 
 /// How long a trainer waits before it opens its tables again, and for its shards to hear that it has gone.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use embank_cache::Rank;
 use embank_rows::{RowId, TableId, Version, accumulate};
-use embank_wire::TableInfo;
+use embank_wire::{TableInfo, Time};
 
 #[derive(Default)]
 pub(crate) struct Transcript {
@@ -15,6 +15,14 @@ pub(crate) struct Transcript {
     pub tables: Vec<Rows>,
     /// An operator has started a new history, so the job did not reach its end.
     pub is_cut: bool,
+}
+
+/// Who makes a call, in which step, and since what true time.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub rank: Rank,
+    pub step: u64,
+    pub began: Time,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

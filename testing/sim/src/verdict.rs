@@ -11,7 +11,8 @@ use embank_wire::{RetentionCounts, ServerId};
 
 use crate::coordinator::summary;
 use crate::env::Counters;
-use crate::fault::{Fault, Host};
+use crate::fault::Fault;
+use crate::hosts::Host;
 use crate::oracle::read_row;
 use crate::plan::Training;
 use crate::transcript::{Rows, Transcript};

@@ -13,13 +13,10 @@ use rand::Rng;
 
 use crate::attempt::Attempt;
 use crate::env::{Clock, Env, Event, Input, Message};
-use crate::fault::Host;
+use crate::hosts::{CONNECTION_STRIDE, Host, host_of};
 use crate::plan::{Trace, Training};
-use crate::server::host_of;
 use crate::trainer::Trainer;
 
-/// A connection's id is its worker's number plus a multiple of this.
-const CONNECTION_STRIDE: u64 = 1 << 16;
 /// A server notices within this time that a connection has ended.
 const LONGEST_HANGUP: Duration = Duration::from_millis(500);
 /// No host has so much to do at one instant.
@@ -47,10 +44,6 @@ pub(crate) struct Worker {
 pub(crate) struct LostUpdates {
     pub refused: u64,
     pub unknown: u64,
-}
-
-pub(crate) fn worker_of(connection: ConnectionId) -> Host {
-    Host::Worker((connection.0 % CONNECTION_STRIDE) as usize)
 }
 
 impl Worker {

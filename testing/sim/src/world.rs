@@ -10,9 +10,9 @@ use embank_rows::{ShardId, TableId};
 use embank_wire::{Catalog, ClusterId, ServerId, TableInfo, Time};
 
 use crate::env::{Counters, Env, Event, Input};
-use crate::fault::Host;
+use crate::hosts::{Host, host_number};
 use crate::plan::Plan;
-use crate::server::{ID_STRIDE, Server};
+use crate::server::Server;
 use crate::worker::Worker;
 use crate::{Fault, coordinator};
 
@@ -107,11 +107,7 @@ impl World {
 
     /// The numbers of the hosts of a shard's newest primary, its backup, and its learner if it has one.
     pub fn holders(&self, shard: u32) -> Vec<usize> {
-        self.map
-            .placement(ShardId(shard))
-            .members()
-            .map(|member| (member.server.0 % ID_STRIDE) as usize)
-            .collect()
+        self.map.placement(ShardId(shard)).members().map(|member| host_number(member.server)).collect()
     }
 
     /// The id that the server on a host has now.
@@ -186,7 +182,7 @@ impl World {
     }
 
     pub(crate) fn replica_of(&self, member: Member, shard: ShardId) -> Option<&Replica> {
-        let process = self.servers[(member.server.0 % ID_STRIDE) as usize].process.as_ref()?;
+        let process = self.servers[host_number(member.server)].process.as_ref()?;
         Some(&process.replicas.get(&shard).filter(|_| process.member == member)?.replica)
     }
 }
