@@ -4,13 +4,19 @@
 //! two positions, as they were at the second. So it fits a reader that stands *anywhere* between the two, and one
 //! sequence of deltas serves readers that started from different full exports.
 //!
-//! A delta is read and checked whole before any of it is applied, and nothing can fail after that.
+//! A delta is read and checked whole before any of it is applied, and nothing can fail after that. Each shard has a lock
+//! of its own, so several are changed at once, and a lookup holds up only the one that it is reading.
 
 mod rows;
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+use bytes::Bytes;
 use embank_checkpoint::Location;
 use embank_checkpoint::export::{
-    Cursor, Dtype, ExportIndex, INDEX, Part, delta_index, delta_numbers, split_index_url,
+    Cursor, Dtype, ExportIndex, ExportPart, INDEX, Part, delta_index, delta_numbers, split_index_url,
 };
 use embank_rows::{RowId, ShardSalt, TableSpec};
 use embank_wire::{Cause, DeltaFault, Error, LogIndex, Result};
@@ -29,7 +35,7 @@ pub struct Reader {
     dtype: Dtype,
     /// Where [`Self::refresh`] looks. It is opened anew each time, so that a forked process can do so too.
     deltas_url: String,
-    rows: RwLock<Rows>,
+    shards: Vec<RwLock<Rows>>,
     /// Locked for the whole of a delta, so that deltas take turns.
     cursor: Mutex<Cursor>,
     latest: Mutex<Latest>,
@@ -54,17 +60,21 @@ impl Reader {
         if index.since.is_some() {
             return Err(location.damaged(INDEX, "it is the index of a delta"));
         }
-        let parts = index.parts.iter().map(|listed| {
-            let file = if interrupted() { Err(Error::Interrupted) } else { location.map(&listed.name) }?;
-            Part::parse(&file, &index, listed).map_err(|why| location.damaged(&listed.name, why))
-        });
-        let rows = Rows::new(index.spec, index.dtype, parts.collect::<Result<_>>()?);
+        let (count, caller) = (index.cursor.positions.len(), thread::current().id());
+        let map = |name: &str| match thread::current().id() == caller && interrupted() {
+            true => Err(Error::Interrupted),
+            false => location.map(name),
+        };
+        let shards = for_each_shard(count, |shard| {
+            let parts = parts_of(&location, &index, shard, map)?;
+            Ok(RwLock::new(Rows::new(index.spec, index.dtype, count, parts)))
+        })?;
         Ok(Self {
             table: index.table,
             spec: index.spec,
             dtype: index.dtype,
             deltas_url: Location::open(deltas_url)?.to_string(),
-            rows: RwLock::new(rows),
+            shards,
             cursor: Mutex::new(index.cursor),
             latest: Mutex::new(Latest { url: location.path(INDEX), created: index.created }),
         })
@@ -82,7 +92,7 @@ impl Reader {
 
     /// How many rows it holds.
     pub fn count(&self) -> u64 {
-        self.rows.read().count()
+        self.shards.iter().map(|rows| rows.read().count()).sum()
     }
 
     /// What it applied last.
@@ -93,13 +103,14 @@ impl Reader {
     /// Writes a row of `values` for each id. One that it does not hold gets its first values, as from the cluster.
     pub fn lookup(&self, ids: &[RowId], values: &mut [f32]) {
         assert_eq!(values.len(), ids.len() * self.dim(), "there is one row for each id");
-        self.rows.read().read(ids, values);
+        self.by_shard(ids, |rows, places| rows.read(ids, places, values));
     }
 
     /// Whether it holds a row for each id.
     pub fn contains(&self, ids: &[RowId]) -> Vec<bool> {
-        let rows = self.rows.read();
-        ids.iter().map(|&id| rows.contains(id)).collect()
+        let mut is_held = vec![false; ids.len()];
+        self.by_shard(ids, |rows, places| places.iter().for_each(|&it| is_held[it] = rows.contains(ids[it])));
+        is_held
     }
 
     /// Applies the deltas that are new in its folder, and returns how many. It stops at the first that is bad.
@@ -145,16 +156,19 @@ impl Reader {
         }
         // The reader may be past the delta's end on some shards, if its full export was taken at the same time.
         let is_ahead = |shard: usize| delta.cursor.positions[shard] > cursor.positions[shard];
-        let parts = delta.parts.iter().filter(|listed| is_ahead(listed.shard.0 as usize)).map(|listed| {
-            let file = location.read(&listed.name, 0..location.size(&listed.name)?)?;
-            Part::parse(&file, &delta, listed).map_err(|why| location.damaged(&listed.name, why))
-        });
-        let parts = parts.collect::<Result<Vec<_>>>().map_err(advise)?;
+        let read = |name: &str| location.read(name, 0..location.size(name)?);
+        let checked = for_each_shard(self.shards.len(), |shard| {
+            is_ahead(shard).then(|| parts_of(location, &delta, shard, read)).transpose()
+        })
+        .map_err(advise)?;
 
         let since = &delta.since.as_ref().expect("it fits, so it is a delta").positions;
-        let is_whole =
-            Vec::from_iter((0..since.len()).map(|shard| since[shard] == LogIndex(0) && is_ahead(shard)));
-        self.change_rows(&parts, &is_whole);
+        for_each_shard(self.shards.len(), |shard| {
+            if let Some(parts) = &checked[shard] {
+                change_rows(&self.shards[shard], parts, since[shard] == LogIndex(0));
+            }
+            Ok(())
+        })?;
         for (position, &until) in cursor.positions.iter_mut().zip(&delta.cursor.positions) {
             *position = until.max(*position);
         }
@@ -189,30 +203,72 @@ impl Reader {
         format!("catch up with a delta from `embank export --since {}`", self.latest().url)
     }
 
-    /// `is_whole` says for each shard whether `parts` have all of its rows.
-    fn change_rows(&self, parts: &[Part], is_whole: &[bool]) {
-        // Those of these that are among the new rows are only changed, so that no lookup finds them missing.
-        let mut removed: HashSet<RowId> = parts.iter().flat_map(Part::removed).collect();
-        if is_whole.contains(&true) {
-            let (salt, shards) = (ShardSalt::of_table(&self.table), is_whole.len() as u32);
-            removed.extend(self.rows.read().ids().filter(|id| is_whole[id.shard(salt, shards).0 as usize]));
-        }
-        let (mut rows, mut turns) = (self.rows.write(), (0..ROWS_PER_TURN).cycle());
-        let mut take_turns = |rows: &mut RwLockWriteGuard<'_, Rows>| {
-            if turns.next() == Some(0) {
-                RwLockWriteGuard::bump(rows);
-            }
-        };
-        for part in parts {
-            for (number, id) in part.ids().enumerate() {
-                removed.remove(&id);
-                rows.set(id, part.row(number));
-                take_turns(&mut rows);
-            }
-        }
-        for id in removed {
-            rows.remove(id);
-            take_turns(&mut rows);
+    /// Calls `visit` with each shard's rows in turn, and the places in `ids` of those that belong there.
+    fn by_shard(&self, ids: &[RowId], mut visit: impl FnMut(&Rows, &[usize])) {
+        let (salt, count) = (ShardSalt::of_table(&self.table), self.shards.len());
+        let shard_of = |id: &RowId| id.shard(salt, count as u32).0 as usize;
+        let mut places = vec![Vec::new(); count];
+        ids.iter().enumerate().for_each(|(place, id)| places[shard_of(id)].push(place));
+        for (rows, places) in self.shards.iter().zip(places).filter(|(_, places)| !places.is_empty()) {
+            visit(&rows.read(), &places);
         }
     }
+}
+
+/// Checks the parts that `index` lists for `shard`, which `fetch` reads or maps.
+fn parts_of(
+    location: &Location,
+    index: &ExportIndex,
+    shard: usize,
+    fetch: impl Fn(&str) -> Result<Bytes>,
+) -> Result<Vec<Part>> {
+    let listed = index.parts.iter().filter(|listed| listed.shard.0 as usize == shard);
+    let parse = |listed: &ExportPart| {
+        Part::parse(&fetch(&listed.name)?, index, listed).map_err(|why| location.damaged(&listed.name, why))
+    };
+    listed.map(parse).collect()
+}
+
+/// Applies a delta's `parts` to one shard. If it `is_whole`, the rows that they lack have gone.
+fn change_rows(rows: &RwLock<Rows>, parts: &[Part], is_whole: bool) {
+    // Those of these that are among the new rows are only changed, so that no lookup finds them missing.
+    let mut removed: HashSet<RowId> = parts.iter().flat_map(Part::removed).collect();
+    if is_whole {
+        removed.extend(rows.read().ids());
+    }
+    let mut rows = rows.write();
+    for part in parts {
+        for (ids, first) in
+            part.ids().collect::<Vec<_>>().chunks(ROWS_PER_TURN).zip((0..).step_by(ROWS_PER_TURN))
+        {
+            ids.iter().for_each(|id| _ = removed.remove(id));
+            rows.set(ids, |place| part.row(first + place));
+            RwLockWriteGuard::bump(&mut rows);
+        }
+    }
+    for ids in Vec::from_iter(removed).chunks(ROWS_PER_TURN) {
+        ids.iter().for_each(|&id| rows.remove(id));
+        RwLockWriteGuard::bump(&mut rows);
+    }
+}
+
+/// Runs `work` for each of so many `shards` on half of the cores, which leaves the others to lookups.
+///
+/// The caller's thread takes part, and the first failure ends the work.
+fn for_each_shard<T: Send>(shards: usize, work: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let (next, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
+    let take_shards = || {
+        for shard in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&it| it < shards) {
+            let outcome = work(shard).inspect_err(|_| next.store(shards, Relaxed));
+            done.lock().insert(shard, outcome);
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 1..shards.min(thread::available_parallelism().map_or(1, |cores| cores.get() / 2)) {
+            // Without another thread, the work only takes longer.
+            let _ = thread::Builder::new().name("embank-reader".into()).spawn_scoped(scope, take_shards);
+        }
+        take_shards();
+    });
+    done.into_inner().into_values().collect()
 }

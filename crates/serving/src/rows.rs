@@ -1,4 +1,4 @@
-//! The rows that a reader serves: those of a full export where they lie, and a copy of each that has changed since.
+//! One shard's rows in a reader: those of a full export where they lie, and a copy of each that has changed since.
 //!
 //! A copy is overwritten by the next delta and reused once its row is removed. So memory follows the table's size,
 //! and not the number of deltas.
@@ -7,9 +7,9 @@ use embank_checkpoint::export::{Dtype, Part, StoredRow};
 use embank_rows::{RowId, TableSpec, prefetch};
 use hashbrown::HashMap;
 
-/// Lookups wait while a hash table grows, so there are many small ones.
+/// Lookups wait while a hash table grows, so a table's shards have about this many small ones between them.
 const STRIPES: usize = 1024;
-/// A lookup finds this many rows before it reads any, so that its cache misses overlap.
+/// This many rows are found before any is read or written, so that their cache misses overlap.
 const BURST: usize = 32;
 
 pub(crate) struct Rows {
@@ -39,13 +39,15 @@ impl Place {
 }
 
 impl Rows {
-    pub fn new(spec: TableSpec, dtype: Dtype, exported: Vec<Part>) -> Self {
-        let share = exported.iter().map(|part| part.ids().len()).sum::<usize>() / STRIPES;
+    /// The `exported` rows of one of so many `shards`.
+    pub fn new(spec: TableSpec, dtype: Dtype, shards: usize, exported: Vec<Part>) -> Self {
+        let count = STRIPES.div_ceil(shards).next_power_of_two();
+        let share = exported.iter().map(|part| part.ids().len()).sum::<usize>() / count;
         let stripe = |_| Stripe { places: HashMap::with_capacity(share), ..Stripe::default() };
-        let mut stripes: Vec<_> = (0..STRIPES).map(stripe).collect();
+        let mut stripes: Vec<_> = (0..count).map(stripe).collect();
         for (rows, part) in exported.iter().zip(0..) {
             for (id, number) in rows.ids().zip(0..) {
-                stripes[stripe_of(id)].places.insert(id, Place { part, number });
+                stripes[stripe_of(id, count)].places.insert(id, Place { part, number });
             }
         }
         Self { spec, dtype, exported, stripes }
@@ -60,28 +62,46 @@ impl Rows {
     }
 
     pub fn contains(&self, id: RowId) -> bool {
-        self.stripes[stripe_of(id)].places.contains_key(&id)
+        self.stripe(id).places.contains_key(&id)
     }
 
-    /// Writes one row of `values` for each id.
-    pub fn read(&self, ids: &[RowId], values: &mut [f32]) {
+    /// For each of the `wanted` places in `ids`, writes the same row of `values`.
+    pub fn read(&self, ids: &[RowId], wanted: &[usize], values: &mut [f32]) {
         let dim = self.spec.dim;
-        for (ids, values) in ids.chunks(BURST).zip(values.chunks_mut(BURST * dim)) {
+        for burst in wanted.chunks(BURST) {
             let mut found = [None; BURST];
-            ids.iter().zip(&mut found).for_each(|(&id, found)| *found = self.find(id));
+            burst.iter().zip(&mut found).for_each(|(&i, found)| *found = self.find(ids[i]));
             found.iter().flatten().for_each(|row| prefetch(row.weights));
-            for ((&id, found), values) in ids.iter().zip(found).zip(values.chunks_exact_mut(dim)) {
+            for (&i, found) in burst.iter().zip(found) {
+                let values = &mut values[i * dim..][..dim];
                 match found {
                     Some(row) => self.dtype.decode(row, values),
-                    None => self.spec.init.fill(id, values),
+                    None => self.spec.init.fill(ids[i], values),
                 }
             }
         }
     }
 
-    pub fn set(&mut self, id: RowId, row: StoredRow<'_>) {
+    /// Sets the row of each of `ids`, which `row_at` gives by its place among them.
+    pub fn set<'a>(&mut self, ids: &[RowId], row_at: impl Fn(usize) -> StoredRow<'a>) {
+        for (burst, first) in ids.chunks(BURST).zip((0..).step_by(BURST)) {
+            let mut found = [None; BURST];
+            burst.iter().zip(&mut found).for_each(|(&id, found)| *found = self.find_copy(id));
+            found.iter().flatten().for_each(|copy| prefetch(copy));
+            burst.iter().zip(first..).for_each(|(&id, i)| self.set_one(id, row_at(i)));
+        }
+    }
+
+    pub fn remove(&mut self, id: RowId) {
+        let stripe = self.stripe_mut(id);
+        if let Some(Place { part: Place::COPIES, number }) = stripe.places.remove(&id) {
+            stripe.free_copies.push(number);
+        }
+    }
+
+    fn set_one(&mut self, id: RowId, row: StoredRow<'_>) {
         let copy_bytes = self.copy_bytes();
-        let Stripe { places, copies, free_copies } = &mut self.stripes[stripe_of(id)];
+        let Stripe { places, copies, free_copies } = self.stripe_mut(id);
         // A new row is treated like one of the export's: neither has a copy yet.
         let place = places.entry(id).or_insert(Place { part: 0, number: 0 });
         if place.part != Place::COPIES {
@@ -96,16 +116,16 @@ impl Rows {
         weights.copy_from_slice(row.weights);
     }
 
-    pub fn remove(&mut self, id: RowId) {
-        let stripe = &mut self.stripes[stripe_of(id)];
-        if let Some(Place { part: Place::COPIES, number }) = stripe.places.remove(&id) {
-            stripe.free_copies.push(number);
-        }
+    #[inline]
+    fn find_copy(&self, id: RowId) -> Option<&[u8]> {
+        let stripe = self.stripe(id);
+        let place = stripe.places.get(&id).filter(|place| place.part == Place::COPIES)?;
+        Some(&stripe.copies[place.number as usize * self.copy_bytes()..][..self.copy_bytes()])
     }
 
     #[inline]
     fn find(&self, id: RowId) -> Option<StoredRow<'_>> {
-        let stripe = &self.stripes[stripe_of(id)];
+        let stripe = self.stripe(id);
         let &Place { part, number } = stripe.places.get(&id)?;
         if part != Place::COPIES {
             return Some(self.exported[part as usize].row(number as usize));
@@ -115,13 +135,23 @@ impl Rows {
         Some(StoredRow { weights, scale: f32::from_le_bytes(*scale) })
     }
 
+    fn stripe(&self, id: RowId) -> &Stripe {
+        &self.stripes[stripe_of(id, self.stripes.len())]
+    }
+
+    fn stripe_mut(&mut self, id: RowId) -> &mut Stripe {
+        let count = self.stripes.len();
+        &mut self.stripes[stripe_of(id, count)]
+    }
+
     fn copy_bytes(&self) -> usize {
         4 + self.spec.dim * self.dtype.bytes()
     }
 }
 
-fn stripe_of(id: RowId) -> usize {
-    id.salted(0) as usize % STRIPES
+/// The `count` of stripes is a power of two.
+fn stripe_of(id: RowId, count: usize) -> usize {
+    id.salted(0) as usize & (count - 1)
 }
 
 #[cfg(test)]
@@ -133,11 +163,11 @@ mod tests {
     #[test]
     fn drifting_ids_reuse_the_copies_of_removed_rows() {
         let spec = TableSpec { dim: 4, optimizer: Optimizer::sgd(1.0), init: Init::Zeros };
-        let mut rows = Rows::new(spec, Dtype::Int8, Vec::new());
+        let mut rows = Rows::new(spec, Dtype::Int8, 1, Vec::new());
         let live = 100 * STRIPES as u64;
         for id in 0..10 * live {
             for changed in [id, id - id % 7] {
-                rows.set(RowId(changed), StoredRow { weights: &[1; 4], scale: changed as f32 });
+                rows.set_one(RowId(changed), StoredRow { weights: &[1; 4], scale: changed as f32 });
             }
             id.checked_sub(live).into_iter().for_each(|old| rows.remove(RowId(old)));
         }
@@ -146,7 +176,7 @@ mod tests {
 
         let ids: Vec<_> = (9 * live - 1..10 * live).map(RowId).collect();
         let mut values = vec![f32::NAN; 4 * ids.len()];
-        rows.read(&ids, &mut values);
+        rows.read(&ids, &Vec::from_iter(0..ids.len()), &mut values);
         assert_eq!(values[..4], [0.0; 4]);
         assert!(ids.iter().zip(values.chunks(4)).skip(1).all(|(id, row)| row == [id.0 as f32; 4]));
     }

@@ -76,7 +76,11 @@ impl Job {
                 std::thread::sleep(Duration::from_micros(knob(3) as u64));
             }
             visit(primary, |shard| {
-                self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard, &mut chunk)
+                self.reader
+                    .lock()
+                    .as_mut()
+                    .ok_or_else(|| Error::unavailable(dropped))?
+                    .take(shard, &mut chunk)
             })?;
             if chunk.is_last {
                 break;
@@ -175,7 +179,9 @@ impl SnapshotReader {
                 continue;
             }
             match shard.next_rows(&self.snapshot).map_err(snapshot_error)? {
-                Some((table, block)) if block.bytes() > 0 => chunk.blocks.push(TableBlock(table, block.into_bytes())),
+                Some((table, block)) if block.bytes() > 0 => {
+                    chunk.blocks.push(TableBlock(table, block.into_bytes()))
+                }
                 Some(_) => {}
                 None => chunk.is_last = true,
             }

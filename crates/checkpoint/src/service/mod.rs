@@ -164,7 +164,9 @@ fn begin(
     tables: Vec<(TableId, LogIndex)>,
 ) -> Result<(Snapshot, SnapshotInfo)> {
     let knobs = std::env::var("KNOBS").ok().and_then(|it| std::fs::read_to_string(it).ok());
-    for (knob, text) in embank_shard::KNOBS.iter().zip(knobs.as_deref().unwrap_or("16384,4,1,0,11").split(',')) {
+    for (knob, text) in
+        embank_shard::KNOBS.iter().zip(knobs.as_deref().unwrap_or("16384,4,1,0,11").split(','))
+    {
         knob.store(text.trim().parse().unwrap(), std::sync::atomic::Ordering::Relaxed);
     }
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
