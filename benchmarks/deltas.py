@@ -37,7 +37,8 @@ def serving():
     should be under way, some rows are deleted, and every row of the reader is compared with the cluster's.
     The exporter and the reader have cores of their own, in place of other machines, so servers and trainers
     have the same cores in every window. It needs 8 cores, and for each million rows of 64 floats 1.5 GB of
-    memory and 1.5 GB of disk. The exit status is 1 if training keeps under 95% of its speed.
+    memory and 1.5 GB of disk. The exit status is 1 if training keeps under 95% of its speed, or if the
+    exporter or the reader cannot keep up.
     """
     parser = Options(serving)
     parser.add("--rows", 20_000_000)
@@ -67,7 +68,7 @@ def serving():
         client.drop_table("small")
         row = train_and_serve(args, cluster, client, Path(exports, "ads"))
     save("serving", row)
-    return row["speed_kept"] < MARK
+    return row["speed_kept"] < MARK or max(row["delta_s"], row["refresh_s"]) > args.every
 
 
 def time_deltas(client, name, rows, dim, url):

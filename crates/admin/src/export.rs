@@ -10,7 +10,7 @@ use embank_checkpoint::export::{
 use embank_checkpoint::row_file::OnProgress;
 use embank_rows::ShardId;
 use embank_shard::RowBlock;
-use embank_wire::transfer::{Progress, SnapshotInfo, TableBlock};
+use embank_wire::transfer::{Pace, Progress, SnapshotInfo, TableBlock};
 use embank_wire::{Cause, LogIndex};
 
 use crate::transfers::{MAX_RELAYED_SHARDS, RemoteJob, Transfers, unexpected};
@@ -210,7 +210,9 @@ impl Export<'_> {
         let since = since.as_ref().map(|since| since.positions[shard.0 as usize]);
         let prefix = format!("{}{:05}-", self.prefix, shard.0);
         let wanted = [(cursor.table, since.unwrap_or_default())];
-        transfers.with_snapshot(shard, cursor.history, &wanted, |job, snapshot| {
+        // The time between deltas is their rest, and whoever asks for them sets it.
+        let pace = if since.is_some() { Pace::Full } else { Pace::Gentle };
+        transfers.with_snapshot(shard, cursor.history, &wanted, pace, |job, snapshot| {
             if since.is_some() && snapshot.is_whole {
                 let why =
                     format!("is too old, as shard {shard} no longer knows all that it has removed since");

@@ -9,7 +9,7 @@ use embank_client::ControlClient;
 use embank_rows::{ShardId, TableId};
 use embank_shard::RowBlock;
 use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall, TableStats};
-use embank_wire::transfer::{JobId, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
+use embank_wire::transfer::{JobId, Pace, RowChunk, SnapshotInfo, TransferReply, TransferRequest};
 use embank_wire::{Catalog, Cause, ClusterId, History, LogIndex, Outage};
 
 use crate::task_pool::{self, TaskPool};
@@ -96,14 +96,14 @@ impl Transfers {
         shard: ShardId,
         history: History,
         tables: &[(TableId, LogIndex)],
+        pace: Pace,
         mut read: impl FnMut(&mut RemoteJob<'_>, SnapshotInfo) -> Result<T>,
     ) -> Result<T> {
         let mut attempts = 1;
         loop {
             let mut job = self.job(shard);
-            let snapshot_info = match self
-                .request(shard, TransferRequest::Begin { job: job.id, history, tables: tables.into() })?
-            {
+            let begin = TransferRequest::Begin { job: job.id, history, tables: tables.into(), pace };
+            let snapshot_info = match self.request(shard, begin)? {
                 TransferReply::Begun(snapshot_info) if snapshot_info.tables.len() == tables.len() => {
                     snapshot_info
                 }

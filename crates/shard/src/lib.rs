@@ -53,6 +53,6 @@ pub use round::Round;
 pub use saver::{SaveStep, Saver};
 pub use scan::Scan;
 pub use shard::Shard;
-pub use snapshot::{KNOBS, Snapshot, SnapshotError, knob};
+pub use snapshot::{Snapshot, SnapshotError};
 pub use sweep::{Sweep, SweepState};
 pub use writers::{WriterState, is_repeated_push};

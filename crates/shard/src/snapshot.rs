@@ -21,11 +21,7 @@ use crate::copy_on_write::{BLOCK_BYTES, SnapshotState, TableSnapshot, new_block}
 use crate::shard::Shard;
 
 /// The most rows looked at for one block, since the shard serves nobody while a block is being taken.
-pub static KNOBS: [std::sync::atomic::AtomicUsize; 8] = [const { std::sync::atomic::AtomicUsize::new(0) }; 8];
-/// An experiment's setting.
-pub fn knob(i: usize) -> usize {
-    KNOBS[i].load(std::sync::atomic::Ordering::Relaxed)
-}
+const MAX_ROWS_SCANNED: usize = 1 << 14;
 
 /// Why a snapshot cannot be finished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -123,7 +119,7 @@ impl Shard {
         let mut block =
             part.saved.pop_front().unwrap_or_else(|| new_block(RowBlock::row_bytes(table.spec.row_floats())));
         state.saved_bytes -= block.bytes() as u64;
-        for _ in 0..knob(0) {
+        for _ in 0..MAX_ROWS_SCANNED {
             table.rows.skip_unchanged(&mut part.cursor, part.since);
             let Some((_, row)) = table.rows.resume(&mut part.cursor).next() else { break };
             planted!(Bug::CheckpointMissesRows if embank_rows::mix(row.header.id.0) % 16 == 15, continue);

@@ -24,7 +24,7 @@ pub enum TransferRequest {
     CheckLocation { url: String },
     /// Starts a snapshot of each table's rows that changed after the position given with it:
     /// [`TransferReply::Begun`].
-    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)> },
+    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace },
     /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`].
     Take { job: JobId, call: u64 },
     /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`].
@@ -37,6 +37,16 @@ pub enum TransferRequest {
     End { job: JobId },
     /// Sets what tables that are being loaded had besides their rows: [`TransferReply::Done`] once it is committed.
     Resume(Vec<ResumedTable>),
+}
+
+/// How fast a snapshot is read while its shard is being trained.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// With long rests, so that training is never much slower.
+    #[default]
+    Gentle,
+    /// With none, which costs training less in all. It suits work that is short and comes often.
+    Full,
 }
 
 /// From a shard's primary.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use embank_shard::{Shard, Snapshot, knob};
+use embank_shard::{Shard, Snapshot};
 use embank_wire::LogIndex;
-use embank_wire::transfer::{Progress, RowChunk, TableBlock, TransferReply};
+use embank_wire::transfer::{Pace, Progress, RowChunk, TableBlock, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
 use super::{PrimaryReplica, snapshot_error, visit};
@@ -14,7 +14,7 @@ use crate::{Error, Result};
 
 const BLOCKS_PER_CHUNK: usize = 4;
 
-/// While its shard is being trained, a job rests this many times as long as it works. Whatever it shares with
+/// While its shard is being trained, a gentle job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
 const REST_PER_WORK: u32 = 11;
 /// A shard counts as being trained for this long after its log last moved.
@@ -44,6 +44,7 @@ pub(super) struct Job {
 pub(super) struct SnapshotReader {
     snapshot: Snapshot,
     rows: u64,
+    pace: Pace,
     /// When rows were last taken, and where the log stood then.
     taken_at: Instant,
     position: LogIndex,
@@ -70,23 +71,9 @@ impl Job {
     pub fn take(&self, primary: &dyn PrimaryReplica) -> Result<RowChunk> {
         self.rest();
         let dropped = "the destination stalled, and the snapshot was dropped so that training could go on";
-        let mut chunk = RowChunk::default();
-        for turn in 0..knob(2) {
-            if turn > 0 && knob(3) > 0 {
-                std::thread::sleep(Duration::from_micros(knob(3) as u64));
-            }
-            visit(primary, |shard| {
-                self.reader
-                    .lock()
-                    .as_mut()
-                    .ok_or_else(|| Error::unavailable(dropped))?
-                    .take(shard, &mut chunk)
-            })?;
-            if chunk.is_last {
-                break;
-            }
-        }
-        Ok(chunk)
+        visit(primary, |shard| {
+            self.reader.lock().as_mut().ok_or_else(|| Error::unavailable(dropped))?.take(shard)
+        })
     }
 
     /// As [`Self::take`], but a repeat of the latest `call` gets the same rows again.
@@ -150,8 +137,10 @@ impl Job {
     fn rest(&self) {
         let began = Instant::now();
         let rest_left = |reader: &SnapshotReader| {
-            let may_rest = began < reader.trained_until && reader.snapshot.backlog() < URGENT_BACKLOG;
-            let rest = ((began - reader.taken_at) * knob(4) as u32).min(LONGEST_REST);
+            let may_rest = reader.pace == Pace::Gentle
+                && began < reader.trained_until
+                && reader.snapshot.backlog() < URGENT_BACKLOG;
+            let rest = ((began - reader.taken_at) * REST_PER_WORK).min(LONGEST_REST);
             rest.checked_sub(began.elapsed()).filter(|_| may_rest)
         };
         loop {
@@ -163,17 +152,18 @@ impl Job {
 
 impl SnapshotReader {
     /// Reads `snapshot`, which was taken at `position`.
-    pub fn new(snapshot: Snapshot, position: LogIndex) -> Self {
+    pub fn new(snapshot: Snapshot, position: LogIndex, pace: Pace) -> Self {
         let now = Instant::now();
-        Self { rows: snapshot.rows_left(), snapshot, taken_at: now, position, trained_until: now }
+        Self { rows: snapshot.rows_left(), snapshot, pace, taken_at: now, position, trained_until: now }
     }
 
-    fn take(&mut self, shard: &Shard, chunk: &mut RowChunk) -> Result<()> {
+    fn take(&mut self, shard: &Shard) -> Result<RowChunk> {
         self.taken_at = Instant::now();
         if std::mem::replace(&mut self.position, shard.applied()) != shard.applied() {
             self.trained_until = self.taken_at + TRAINED_FOR;
         }
-        for _ in 0..knob(1) {
+        let mut chunk = RowChunk::default();
+        for _ in 0..BLOCKS_PER_CHUNK {
             if let Some(removed) = self.snapshot.next_removed() {
                 chunk.removed.push(removed);
                 continue;
@@ -187,6 +177,6 @@ impl SnapshotReader {
             }
         }
         chunk.share = 1.0 - self.snapshot.rows_left() as f32 / self.rows.max(1) as f32;
-        Ok(())
+        Ok(chunk)
     }
 }

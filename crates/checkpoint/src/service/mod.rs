@@ -82,10 +82,10 @@ impl TransferService {
             TransferRequest::CheckLocation { url } => {
                 self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
-            TransferRequest::Begin { job, history, tables } => {
+            TransferRequest::Begin { job, history, tables, pace } => {
                 let (snapshot, snapshot_info) = begin(&*primary, history, tables)?;
                 self.end(job);
-                self.add(job, Job::new(Some(SnapshotReader::new(snapshot, snapshot_info.position))))?;
+                self.add(job, Job::new(Some(SnapshotReader::new(snapshot, snapshot_info.position, pace))))?;
                 Ok(TransferReply::Begun(snapshot_info))
             }
             TransferRequest::Take { job, call } => {
@@ -163,12 +163,6 @@ fn begin(
     history: History,
     tables: Vec<(TableId, LogIndex)>,
 ) -> Result<(Snapshot, SnapshotInfo)> {
-    let knobs = std::env::var("KNOBS").ok().and_then(|it| std::fs::read_to_string(it).ok());
-    for (knob, text) in
-        embank_shard::KNOBS.iter().zip(knobs.as_deref().unwrap_or("16384,4,1,0,11").split(','))
-    {
-        knob.store(text.trim().parse().unwrap(), std::sync::atomic::Ordering::Relaxed);
-    }
     // Only the true primary can commit, and by then it has applied all that was ever acknowledged.
     primary.submit(LogEntry::Epoch).map_err(refused)?;
     visit(primary, |shard| {
