@@ -98,7 +98,7 @@ def train_and_serve(args, cluster, client, url):
         served = stack.enter_context(serving_from(reader, args.rows))
         with training(args, cluster.address) as speed_during:
             window_s = DELTAS_A_WINDOW * args.every
-            time.sleep(window_s / 2)
+            time.sleep(2 * window_s)  # Training speeds up at first, as leases grow.
             calm.append(speed_during(time.sleep, window_s))
             for _ in range(args.rounds):
                 with following(args, cluster, url) as reports:
@@ -111,6 +111,7 @@ def train_and_serve(args, cluster, client, url):
             took = next(reports)["seconds"]
             time.sleep(max(0, args.every - took) + took / 3)
             primary.kill()
+            shutil.rmtree(primary.data)
             next(reports), next(reports)
         client.table("ads").delete(np.arange(0, args.rows, 1000))
         ended = time.time()

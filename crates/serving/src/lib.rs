@@ -238,11 +238,10 @@ fn change_rows(rows: &RwLock<Rows>, parts: &[Part], is_whole: bool) {
     }
     let mut rows = rows.write();
     for part in parts {
-        for (ids, first) in
-            part.ids().collect::<Vec<_>>().chunks(ROWS_PER_TURN).zip((0..).step_by(ROWS_PER_TURN))
-        {
+        let mut new_rows = (0..).map(|number| part.row(number));
+        for ids in Vec::from_iter(part.ids()).chunks(ROWS_PER_TURN) {
             ids.iter().for_each(|id| _ = removed.remove(id));
-            rows.set(ids, |place| part.row(first + place));
+            rows.set(ids, &mut new_rows);
             RwLockWriteGuard::bump(&mut rows);
         }
     }

@@ -69,10 +69,8 @@ impl Rows {
     pub fn read(&self, ids: &[RowId], wanted: &[usize], values: &mut [f32]) {
         let dim = self.spec.dim;
         for burst in wanted.chunks(BURST) {
-            let mut found = [None; BURST];
-            burst.iter().zip(&mut found).for_each(|(&i, found)| *found = self.find(ids[i]));
-            found.iter().flatten().for_each(|row| prefetch(row.weights));
-            for (&i, found) in burst.iter().zip(found) {
+            burst.iter().for_each(|&i| prefetch(&values[i * dim..][..dim]));
+            for (&i, found) in burst.iter().zip(self.find_all(burst.iter().map(|&i| ids[i]))) {
                 let values = &mut values[i * dim..][..dim];
                 match found {
                     Some(row) => self.dtype.decode(row, values),
@@ -82,13 +80,11 @@ impl Rows {
         }
     }
 
-    /// Sets the row of each of `ids`, which `row_at` gives by its place among them.
-    pub fn set<'a>(&mut self, ids: &[RowId], row_at: impl Fn(usize) -> StoredRow<'a>) {
-        for (burst, first) in ids.chunks(BURST).zip((0..).step_by(BURST)) {
-            let mut found = [None; BURST];
-            burst.iter().zip(&mut found).for_each(|(&id, found)| *found = self.find_copy(id));
-            found.iter().flatten().for_each(|copy| prefetch(copy));
-            burst.iter().zip(first..).for_each(|(&id, i)| self.set_one(id, row_at(i)));
+    /// Sets the row of each of `ids` to the next of `rows`.
+    pub fn set<'a>(&mut self, ids: &[RowId], mut rows: impl Iterator<Item = StoredRow<'a>>) {
+        for burst in ids.chunks(BURST) {
+            self.find_all(burst.iter().copied());
+            burst.iter().zip(&mut rows).for_each(|(&id, row)| self.set_one(id, row));
         }
     }
 
@@ -116,23 +112,27 @@ impl Rows {
         weights.copy_from_slice(row.weights);
     }
 
+    /// Finds the rows of a burst of `ids`, and starts to load them.
     #[inline]
-    fn find_copy(&self, id: RowId) -> Option<&[u8]> {
-        let stripe = self.stripe(id);
-        let place = stripe.places.get(&id).filter(|place| place.part == Place::COPIES)?;
-        Some(&stripe.copies[place.number as usize * self.copy_bytes()..][..self.copy_bytes()])
+    fn find_all(&self, ids: impl Iterator<Item = RowId>) -> [Option<StoredRow<'_>>; BURST] {
+        let mut places = [None; BURST];
+        for (id, place) in ids.zip(&mut places) {
+            let stripe = self.stripe(id);
+            *place = stripe.places.get(&id).map(|&place| (stripe, place));
+        }
+        places.map(|found| {
+            found.map(|(stripe, place)| self.row(stripe, place)).inspect(|row| prefetch(row.weights))
+        })
     }
 
     #[inline]
-    fn find(&self, id: RowId) -> Option<StoredRow<'_>> {
-        let stripe = self.stripe(id);
-        let &Place { part, number } = stripe.places.get(&id)?;
+    fn row<'a>(&'a self, stripe: &'a Stripe, Place { part, number }: Place) -> StoredRow<'a> {
         if part != Place::COPIES {
-            return Some(self.exported[part as usize].row(number as usize));
+            return self.exported[part as usize].row(number as usize);
         }
         let copy = &stripe.copies[number as usize * self.copy_bytes()..][..self.copy_bytes()];
         let (scale, weights) = copy.split_first_chunk().expect("a copy starts with its scale");
-        Some(StoredRow { weights, scale: f32::from_le_bytes(*scale) })
+        StoredRow { weights, scale: f32::from_le_bytes(*scale) }
     }
 
     fn stripe(&self, id: RowId) -> &Stripe {
