@@ -1,5 +1,6 @@
 """What deltas for serving cost, and whether a reader of them ends with the cluster's rows."""
 
+import bisect
 import contextlib
 import itertools
 import json
@@ -27,6 +28,7 @@ from harness import NO_CACHE, Cluster, embank_command, wait_until
 BATCH, STEPS_AHEAD = 512, 2
 DELTAS_A_WINDOW = 3
 MARK = 0.95
+MAX_STEPS = 1 << 20
 
 
 def serving():
@@ -36,7 +38,7 @@ def serving():
     without the exporter alternate with windows of three deltas. Last, a primary is killed while a delta
     should be under way, some rows are deleted, and every row of the reader is compared with the cluster's.
     The exporter and the reader have cores of their own, in place of other machines, so servers and trainers
-    have the same cores in every window. It needs 8 cores, and for each million rows of 64 floats 1.5 GB of
+    have the same cores in every window. It needs 8 cores, and for each million rows of 64 floats 2 GB of
     memory and 1.5 GB of disk. The exit status is 1 if training keeps under 95% of its speed, or if the
     exporter or the reader cannot keep up.
     """
@@ -96,15 +98,17 @@ def train_and_serve(args, cluster, client, url):
     open_s, deltas, calm, followed = time.monotonic() - began, [], [], []
     with contextlib.ExitStack() as stack:
         served = stack.enter_context(serving_from(reader, args.rows))
-        with training(args, cluster.address) as speed_during:
+        with training(args, cluster.address) as speed_in:
             window_s = DELTAS_A_WINDOW * args.every
             time.sleep(2 * window_s)  # Training speeds up at first, as leases grow.
-            calm.append(speed_during(time.sleep, window_s))
+            calm.append(speed_in(span_of(time.sleep, window_s)))
             for _ in range(args.rounds):
                 with following(args, cluster, url) as reports:
                     next(reports), next(reports)  # The first catches up, and may delay the second.
-                    followed.append(speed_during(deltas.extend, itertools.islice(reports, DELTAS_A_WINDOW)))
-                calm.append(speed_during(time.sleep, window_s))
+                    window = span_of(deltas.extend, itertools.islice(reports, DELTAS_A_WINDOW))
+                followed.append(speed_in(window))
+                calm.append(speed_in(span_of(time.sleep, window_s)))
+            lost_s = [time_lost(delta, speed_in) for delta in deltas]
 
             primary, reports = cluster.holders()[0], stack.enter_context(following(args, cluster, url))
             next(reports)
@@ -122,6 +126,7 @@ def train_and_serve(args, cluster, client, url):
         assert reader.lookup(ids).tobytes() == client.table("ads").read(ids)[0].tobytes()
     print("k samples/s without:", *(f"{it / 1e3:.1f}" for it in calm), end="; ")
     print("with:", *(f"{it / 1e3:.1f}" for it in followed))
+    print("seconds of training that each delta cost:", *(f"{it:.2f}" for it in lost_s))
     return {
         "rows": args.rows,
         "dim": args.dim,
@@ -133,12 +138,23 @@ def train_and_serve(args, cluster, client, url):
         "every_s": args.every,
         "k_samples_per_s": round(statistics.mean(calm) / 1e3, 1),
         "speed_kept": round(statistics.mean(followed) / statistics.mean(calm), 3),
+        "lost_s": round(statistics.mean(lost_s), 2),
         "delta_rows": statistics.median_low(it["rows"] for it in deltas),
         "delta_s": round(statistics.median(it["seconds"] for it in deltas), 2),
         "open_s": round(open_s, 1),
         "refresh_s": round(statistics.median(served["refresh"]), 2),
         **{f"lookup_p{p}_ms": round(np.percentile(served["lookup"], p) * 1e3, 1) for p in (50, 99, 100)},
     }
+
+
+def time_lost(delta, speed_in):
+    """Compares training during a delta with as long before and after it, so slow changes in speed cancel.
+
+    That means little unless deltas take under half of the time.
+    """
+    seconds, ended = delta["seconds"], delta["ended"]
+    before, during, after = (speed_in((ended + (i - 1) * seconds, ended + i * seconds)) for i in (-1, 0, 1))
+    return seconds * (1 - 2 * during / (before + after))
 
 
 def batches(rows, worker):
@@ -149,27 +165,28 @@ def batches(rows, worker):
 
 @contextlib.contextmanager
 def training(args, address):
-    """Gives a function that makes a call, and returns the samples a second meanwhile."""
+    """Gives a function that returns the samples a second between two past times."""
     context = multiprocessing.get_context("spawn")
-    steps, last_step = context.RawValue("q"), context.RawValue("q", 2**62)
-    jobs = [(args, address, host, steps, last_step) for host in range(args.hosts)]
+    steps, last_step = context.RawValue("q"), context.RawValue("q", MAX_STEPS)
+    step_times = context.RawArray("d", MAX_STEPS)
+    jobs = [(args, address, host, steps, step_times, last_step) for host in range(args.hosts)]
     hosts = [context.Process(target=train, args=job, daemon=True) for job in jobs]
     for host in hosts:
         host.start()
     wait_until(lambda: steps.value, "training has begun")
 
-    def speed_during(call, argument):
-        before, seconds = steps.value, timed(call, argument)
-        return (steps.value - before) * args.hosts * BATCH / seconds
+    def speed_in(span):
+        first, last = (bisect.bisect(step_times, it, hi=steps.value) for it in span)
+        return (last - first) * args.hosts * BATCH / (span[1] - span[0])
 
-    yield speed_during
+    yield speed_in
     last_step.value = steps.value + 100  # No host is that far ahead.
     for host in hosts:
         host.join()
         assert host.exitcode == 0
 
 
-def train(args, address, host, steps, last_step):
+def train(args, address, host, steps, step_times, last_step):
     os.sched_setaffinity(0, args.training_cores)
     stream = batches(args.rows, host)
     ahead = list(itertools.islice(stream, STEPS_AHEAD))
@@ -185,7 +202,7 @@ def train(args, address, host, steps, last_step):
                 table.update(ids, gradients)
                 job.step()
                 if host == 0:
-                    steps.value = step
+                    step_times[step], steps.value = time.monotonic(), step
             job.drain()
 
 
@@ -197,7 +214,7 @@ def following(args, cluster, url):
     command = [*embank_command(), "export", cluster.address, "ads", url, *flags]
     with subprocess.Popen(["taskset", "--cpu-list", cores, *command], stdout=subprocess.PIPE) as exporter:
         try:
-            yield map(json.loads, exporter.stdout)
+            yield (json.loads(line) | {"ended": time.monotonic()} for line in exporter.stdout)
         finally:
             exporter.terminate()
 
@@ -233,7 +250,12 @@ def serving_from(reader, rows):
                 thread.result()
 
 
-def timed(call, *arguments, **keywords):
+def span_of(call, *arguments, **keywords):
     began = time.monotonic()
     call(*arguments, **keywords)
-    return time.monotonic() - began
+    return began, time.monotonic()
+
+
+def timed(call, *arguments, **keywords):
+    began, ended = span_of(call, *arguments, **keywords)
+    return ended - began
