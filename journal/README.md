@@ -50,7 +50,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [ending-a-job](ending-a-job.md): who decides how long a leaving trainer waits, updates that were never stepped, and what `bytes` counts.
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
-- [deltas](deltas.md): changed rows for serving, finding them without a sweep, and the follower that a new server killed.
+- [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.
 - [security](security.md): TLS, tokens and strangers.
 - [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
 - [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.

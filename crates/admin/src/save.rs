@@ -149,32 +149,27 @@ impl Save<'_> {
         let with_candidates = self.catalog.tables.iter().filter(|table| table.retention.has_admission());
         tables.extend(with_candidates.map(|table| (table.id.candidates(), since(table))));
 
-        self.transfers.with_snapshot(
-            shard,
-            self.catalog.history,
-            &tables,
-            Pace::Gentle,
-            |job, snapshot_info| {
-                let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
-                let file = if self.is_direct {
-                    match job.run_on_server(
-                        &TransferRequest::Save { job: job.id, url: self.location.to_string(), name },
-                        on_progress,
-                    )? {
-                        TransferReply::Saved(file) => file,
-                        other => return Err(unexpected(other)),
-                    }
-                } else {
-                    row_file::write(self.location, &name, || job.take(), on_progress)?
-                };
-                let base = base.filter(|_| !snapshot_info.is_whole);
-                let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
-                Ok((
-                    SavedShard { position: snapshot_info.position, files: inherited.chain([file]).collect() },
-                    snapshot_info,
-                ))
-            },
-        )
+        let history = self.catalog.history;
+        self.transfers.with_snapshot(shard, history, &tables, Pace::Gentle, |job, snapshot_info| {
+            let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
+            let file = if self.is_direct {
+                match job.run_on_server(
+                    &TransferRequest::Save { job: job.id, url: self.location.to_string(), name },
+                    on_progress,
+                )? {
+                    TransferReply::Saved(file) => file,
+                    other => return Err(unexpected(other)),
+                }
+            } else {
+                row_file::write(self.location, &name, || job.take(), on_progress)?
+            };
+            let base = base.filter(|_| !snapshot_info.is_whole);
+            let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
+            Ok((
+                SavedShard { position: snapshot_info.position, files: inherited.chain([file]).collect() },
+                snapshot_info,
+            ))
+        })
     }
 }
 
