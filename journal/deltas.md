@@ -1,7 +1,7 @@
 # Deltas: fresh rows for serving, with no state in the cluster
 
 The only way to serve a table was to export all of it again. A snapshot since a log position already gave incremental checkpoints the exact changed rows, on either
-replica. So a delta is that snapshot as safetensors, and its cursor is the earlier export's index. Three things were left to decide.
+replica. So a delta is that snapshot as safetensors, and its cursor is the earlier export's index. These things were left to decide.
 
 ## Finding the changed rows
 
@@ -42,7 +42,7 @@ Sending the record with each copy would cure that, but not a replica that restar
 that shard's other rows. For a follower that is up to date, this takes a replica that was rebuilt within one interval, so the shard is usually small. A single `--since` still refuses, since its
 caller may not want a delta of the table's size.
 
-## The cost to training: the aim of 95% is missed
+## The cost to training: first, a miss
 
 `make bench CASE=serving ARGS="--rounds 2"`: 20 million rows of 64 floats, 4 servers, 8 shards, and a synchronous job of 4 hosts with no model, all on one quiet 32-core machine. One run each.
 
@@ -55,7 +55,59 @@ caller may not want a delta of the table's size.
 In all three a primary was killed during a delta, and the reader ended with every one of the cluster's rows, to the bit.
 
 We expected a delta to hold a tenth of the table. It held a third, so the exporter never paused, and all that protected training was a snapshot's rest of eleven twelfths of the time. That allows a loss of about 8%, which is
-what we see. Shorter turns did not clearly help, and were not kept. A longer rest should meet the aim, but with staler rows, and deltas already miss their 10 s. So the work itself must shrink. Not tried: a shard that
-rounds the weights itself and leaves out the optimizer's state, and servers that write their own parts, as they do for checkpoints.
+what we see. Shorter turns did not clearly help, and were not kept. A longer rest should meet the aim, but with staler rows, and deltas already miss their 10 s. We concluded that the work itself must shrink, which was wrong.
 
-The reader is close to its limit too. It applies a delta on one thread, which takes turns with the lookups: 11.5 s for those 6.7 million rows.
+The reader was close to its limit too. It applied a delta on one thread, which took turns with the lookups: 11.5 s for those 6.7 million rows.
+
+## The rest was the trouble
+
+In a profile of the servers, a delta's threads took about half a second of processor time in ten, and most of that was the scan. So the work was small, and the 14 s were nearly all rest.
+We made the turns and rests settings (`a85c42f`), and alternated them from one delta to the next on a running job, five or six times each. Servers and trainers had 6 cores of a very busy machine.
+The figures are medians, first for 20 million rows of 32 floats and then for 12 million of 64. The exporter's core was shared with other work in both, and heavily so in the second.
+
+| A turn on the shard | Rest | A delta, s | Servers' extra processor time, s | Training lost, s |
+|---|---|--:|--:|--:|
+| Four blocks, as before | 11 times the work | 9.1, 13.0 | 2.7, 2.5 | 0.80, 0.29, from -3.3 to 2.6 |
+| **Four blocks** | **None** | 1.6, 5.7 | 1.1, 1.4 | 0.39, 0.17 |
+| One block | None | 1.8, 4.5 | 1.1, 1.5 | 0.29, 0.25 |
+| 2,048 slots, then a pause of 0.05 ms | None | 1.7, 4.7 | 1.5, 1.8 | 0.37, 0.36 |
+| 2,048 slots, then a pause of 0.5 ms | None | 2.3 | 1.6 | 0.35 |
+
+A rest spreads a checkpoint's cost over more time. But deltas come every 10 s however long each takes, so resting saves nothing. It seems to add to the work, though the first row is too noisy to say
+by how much. We see two reasons, and isolated neither. While a snapshot is open, each round must save the rows that it changes. And a synchronous job waits for its slowest shard, so shards that work
+at the same time hold it up once, and shards that take turns hold it up once each. So a delta no longer rests. What we give up is the limit of 8% for someone who asks for deltas faster than they can be made.
+
+We had guessed that holding the shard's lock was the cost. Turns of a thirty-second of the size gained nothing, so they went. For that reason we did not build reading from the backup, which spares only the lock:
+every server is a backup too. Nor did we have servers round weights or write parts, which would move the exporter's 1.5 to 2.5 s of processor time onto them. Those may yet pay on a slow network, which we did not try.
+Blocks now enter their frame without a copy, like gradients. We did not time that by itself.
+
+These are runs of the benchmark, with 6 cores for 4 servers and 4 hosts in every window, one for the exporter and one for the reader. There was too little disk for 20 million rows of 64 floats. In each run a primary was
+killed during a delta, and the reader ended with the cluster's rows to the bit.
+
+| Rows, and where deltas go | Thousands of samples a second without | With | Kept | Lost to a delta | A delta |
+|---|--:|--:|--:|--:|--:|
+| 20 M x 32, memory | 113, 120, 112, 120, 124 | 111, 114, 121, 123 | 100% | | 6.0 M rows in 1.7 s |
+| The same again | 116, 132, 73, 130 | 111, 119, 114 | 102%, or 91% without the slow window | 0.22 s (0.07 to 0.36) | 5.9 M in 1.5 s |
+| 12 M x 64, memory | 92, 92, 99, 106, 108 | 92, 100, 95, 110 | 100% | | 4.8 M in 2.2 s |
+| The same with rests, as before | 99, 92, 106, 72 | 89, 98, 102 | 104%, or 97% without the slow window | | 6.1 M in 10.5 s |
+| 7 M x 64, the servers' disk | 94, 101, 102, 101 | 96, 95, 102 | 98% | 0.45 s (0.29 to 0.52) | 4.1 M in 3.2 s |
+| 12 M x 64, memory, a model of 20 ms | 55, 54, 53, 55 | 54, 54, 54 | 99% | 0.13 s (0 to 0.26) | 3.3 M in 1.8 s |
+
+Other work on the machine moved a window by more than deltas do, so "kept" cannot tell 95% from 100%, nor the new code from the old. We trust the next column more. It compares each of nine deltas with the
+moments just before and after it, though it would miss a cost that lingers. By that measure training keeps 98% with deltas to memory, and 95.5% with deltas to the servers' own disk.
+
+## A reader with a lock for each shard
+
+With one lock, the reader changed 512 rows and then waited for a whole lookup. Busy lookups therefore starved it. Now each shard has a lock, a lookup visits the shards in turn, and half of the cores check and apply
+shards side by side. A lock for each of the 1,024 hash tables was only reasoned about: it would cost every id two atomic operations, on lines that all threads share.
+These are seconds for deltas of about 4.5 million rows of 64 floats, from one run with 8 cores and three with one.
+
+| | One lock (`62370b1`) | A lock for each shard |
+|---|--:|--:|
+| 8 cores, a lookup every 10 ms | 3.9 | 0.8 |
+| 8 cores, two threads that look up without a pause | 30.2 | 0.9 |
+| 1 core, a lookup every 10 ms | 3.6 to 3.9 | 2.8 to 3.0 |
+| 8 cores, opening 12 million rows | 1.7 | 0.4 |
+
+Visiting by shard scatters a lookup's writes, and at first took 13,312 ids from 3.1 to 4.0 ms. Prefetching the output, and finding a burst's places before any of its rows, brought that to 2.9 ms.
+On a single core the 99th percentile during a delta got worse, from 26 to about 40 ms.
