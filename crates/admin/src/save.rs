@@ -6,7 +6,7 @@ use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::ShardId;
-use embank_wire::transfer::{SnapshotInfo, TableStats, TransferReply, TransferRequest};
+use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TransferReply, TransferRequest};
 use embank_wire::{Catalog, LogIndex, TableInfo};
 
 use crate::Result;
@@ -149,7 +149,8 @@ impl Save<'_> {
         let with_candidates = self.catalog.tables.iter().filter(|table| table.retention.has_admission());
         tables.extend(with_candidates.map(|table| (table.id.candidates(), since(table))));
 
-        self.transfers.with_snapshot(shard, self.catalog.history, &tables, |job, snapshot_info| {
+        let history = self.catalog.history;
+        self.transfers.with_snapshot(shard, history, &tables, Pace::Gentle, |job, snapshot_info| {
             let name = format!("{}shard-{:05}-{:08x}.rows", self.prefix, shard.0, job.id.0 as u32);
             let file = if self.is_direct {
                 match job.run_on_server(

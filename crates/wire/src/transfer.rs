@@ -24,7 +24,7 @@ pub enum TransferRequest {
     CheckLocation { url: String },
     /// Starts a snapshot of each table's rows that changed after the position given with it:
     /// [`TransferReply::Begun`].
-    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)> },
+    Begin { job: JobId, history: History, tables: Vec<(TableId, LogIndex)>, pace: Pace },
     /// For the snapshot's next rows, counting calls from 0: [`TransferReply::Rows`].
     Take { job: JobId, call: u64 },
     /// Writes the snapshot to a file: [`TransferReply::Working`] until [`TransferReply::Saved`].
@@ -37,6 +37,16 @@ pub enum TransferRequest {
     End { job: JobId },
     /// Sets what tables that are being loaded had besides their rows: [`TransferReply::Done`] once it is committed.
     Resume(Vec<ResumedTable>),
+}
+
+/// How fast a snapshot is read while its shard is being trained.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// With long rests, so that training is never much slower.
+    #[default]
+    Gentle,
+    /// With none, which costs training less in all. It suits work that is short and comes often.
+    Full,
 }
 
 /// From a shard's primary.
@@ -78,7 +88,7 @@ pub struct SnapshotInfo {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowChunk {
     /// Blocks of rows; perhaps none this time.
-    pub blocks: Vec<(TableId, Bytes)>,
+    pub blocks: Vec<TableBlock>,
     /// The share of the shard that has been swept.
     pub share: f32,
     /// Whether these are the last.
@@ -87,6 +97,10 @@ pub struct RowChunk {
     /// among which are those that have come back since.
     pub removed: Vec<(TableId, Vec<RowId>)>,
 }
+
+/// Rows of one table, which are not copied into their frame or out of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableBlock(pub TableId, #[serde(with = "crate::zero_copy")] pub Bytes);
 
 /// How far a job has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

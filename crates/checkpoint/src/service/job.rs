@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use embank_shard::{Shard, Snapshot};
 use embank_wire::LogIndex;
-use embank_wire::transfer::{Progress, RowChunk, TransferReply};
+use embank_wire::transfer::{Pace, Progress, RowChunk, TableBlock, TransferReply};
 use parking_lot::{Condvar, Mutex};
 
 use super::{PrimaryReplica, snapshot_error, visit};
@@ -14,7 +14,7 @@ use crate::{Error, Result};
 
 const BLOCKS_PER_CHUNK: usize = 4;
 
-/// While its shard is being trained, a job rests this many times as long as it works. Whatever it shares with
+/// While its shard is being trained, a gentle job rests this many times as long as it works. Whatever it shares with
 /// training, be that the disk, the link or the processors, it then takes only a small part of.
 const REST_PER_WORK: u32 = 11;
 /// A shard counts as being trained for this long after its log last moved.
@@ -44,6 +44,7 @@ pub(super) struct Job {
 pub(super) struct SnapshotReader {
     snapshot: Snapshot,
     rows: u64,
+    pace: Pace,
     /// When rows were last taken, and where the log stood then.
     taken_at: Instant,
     position: LogIndex,
@@ -136,7 +137,9 @@ impl Job {
     fn rest(&self) {
         let began = Instant::now();
         let rest_left = |reader: &SnapshotReader| {
-            let may_rest = began < reader.trained_until && reader.snapshot.backlog() < URGENT_BACKLOG;
+            let may_rest = reader.pace == Pace::Gentle
+                && began < reader.trained_until
+                && reader.snapshot.backlog() < URGENT_BACKLOG;
             let rest = ((began - reader.taken_at) * REST_PER_WORK).min(LONGEST_REST);
             rest.checked_sub(began.elapsed()).filter(|_| may_rest)
         };
@@ -149,9 +152,9 @@ impl Job {
 
 impl SnapshotReader {
     /// Reads `snapshot`, which was taken at `position`.
-    pub fn new(snapshot: Snapshot, position: LogIndex) -> Self {
+    pub fn new(snapshot: Snapshot, position: LogIndex, pace: Pace) -> Self {
         let now = Instant::now();
-        Self { rows: snapshot.rows_left(), snapshot, taken_at: now, position, trained_until: now }
+        Self { rows: snapshot.rows_left(), snapshot, pace, taken_at: now, position, trained_until: now }
     }
 
     fn take(&mut self, shard: &Shard) -> Result<RowChunk> {
@@ -166,7 +169,9 @@ impl SnapshotReader {
                 continue;
             }
             match shard.next_rows(&self.snapshot).map_err(snapshot_error)? {
-                Some((table, block)) if block.bytes() > 0 => chunk.blocks.push((table, block.into_bytes())),
+                Some((table, block)) if block.bytes() > 0 => {
+                    chunk.blocks.push(TableBlock(table, block.into_bytes()))
+                }
                 Some(_) => {}
                 None => chunk.is_last = true,
             }

@@ -82,10 +82,10 @@ impl TransferService {
             TransferRequest::CheckLocation { url } => {
                 self.roots.open(&url, []).map(|_| TransferReply::Direct(true))
             }
-            TransferRequest::Begin { job, history, tables } => {
+            TransferRequest::Begin { job, history, tables, pace } => {
                 let (snapshot, snapshot_info) = begin(&*primary, history, tables)?;
                 self.end(job);
-                self.add(job, Job::new(Some(SnapshotReader::new(snapshot, snapshot_info.position))))?;
+                self.add(job, Job::new(Some(SnapshotReader::new(snapshot, snapshot_info.position, pace))))?;
                 Ok(TransferReply::Begun(snapshot_info))
             }
             TransferRequest::Take { job, call } => {
