@@ -54,7 +54,10 @@ pub(crate) fn free_disk_bytes(path: &Path) -> io::Result<u64> {
 /// Has the allocator keep up to `bytes` of freed memory for each thread, and use it for large buffers too.
 ///
 /// By default it returns most buffers of a megabyte to the kernel, which then has to find and clear every page anew.
-pub(crate) fn keep_freed_buffers(_bytes: u64) {
+///
+/// Only the `threads` that start next get heaps of their own, and later ones share those. Otherwise each of the dozens
+/// of threads of a checkpoint or a restore would leave a heap behind, full of buffers that nobody uses again.
+pub(crate) fn keep_freed_buffers(_bytes: u64, _threads: usize) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[allow(unsafe_code, reason = "no safe wrapper has these settings")]
     // SAFETY: `mallopt` takes the allocator's lock, and ignores a value that it does not support.
@@ -62,6 +65,18 @@ pub(crate) fn keep_freed_buffers(_bytes: u64) {
         let bytes = _bytes.min(64 << 20) as libc::c_int;
         libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
         libc::mallopt(libc::M_MMAP_THRESHOLD, bytes.min(4 << 20));
+        // The main thread and the one that waits for signals have theirs already.
+        libc::mallopt(libc::M_ARENA_MAX, _threads as libc::c_int + 2);
+    }
+}
+
+/// Gives the kernel the freed memory that lies between buffers in use, which the allocator would keep for ever.
+pub(crate) fn release_freed_buffers() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "no safe wrapper has this call")]
+    // SAFETY: `malloc_trim` takes each heap's lock, and touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 

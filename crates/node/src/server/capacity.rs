@@ -21,6 +21,8 @@ use crate::host;
 
 /// The disk's reserve has to last this long at the rate of the logs.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// What a rebuild or a restore has freed goes back to the kernel within this time. Each time takes about a millisecond.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The overhead of any server may come to this. A small budget cannot spare that, so it is let off this much, less
 /// one part in [`OVERHEAD_PART`] of itself. From 8 GiB on, nothing is let off.
@@ -119,7 +121,12 @@ impl Capacity {
 pub(super) fn watch(server: Arc<Server>) -> Result<()> {
     let watch = move || {
         let (capacity, mut had) = (&server.capacity, Headroom::AMPLE);
+        let mut next_release = host::now() + RELEASE_INTERVAL;
         loop {
+            if host::now() >= next_release {
+                host::release_freed_buffers();
+                next_release = host::now() + RELEASE_INTERVAL;
+            }
             if let Some(resident_bytes) = host::resident_bytes() {
                 capacity.count_process(resident_bytes + server.buffers.unused_bytes() as u64);
             }

@@ -118,7 +118,7 @@ pub async fn run(
     run_state: RunStateReceiver,
     ready: impl FnOnce(&str),
 ) -> Result<()> {
-    crate::host::keep_freed_buffers(settings.memory_budget_bytes / KEPT_BUFFERS_SHARE);
+    crate::host::keep_freed_buffers(settings.memory_budget_bytes / KEPT_BUFFERS_SHARE, settings.threads);
     // Nothing is gained by tearing the threads down, and dropping terabytes of rows takes long.
     let runtime: &Runtime = Box::leak(Box::new(
         tokio::runtime::Builder::new_multi_thread()
