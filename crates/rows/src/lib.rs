@@ -14,6 +14,7 @@ mod format;
 mod ids;
 mod init;
 mod invalid;
+mod kept;
 mod local_steps;
 mod optimizer;
 mod precision;
@@ -29,6 +30,7 @@ pub use format::{Format, decode_int8, encode_int8};
 pub use ids::{RowId, ShardId, ShardSalt, TableId, Version, mix};
 pub use init::Init;
 pub use invalid::Invalid;
+pub use kept::KeptGradient;
 pub use local_steps::{HeldSteps, RowUpdate};
 pub use optimizer::{
     MAX_GRADIENT, MAX_LR, MAX_PUSHED_GRADIENT, MAX_SQUARE, Optimizer, check_gradients, check_lr,

@@ -1,15 +1,16 @@
 //! Admission: in a table with a `min_count`, an id gets a row only once it has occurred that often.
 //!
 //! Until then it is a *candidate*: a row with a count and no floats, in a [hidden table](TableId::candidates). That
-//! table is saved, copied, checkpointed and swept like any other.
+//! table is saved, copied, checkpointed and swept like any other. A candidate also keeps the largest values of its
+//! gradients, which join the update that admits it.
 //!
 //! The primary decides, and logs a [`Verdict`] with each pushed row. Replicas could not decide for themselves, because
 //! a replay over a fuzzy scan may find a row missing that was there when the entry was first applied.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embank_rows::{Init, Optimizer, RowId, TableId, TableSpec};
-use embank_wire::{LogIndex, PushedRows, RetentionCounts, TablePush, Verdict};
+use embank_rows::{Init, KeptGradient, Optimizer, RowId, TableId, TableSpec};
+use embank_wire::{LogIndex, PushedRows, RemovalCause, RetentionCounts, TablePush, UpdateAt, Verdict};
 
 use crate::entry::LogEntry;
 use crate::lease::RowUsage;
@@ -26,12 +27,18 @@ const ADMITTED: u32 = u32::MAX;
 /// A primary's part in admission. It knows the counts in the entries that are logged and not yet applied.
 #[derive(Default)]
 pub struct Admission {
-    /// Each id's count, and the last entry that changed it.
-    pending: BTreeMap<(TableId, RowId), (u32, LogIndex)>,
+    /// Each id's state, and the last entry that changed it.
+    pending: BTreeMap<(TableId, RowId), (Candidate, LogIndex)>,
     /// The keys of `pending`, in the order of their entries.
     changes: VecDeque<(LogIndex, (TableId, RowId))>,
     /// The latest entry that removes rows. Until it is applied, `pending` has rows that still seem to be stored.
     last_removal: LogIndex,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Candidate {
+    count: u32,
+    kept: KeptGradient,
 }
 
 /// One mention of an id that has no row.
@@ -41,6 +48,8 @@ struct Sighting {
     place: usize,
     occurrences: u32,
     updates: u32,
+    /// Where its gradient lies, if it is one that can be kept or added to.
+    gradient: Option<UpdateAt>,
 }
 
 impl Admission {
@@ -52,10 +61,12 @@ impl Admission {
                 self.pending.remove(&key);
             }
         }
-        if let LogEntry::Remove { table, ids, .. } = entry
-            && shard.catalog.table(*table).is_some_and(|it| it.retention.has_admission())
+        // It does no harm if a candidate that is being swept away counts once more, but a deleted one's gradients must go.
+        if let LogEntry::Remove { table, ids, cause } = entry
+            && (!table.is_candidates() || *cause == RemovalCause::Deleted)
+            && shard.catalog.table(table.owner()).is_some_and(|it| it.retention.has_admission())
         {
-            ids.iter().for_each(|&id| self.set_count((*table, id), 0, index));
+            ids.iter().for_each(|&id| self.set((table.owner(), id), Candidate::default(), index));
             self.last_removal = index;
         }
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
@@ -83,33 +94,52 @@ impl Admission {
         let by_id = || sightings.chunk_by(|a, b| a.id == b.id);
         let probe = candidates.probe(by_id().map(|mentions| mentions[0].id));
         let (mut verdicts, mut counts) = (vec![Vec::new(); blocks.len()], RetentionCounts::default());
+        let mut scratch = vec![0.0; table.spec.dim];
 
         for (i, mentions) in by_id().enumerate() {
             let (first, key) = (&mentions[0], (id, mentions[0].id));
-            let slot = candidates.find(&probe, i, first.id);
-            let applied =
-                slot.map_or(0, |slot| RowUsage::of(candidates.row(slot).header).occurrences() as u32);
-            let before = self.pending.get(&key).map_or(applied, |&(count, _)| count);
-            let mut count = mentions.iter().map(|it| it.occurrences).fold(before, u32::saturating_add);
-            if before == ADMITTED {
+            let usage =
+                candidates.find(&probe, i, first.id).map(|slot| RowUsage::of(candidates.row(slot).header));
+            let applied = usage.map(|it| Candidate { count: it.occurrences() as u32, kept: it.kept() });
+            let before = self.pending.get(&key).map(|&(it, _)| it).or(applied).unwrap_or_default();
+            let count = mentions.iter().map(|it| it.occurrences).fold(before.count, u32::saturating_add);
+            if before.count == ADMITTED {
                 continue;
             } else if Some(count) >= table.retention.min_count {
-                verdicts[first.block].push((first.place, Verdict::Admit));
-                (count, counts.rows_admitted) = (ADMITTED, counts.rows_admitted + 1);
+                let kept = first.gradient.map(|_| before.kept).unwrap_or_default();
+                verdicts[first.block].push((first.place, Verdict::Admit(kept)));
+                counts.rows_admitted += 1;
+                self.set(key, Candidate { count: ADMITTED, kept }, index);
             } else {
-                mentions.iter().for_each(|it| verdicts[it.block].push((it.place, Verdict::Count)));
+                let gradients = mentions.iter().filter_map(|it| Some((&*blocks[it.block], it.gradient?)));
+                let kept = keep(before.kept, gradients, &mut scratch);
+                mentions.iter().for_each(|it| verdicts[it.block].push((it.place, Verdict::Count(kept))));
                 counts.updates_not_admitted += mentions.iter().map(|it| u64::from(it.updates)).sum::<u64>();
+                self.set(key, Candidate { count, kept }, index);
             }
-            self.set_count(key, count, index);
         }
-        blocks.into_iter().zip(verdicts).for_each(|(block, verdicts)| block.set_verdicts(&verdicts));
+        blocks.into_iter().zip(verdicts).for_each(|(block, verdicts)| block.set_verdicts(verdicts));
         counts
     }
 
-    fn set_count(&mut self, key: (TableId, RowId), count: u32, index: LogIndex) {
-        self.pending.insert(key, (count, index));
+    fn set(&mut self, key: (TableId, RowId), candidate: Candidate, index: LogIndex) {
+        self.pending.insert(key, (candidate, index));
         self.changes.push_back((index, key));
     }
+}
+
+/// What a candidate keeps once it has had these `gradients` too.
+fn keep<'a>(
+    mut kept: KeptGradient,
+    gradients: impl Iterator<Item = (&'a PushedRows, UpdateAt)>,
+    scratch: &mut [f32],
+) -> KeptGradient {
+    for (block, at) in gradients {
+        block.decode_gradient(at, scratch);
+        kept.add_to(scratch);
+        kept = KeptGradient::take_from(scratch);
+    }
+    kept
 }
 
 fn find_unstored(
@@ -120,11 +150,21 @@ fn find_unstored(
     let mut sightings = Vec::new();
     for (block, rows) in blocks.iter().enumerate() {
         let probe = table.rows.probe(rows.ids());
-        for (place, (row, _)) in rows.iter(&table.spec).enumerate() {
+        // Under SGD a rate that suits popular rows hardly moves a rare one, so rows stay exact sums of whole updates.
+        let has_gradients = !rows.is_overwrite() && !table.spec.optimizer.is_linear();
+        for (place, (row, at)) in rows.iter(&table.spec).enumerate() {
             if table.rows.find(&probe, place, row.id).is_none() || is_removed(row.id) {
                 // Whoever sets a row's values wants them kept.
                 let occurrences = if rows.is_overwrite() { ADMITTED } else { row.occurrences.max(1) };
-                sightings.push(Sighting { id: row.id, block, place, occurrences, updates: row.updates });
+                let gradient = Some(at).filter(|at| has_gradients && at.is_gradient());
+                sightings.push(Sighting {
+                    id: row.id,
+                    block,
+                    place,
+                    occurrences,
+                    updates: row.updates,
+                    gradient,
+                });
             }
         }
     }
@@ -137,12 +177,12 @@ impl Shard {
         let Some(table) = self.tables.get_mut(&id) else { return };
         let (mut counted, mut admitted, mut updates) = (Vec::new(), Vec::new(), 0);
         for block in blocks.iter().filter(|block| block.has_verdicts()) {
-            for (place, (row, _)) in block.iter(&table.spec).enumerate() {
-                match block.verdict(place) {
+            for ((row, _), verdict) in block.iter(&table.spec).zip(block.verdicts()) {
+                match verdict {
                     Verdict::Apply => {}
-                    Verdict::Admit => admitted.push(row.id),
-                    Verdict::Count => {
-                        counted.push((row.id, row.occurrences.max(1)));
+                    Verdict::Admit(_) => admitted.push(row.id),
+                    Verdict::Count(kept) => {
+                        counted.push((row.id, row.occurrences.max(1), kept));
                         updates += u64::from(row.updates);
                     }
                 }

@@ -14,7 +14,7 @@
 //! log and the step's number: a read changes nothing, so a failover loses nothing.
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableSpec};
+use embank_rows::{KeptGradient, RowId, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{RowLease, Staleness, Step};
@@ -68,6 +68,16 @@ impl RowUsage {
     #[inline]
     pub fn after_plain_push(self, occurrences: u32) -> Self {
         Self { past: self.past + occurrences as f32, ..self }
+    }
+
+    /// A candidate has no calendar, and keeps some of its gradients in its place.
+    pub fn keeping(self, kept: KeptGradient) -> Self {
+        Self { pace: f32::from_bits((kept.0 >> 32) as u32), moved_at_and_period: kept.0 as u32, ..self }
+    }
+
+    /// See [`Self::keeping`].
+    pub fn kept(self) -> KeptGradient {
+        KeptGradient(u64::from(self.pace.to_bits()) << 32 | u64::from(self.moved_at_and_period))
     }
 
     #[inline]

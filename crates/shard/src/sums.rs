@@ -43,8 +43,8 @@ impl Sums {
         floats.resize(most_floats.max(floats.len()), 0.0);
         places.reserve(block.ids().len(), |&place| hash(rows[place as usize].0));
         self.dim = dim;
-        for (place, (pushed, at)) in block.iter(spec).enumerate() {
-            if block.verdict(place) == Verdict::Count {
+        for ((pushed, at), verdict) in block.iter(spec).zip(block.verdicts()) {
+            if let Verdict::Count(_) = verdict {
                 continue;
             }
             self.updates += u64::from(pushed.updates);
@@ -52,6 +52,9 @@ impl Sums {
             let (sums, rest) = floats.split_at_mut(rows.len() * dim);
             let term = &mut rest[..dim];
             block.decode_gradient(at, term);
+            if let Verdict::Admit(kept) = verdict {
+                kept.add_to(term);
+            }
             let id_at = |&place: &u32| rows[place as usize].0;
             match places.entry(hash(pushed.id), |place| id_at(place) == pushed.id, |place| hash(id_at(place)))
             {

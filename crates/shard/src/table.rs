@@ -6,7 +6,7 @@ mod stored;
 use std::collections::VecDeque;
 
 use embank_planted::planted;
-use embank_rows::{RowId, RowUpdate, TableSpec, Version, mix};
+use embank_rows::{KeptGradient, RowId, RowUpdate, TableSpec, Version, mix};
 use embank_store::{Row, RowHeader, RowMut, RowStore, Slot, SlotGuesses};
 use embank_wire::transfer::RoundHistory;
 use embank_wire::{LogIndex, PushedRows, Retention, RetentionCounts, Staleness, Verdict};
@@ -103,12 +103,15 @@ impl ShardTable {
         let probe = self.rows.probe(ids.iter().copied());
         let done = self.already_applied(at, &probe, ids.iter().copied());
         let (spec, mut places) = (self.spec, 0..);
-        let (mut scratch, mut decayed) = (vec![0.0; spec.row_floats()], Vec::new());
+        let (mut scratch, mut with_kept, mut decayed) =
+            (vec![0.0; spec.row_floats()], Vec::new(), Vec::new());
         for block in blocks {
             let mut most_steps = 0;
-            for ((place, (pushed, update_at)), i) in block.iter(&spec).enumerate().zip(&mut places) {
+            for (((pushed, update_at), verdict), i) in
+                block.iter(&spec).zip(block.verdicts()).zip(&mut places)
+            {
                 most_steps = update_at.steps().max(most_steps);
-                if block.verdict(place) == Verdict::Count {
+                if let Verdict::Count(_) = verdict {
                     continue;
                 }
                 self.push_stats.updates = self.push_stats.updates.wrapping_add(pushed.updates.into());
@@ -121,7 +124,12 @@ impl ShardTable {
                     block.decode_gradient(update_at, &mut row.floats[..spec.dim]);
                     continue;
                 }
-                let update = block.decode(update_at, spec.dim, &mut scratch);
+                let mut update = block.decode(update_at, spec.dim, &mut scratch);
+                if let Verdict::Admit(kept) = verdict {
+                    update.gradient.clone_into(&mut with_kept);
+                    kept.add_to(&mut with_kept);
+                    update.gradient = &with_kept;
+                }
                 planted!(Bug::HalfAppliedPush, let update = crate::planted_bugs::blunted(update, at.index));
                 let gradient = spec.optimizer.decayed(update.gradient, row.floats, update.uses, &mut decayed);
                 spec.optimizer.apply(row.floats, RowUpdate { gradient, ..update });
@@ -160,21 +168,22 @@ impl ShardTable {
         }
     }
 
-    /// Adds to the occurrences of these candidates, showing each to `before_change` first.
+    /// Adds to the occurrences of these candidates and sets what they keep, showing each to `before_change` first.
     pub fn count(
         &mut self,
         at: ApplyContext,
-        sightings: &[(RowId, u32)],
+        sightings: &[(RowId, u32, KeptGradient)],
         mut before_change: impl FnMut(Slot, Row<'_>),
     ) {
-        let ids = sightings.iter().map(|&(id, _)| id);
+        let ids = sightings.iter().map(|&(id, ..)| id);
         let probe = self.rows.probe(ids.clone());
         let done = self.already_applied(at, &probe, ids);
-        for (i, &(id, occurrences)) in sightings.iter().enumerate() {
+        for (i, &(id, occurrences, kept)) in sightings.iter().enumerate() {
             self.push_stats.raise_version_bound(1);
             if done.get(i) != Some(&true) {
                 let row = self.change(at, (&probe, i, id), 1, &mut before_change);
-                row.header.usage = RowUsage::of(row.header).after_plain_push(occurrences).into();
+                row.header.usage =
+                    RowUsage::of(row.header).after_plain_push(occurrences).keeping(kept).into();
             }
         }
     }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use embank_rows::{
-    Basis, Block, BlockBuilder, Format, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowAt, RowId, RowUpdate,
-    TableSpec, Uses,
+    Basis, Block, BlockBuilder, Format, KeptGradient, MAX_LR, MAX_PUSHED_GRADIENT, Precision, RowAt, RowId,
+    RowUpdate, TableSpec, Uses,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,12 @@ impl UpdateAt {
         self.steps
     }
 
+    /// Whether the update is a gradient, and not the outcome of a cache's local steps.
+    #[inline]
+    pub fn is_gradient(self) -> bool {
+        !self.has_state
+    }
+
     /// See [`RowUpdate::uses`].
     #[inline]
     pub fn uses(self) -> Uses {
@@ -78,12 +84,15 @@ pub struct PushedRows {
     is_overwrite: bool,
     /// Two bits for each row, which only a primary sets. It ends after the last row that is not simply applied.
     verdicts: Bytes,
+    /// The [`KeptGradient`] of each row that is not simply applied, up to the last that is not zero.
+    kept: Bytes,
 }
 
 impl PushedRows {
     /// The size of the columns.
     pub fn bytes(&self) -> usize {
-        self.ids.len() + self.counts.len() + self.gradients.len() + self.states.len() + self.verdicts.len()
+        let decided = self.verdicts.len() + self.kept.len();
+        self.ids.len() + self.counts.len() + self.gradients.len() + self.states.len() + decided
     }
 
     /// The ids alone, for counting and for probing an index ahead.
@@ -156,24 +165,38 @@ impl PushedRows {
 
     /// Whether any row is not simply applied.
     pub fn has_verdicts(&self) -> bool {
-        !self.verdicts.is_empty()
+        !self.verdicts.is_empty() || !self.kept.is_empty()
     }
 
-    /// What the primary has decided about the row at this `place`.
+    /// What the primary has decided about each row. It has no end.
     #[inline]
-    pub fn verdict(&self, place: usize) -> Verdict {
-        match self.verdicts.get(place / 4).map_or(0, |bits| bits >> (place % 4 * 2) & 3) {
-            1 => Verdict::Admit,
-            2 => Verdict::Count,
-            _ => Verdict::Apply,
-        }
+    pub fn verdicts(&self) -> impl Iterator<Item = Verdict> + use<'_> {
+        let mut kept = self.kept.as_chunks().0.iter().map(|&bytes| KeptGradient(u64::from_le_bytes(bytes)));
+        (0..).map(move |place: usize| {
+            match self.verdicts.get(place / 4).map_or(0, |bits| bits >> (place % 4 * 2) & 3) {
+                1 => Verdict::Admit(kept.next().unwrap_or_default()),
+                2 => Verdict::Count(kept.next().unwrap_or_default()),
+                _ => Verdict::Apply,
+            }
+        })
     }
 
     /// Records the verdicts of the rows at these places. All others are applied.
-    pub fn set_verdicts(&mut self, verdicts: &[(usize, Verdict)]) {
-        let mut bits = vec![0; verdicts.iter().map(|(place, _)| place / 4 + 1).max().unwrap_or(0)];
-        verdicts.iter().for_each(|&(place, verdict)| bits[place / 4] |= (verdict as u8) << (place % 4 * 2));
-        self.verdicts = bits.into();
+    pub fn set_verdicts(&mut self, mut verdicts: Vec<(usize, Verdict)>) {
+        verdicts.sort_unstable_by_key(|&(place, _)| place);
+        let (mut bits, mut kept) =
+            (vec![0; verdicts.last().map_or(0, |(place, _)| place / 4 + 1)], Vec::new());
+        for (place, verdict) in verdicts {
+            let (code, gradient) = match verdict {
+                Verdict::Apply => continue,
+                Verdict::Admit(gradient) => (1, gradient),
+                Verdict::Count(gradient) => (2, gradient),
+            };
+            bits[place / 4] |= code << (place % 4 * 2);
+            kept.push(gradient.0.to_le_bytes());
+        }
+        while kept.pop_if(|last| *last == [0; 8]).is_some() {}
+        (self.verdicts, self.kept) = (bits.into(), kept.into_flattened().into());
     }
 
     /// Decodes a row's gradient alone.
@@ -340,6 +363,7 @@ impl PushedRowsBuilder {
             short_ids: Bytes::new(),
             is_overwrite: false,
             verdicts: Bytes::new(),
+            kept: Bytes::new(),
         }
     }
 }

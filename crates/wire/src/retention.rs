@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embank_rows::{Invalid, require};
+use embank_rows::{Invalid, KeptGradient, require};
 use serde::{Deserialize, Serialize};
 
 /// Which rows a table keeps. The default keeps all of them for ever. It can be changed while the table trains.
@@ -70,7 +70,7 @@ pub enum RemovalCause {
 pub struct RetentionCounts {
     /// Rows that were stored on reaching a [`Retention::min_count`] above 1.
     pub rows_admitted: u64,
-    /// Updates that changed no row, because their id had not reached it.
+    /// Updates that made no row, because their id had not reached it.
     pub updates_not_admitted: u64,
     /// See [`RemovalCause::Expired`].
     pub rows_expired: u64,
@@ -109,8 +109,8 @@ impl RetentionCounts {
 pub enum Verdict {
     /// The update is applied.
     Apply,
-    /// The update is applied, and its id has just reached [`Retention::min_count`].
-    Admit,
-    /// The id has no row and gets none yet. Only its occurrences are counted.
-    Count,
+    /// The id has just reached [`Retention::min_count`]. The update is applied, with this added to its gradient.
+    Admit(KeptGradient),
+    /// The id has no row and gets none yet. Its occurrences are counted, and it keeps this of all its gradients so far.
+    Count(KeptGradient),
 }

@@ -105,7 +105,7 @@ fn entries_of_retention() -> Vec<LogEntry> {
     let retention = Retention { min_count: Some(40), ttl: Some(0.5), max_rows: Some(41) };
     let tables = vec![TableInfo { retention, ..crate::table(TableId(42), crate::SGD, Staleness::default()) }];
     let mut rows = PushedRows::default();
-    rows.set_verdicts(&[(1, Verdict::Admit), (6, Verdict::Count)]);
+    rows.set_verdicts(vec![(1, Verdict::Admit(Default::default())), (6, Verdict::Count(Default::default()))]);
     let push = vec![TablePush { table: TableId(43), rows }];
     let retention = RetentionCounts {
         rows_admitted: 44,

@@ -1,5 +1,7 @@
 //! Admission, expiry and eviction.
 
+use std::cmp::Ordering::{Greater, Less};
+
 use embank_rows::{RowId, TableId};
 use embank_shard::{Admission, LogEntry, Preview, Round, Shard, SweepState};
 use embank_wire::transfer::{ResumedTable, TableStats};
@@ -8,7 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::scans::churn;
-use crate::{Answer, Logged, SGD, TABLE, block, config, push};
+use crate::{ADAGRAD, Answer, Logged, SGD, TABLE, block, config, push};
 
 const TWICE: Retention = Retention { min_count: Some(2), ttl: None, max_rows: None };
 const A_MINUTE: Retention = Retention { min_count: None, ttl: Some(60.0), max_rows: None };
@@ -123,6 +125,52 @@ fn entries_that_are_logged_and_not_yet_applied_count_too() {
     assert!(logged.shard.check(&entries[0]).is_err(), "no worker may send verdicts");
     indices().zip(&entries).for_each(|(index, entry)| _ = logged.shard.apply(index, entry));
     assert_eq!((logged.row(7).1, logged.stats().retention.rows_admitted), (-2.0, 1));
+}
+
+/// Under Adagrad, with a gradient of 7 that id 1 has had and that has made no row.
+fn with_a_candidate() -> (Logged, WriterId) {
+    let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+    logged.set_retention(TWICE);
+    let writer = logged.open();
+    logged.apply(push(TABLE, writer, 1, &[(1, 7.0)]));
+    (logged, writer)
+}
+
+#[test]
+fn under_adagrad_the_update_that_admits_a_row_includes_the_earlier_one_in_a_push_a_round_or_after_a_restore()
+{
+    let mut plain = Logged::new(config(), ADAGRAD, Staleness::default());
+    let writer = plain.open();
+    plain.apply(push(TABLE, writer, 1, &[(1, 7.0 - 2.0)]));
+    for way in 0..3 {
+        let (mut logged, _) = with_a_candidate();
+        if way == 2 {
+            logged = logged.restored();
+        }
+        let writer = logged.open();
+        match way {
+            1 => logged.round(writer, (0, 1), Some(0.1), block(TABLE, 1, &[(1, -2.0)])),
+            _ => logged.apply(push(TABLE, writer, 1, &[(1, -2.0)])),
+        }
+        assert_eq!(logged.row(1).1, plain.row(1).1, "{way}");
+    }
+}
+
+#[test]
+fn a_candidate_keeps_its_gradient_through_entries_that_are_not_yet_applied_unless_one_deletes_it() {
+    for is_deleted in [false, true] {
+        let (mut logged, writer) = with_a_candidate();
+        logged.set_retention(Retention { min_count: Some(3), ..TWICE });
+        let mut entries = logged.shard.deletion(TABLE, &[RowId(if is_deleted { 1 } else { 9 })]);
+        entries.extend(
+            [(2, 0.0), (3, -1.0), (4, 0.0)].map(|(sequence, it)| push(TABLE, writer, sequence, &[(1, it)])),
+        );
+        let mut admission = Admission::default();
+        let mut entries = Vec::from_iter((logged.shard.applied().0 + 1..).map(LogIndex).zip(entries));
+        entries.iter_mut().for_each(|(index, entry)| _ = admission.decide(&logged.shard, *index, entry));
+        entries.iter().for_each(|(index, entry)| _ = logged.shard.apply(*index, entry));
+        assert_eq!(logged.row(1).1.total_cmp(&0.0), if is_deleted { Greater } else { Less });
+    }
 }
 
 #[test]
