@@ -1,6 +1,8 @@
 //! The bytes of the log. Fields are numbered by their order, so moving one would make old logs mean something else.
 
-use embank_rows::{Format, Init, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Uses, Version};
+use embank_rows::{
+    Format, Init, KeptGradient, Optimizer, Precision, RowId, RowUpdate, TableId, TableSpec, Uses, Version,
+};
 use embank_shard::{LogEntry, Round, RowBlockBuilder, RowHeader};
 use embank_wire::transfer::{ResumedTable, RoundHistory};
 use embank_wire::{
@@ -74,7 +76,15 @@ fn entries() -> Vec<LogEntry> {
             ..Default::default()
         }]),
     ];
-    [entries, entries_of_retention(), entries_of_forecasts()].concat()
+    [entries, entries_of_retention(), entries_of_forecasts(), vec![push_with_verdicts(KeptGradient(63))]]
+        .concat()
+}
+
+fn push_with_verdicts(kept: KeptGradient) -> LogEntry {
+    let mut rows = PushedRows::default();
+    rows.set_verdicts(vec![(1, Verdict::Admit(kept)), (6, Verdict::Count(KeptGradient(0)))]);
+    let tables = vec![TablePush { table: TableId(43), rows }];
+    LogEntry::Push(Push { writer: WriterId(0), sequence: Sequence(0), tag: None, tables })
 }
 
 /// A part that has a forecast, and the round of two such parts, which has their overlaps in its place.
@@ -104,9 +114,6 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
 fn entries_of_retention() -> Vec<LogEntry> {
     let retention = Retention { min_count: Some(40), ttl: Some(0.5), max_rows: Some(41) };
     let tables = vec![TableInfo { retention, ..crate::table(TableId(42), crate::SGD, Staleness::default()) }];
-    let mut rows = PushedRows::default();
-    rows.set_verdicts(vec![(1, Verdict::Admit(Default::default())), (6, Verdict::Count(Default::default()))]);
-    let push = vec![TablePush { table: TableId(43), rows }];
     let retention = RetentionCounts {
         rows_admitted: 44,
         updates_not_admitted: 45,
@@ -117,7 +124,7 @@ fn entries_of_retention() -> Vec<LogEntry> {
     let remove = |cause| LogEntry::Remove { table: TableId(50).candidates(), ids: Vec::new(), cause };
     vec![
         LogEntry::Catalog(Catalog { tables, ..Catalog::default() }),
-        LogEntry::Push(Push { writer: WriterId(0), sequence: Sequence(0), tag: None, tables: push }),
+        push_with_verdicts(KeptGradient(0)),
         LogEntry::Resume(vec![ResumedTable { retention, time_ms: 49, ..Default::default() }]),
         remove(RemovalCause::Expired),
         remove(RemovalCause::Evicted),

@@ -141,7 +141,7 @@ fn under_adagrad_the_update_that_admits_a_row_includes_the_earlier_one_in_a_push
 {
     let mut plain = Logged::new(config(), ADAGRAD, Staleness::default());
     let writer = plain.open();
-    plain.apply(push(TABLE, writer, 1, &[(1, 7.0 - 2.0)]));
+    plain.round(writer, (0, 1), Some(1.0), block(TABLE, 1, &[(1, 7.0), (1, -2.0)]));
     for way in 0..3 {
         let (mut logged, _) = with_a_candidate();
         if way == 2 {
@@ -149,7 +149,7 @@ fn under_adagrad_the_update_that_admits_a_row_includes_the_earlier_one_in_a_push
         }
         let writer = logged.open();
         match way {
-            1 => logged.round(writer, (0, 1), Some(0.1), block(TABLE, 1, &[(1, -2.0)])),
+            1 => logged.round(writer, (0, 1), Some(1.0), block(TABLE, 1, &[(1, -2.0)])),
             _ => logged.apply(push(TABLE, writer, 1, &[(1, -2.0)])),
         }
         assert_eq!(logged.row(1).1, plain.row(1).1, "{way}");
