@@ -33,7 +33,7 @@ pub struct Sweep {
     /// A row that has changed after this entry stays.
     began: LogIndex,
     /// Rows from this [`uselessness`] on are evicted, until there are no more `to_evict`.
-    threshold: Uselessness,
+    threshold: Option<Uselessness>,
     to_evict: u64,
     expired: Vec<RowId>,
     evicted: Vec<RowId>,
@@ -76,7 +76,7 @@ impl Shard {
         let mut sample = Vec::from_iter(sample.map(|row| uselessness(table, ages, began, row.header)));
         sample.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
         let last = to_evict * sample.len() as u64 / rows.max(1);
-        let threshold = sample.get(last as usize).copied().unwrap_or_default();
+        let threshold = exceeded.map(|_| sample.get(last as usize).copied().unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
         Sweep { table: id, cursor, began, threshold, to_evict, expired, evicted }
     }
@@ -86,16 +86,24 @@ impl Shard {
         let table = self.tables.get(&sweep.table).filter(|table| table.rows.has_made(&sweep.cursor));
         let Some(table) = table else { return SweepState::Done };
         let (ages, ttl) = (self.ages(sweep.table), table.retention.time_to_live());
+        let Sweep { began, threshold, .. } = *sweep;
+        let has_expired =
+            |row: &RowHeader| ttl.is_some_and(|ttl| u128::from(ages.idle_ms(row).0) > ttl.as_millis());
+        let is_useless =
+            |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, ages, began, row) >= it);
+        // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
+        let latest = latest_entry(began, |changed_at| {
+            let rarest = RowHeader { changed_at, ..RowHeader::default() };
+            has_expired(&rarest) || is_useless(&rarest)
+        });
         let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
-        for (_, row) in table.rows.resume(&mut sweep.cursor).take(SLICE_ROWS) {
-            if changed_at(row.header) > sweep.began {
+        for row in table.rows.resume_headers(&mut sweep.cursor).take(SLICE_ROWS) {
+            if changed_at(row) > latest {
                 continue;
-            } else if ttl.is_some_and(|ttl| u128::from(ages.idle_ms(row.header).0) > ttl.as_millis()) {
-                sweep.expired.push(row.header.id);
-            } else if sweep.to_evict > 0
-                && uselessness(table, ages, sweep.began, row.header) >= sweep.threshold
-            {
-                sweep.evicted.push(row.header.id);
+            } else if has_expired(row) {
+                sweep.expired.push(row.id);
+            } else if sweep.to_evict > 0 && is_useless(row) {
+                sweep.evicted.push(row.id);
             } else {
                 continue;
             }
@@ -158,6 +166,14 @@ impl Shard {
             (true, false) => Some(0),
         }
     }
+}
+
+/// The latest entry up to `last` that `is_old`, or else the first, which is what restored rows count as.
+fn latest_entry(last: LogIndex, is_old: impl Fn(LogIndex) -> bool) -> LogIndex {
+    let steps = (0..u64::BITS - last.0.leading_zeros()).rev().map(|bit| 1 << bit);
+    steps.fold(LogIndex(1), |found, step| {
+        Some(LogIndex(found.0 + step)).filter(|&next| next <= last && is_old(next)).unwrap_or(found)
+    })
 }
 
 /// The least that the time between a row's uses can be, going by its last update.

@@ -14,6 +14,8 @@ use crate::lease::RowUsage;
 
 /// About a millisecond of moving rows.
 const SHRINK_STEP_BYTES: u64 = 512 << 10;
+/// Few enough rows that they and their buckets are still in the processor's cache when they are removed.
+const REMOVED_AT_ONCE: usize = 256;
 
 /// Says that the copies of a row from before some entry are void.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -94,16 +96,18 @@ impl ShardTable {
         if ids.is_empty() {
             return;
         }
-        let probe = self.rows.probe(ids.iter().copied());
-        let found = ids.iter().enumerate().filter_map(|(i, &id)| self.rows.find(&probe, i, id));
-        let mut slots = Vec::from_iter(found.filter(|&slot| self.is_older(slot, at.index)));
-        slots.sort_unstable();
-        slots.dedup();
-        for slot in slots {
-            let row = self.rows.row(slot);
-            self.tombstones.push_back(Tombstone { id: row.header.id, removed_at: at.index });
-            before_change(slot, row);
-            self.remove_row(slot);
+        for ids in ids.chunks(REMOVED_AT_ONCE) {
+            let probe = self.rows.probe(ids.iter().copied());
+            let found = ids.iter().enumerate().filter_map(|(i, &id)| self.rows.find(&probe, i, id));
+            let mut slots = Vec::from_iter(found.filter(|&slot| self.is_older(slot, at.index)));
+            slots.sort_unstable();
+            slots.dedup();
+            for slot in slots {
+                let row = self.rows.row(slot);
+                self.tombstones.push_back(Tombstone { id: row.header.id, removed_at: at.index });
+                before_change(slot, row);
+                self.remove_row(slot);
+            }
         }
         self.push_stats.removed_at = at.index;
         self.removed.add(at.index, ids, self.rows.count());

@@ -171,6 +171,15 @@ impl RowStore {
         slots.map(|slot| (Slot(slot), self.row(Slot(slot))))
     }
 
+    /// As [`Self::resume`], for a caller that reads only the headers, and many of them.
+    pub fn resume_headers(&self, cursor: &mut RowCursor) -> impl Iterator<Item = &RowHeader> {
+        let end = cursor.slots.end;
+        let slots = cursor.slots.by_ref().inspect(move |&slot| {
+            prefetch_at(self.rows.address(end.min(slot + BURST as u32) - 1), size_of::<RowHeader>());
+        });
+        slots.filter(|&slot| self.homes.get(slot) != Home::FREE).map(|slot| self.row(Slot(slot)).header)
+    }
+
     /// Shows `visit` the next rows of `selection`, until it returns false. The work is bounded, so the
     /// walk may have to go on although no row was found.
     pub fn select(
