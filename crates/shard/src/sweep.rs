@@ -73,8 +73,10 @@ impl Shard {
         let exceeded = self.limit(id).filter(|&limit| rows > limit);
         let to_evict = exceeded.map_or(0, |limit| rows - limit + limit / EVICTED_PART);
         let sample = table.rows.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
-        let mut sample = Vec::from_iter(sample.map(|row| uselessness(table, ages, began, row.header)));
-        sample.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
+        // All are read before any is dated, so that the waits for memory overlap.
+        let headers = Vec::from_iter(sample.map(|row| *row.header));
+        let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, began, row)));
+        sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
         let last = to_evict * sample.len() as u64 / rows.max(1);
         let threshold = exceeded.map(|_| sample.get(last as usize).copied().unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());

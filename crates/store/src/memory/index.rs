@@ -150,7 +150,9 @@ impl Index {
         let partition = self.partition_mut(number);
         let (mut gap, lane) = (tag.home()..tag.home() + BUCKETS)
             .map(|at| at % BUCKETS)
-            .find_map(|at| Some((at, partition[at].entries().position(|entry| entry == (tag.0, slot))?)))
+            .find_map(|at| {
+                Some((at, partition[at].first_lane(|entry| (entry.0 == tag.0) & (entry.1 == slot))?))
+            })
             .expect("the slot is filed under its tag");
         let (mut at, mut may_have_spilled) = (gap, partition[gap].is_full());
         partition[gap].take(lane);
@@ -158,9 +160,8 @@ impl Index {
             at = (at + 1) % BUCKETS;
             may_have_spilled = partition[at].is_full();
             let distance_from = |bucket: usize| (at + BUCKETS - bucket) % BUCKETS;
-            let passed_gap = |(tag, _)| distance_from(Tag(tag).home()) >= distance_from(gap);
-            let lane = partition[at].entries().position(passed_gap);
-            if let Some(lane) = lane {
+            let passed_gap = |(tag, _)| (tag != 0) & (distance_from(Tag(tag).home()) >= distance_from(gap));
+            if let Some(lane) = partition[at].first_lane(passed_gap) {
                 (partition[gap].tags[LANES - 1], partition[gap].slots[LANES - 1]) = partition[at].take(lane);
                 gap = at;
             }
@@ -258,6 +259,14 @@ impl Bucket {
         (0..LANES).fold(0, |lanes, lane| lanes | u32::from(self.tags[lane] == tag) << lane)
     }
 
+    /// The first lane, in use or not, whose tag and slot are wanted. It asks about all, with no branch to mispredict.
+    #[inline(always)]
+    fn first_lane(&self, is_wanted: impl Fn((u32, u32)) -> bool) -> Option<usize> {
+        let bit = |lane: usize| u32::from(is_wanted((self.tags[lane], self.slots[lane]))) << lane;
+        let lanes = (0..LANES).map(bit).fold(0, |lanes, bit| lanes | bit);
+        (lanes != 0).then(|| lanes.trailing_zeros() as usize)
+    }
+
     #[inline(always)]
     fn is_full(&self) -> bool {
         self.tags[LANES - 1] != 0
@@ -270,7 +279,8 @@ impl Bucket {
 
     /// Takes an entry out, and closes the gap.
     fn take(&mut self, lane: usize) -> (u32, u32) {
-        let (entry, last) = ((self.tags[lane], self.slots[lane]), self.entries().count() - 1);
+        let (entry, last) =
+            ((self.tags[lane], self.slots[lane]), self.first_lane(|(tag, _)| tag == 0).unwrap_or(LANES) - 1);
         (self.tags[lane], self.slots[lane]) = (self.tags[last], self.slots[last]);
         self.tags[last] = 0;
         entry

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use super::homes::Home;
 use super::{RowStore, Slot};
 
-/// One slot in this many may stay free. A table that gains rows as fast as it loses them then moves none.
-const FREE_PART: u32 = 32;
+/// One slot in this many may stay free. That is more than an eviction frees, so a table at its limit moves no rows.
+const FREE_PART: u32 = 8;
 
 /// The slots that hold no row.
 #[derive(Default)]
