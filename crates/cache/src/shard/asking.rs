@@ -362,6 +362,8 @@ pub(super) fn decode_exact(
     if state.mode == Mode::Solo {
         state.reports.add(Report::Outdated(table));
     }
+    // A trainer may now know that one of these rows has gone, and no later lookup may show it.
+    state.tables.entry(table).and_modify(|known| known.before_removal = None);
     (versions.len() * spec.dim == values.len()).then_some(Piece {
         shard: state.shard,
         offset,

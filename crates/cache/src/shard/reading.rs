@@ -249,7 +249,7 @@ impl Reader {
         if is_waiting {
             return false;
         }
-        lookup.bound = lookup.bound.or(known.heard_since(lookup.horizon).map(|as_of| (known.clock, as_of)));
+        lookup.bound = lookup.bound.or(known.bound(state.mode, lookup.step, lookup.horizon));
         let oldest_clock = known.oldest_good_clock(lookup.bound.map_or(known.clock, |(clock, _)| clock));
         planted!(Bug::IgnoresClock, let oldest_clock = 0);
         if let Some((_, as_of)) = lookup.bound

@@ -41,6 +41,8 @@ pub(super) struct TableState {
     pub retention: Retention,
     /// The time as of which the clock is known, and the host's step when it was told.
     pub heard: Option<(Time, u64)>,
+    /// The clock as it was known before the latest removal, as of when, and the step in which that was heard of.
+    pub before_removal: Option<(u64, Time, u64)>,
     /// The latest read that asked for the clock alone.
     pub clock_read: ReadNumber,
     /// The shard's clock at which the oldest copy that was gathered in this step was current. The group may be keeping
@@ -98,6 +100,9 @@ impl State {
         let clock = clock.saturating_sub(known.own_clock).max(known.clock);
         let rise = clock - std::mem::replace(&mut known.clock, clock);
         let has_lost_rows = known.heard.is_some() && rows.first_version() > known.first_version;
+        if has_lost_rows {
+            known.before_removal = known.heard.map(|(then, _)| (clock - rise, then, self.step));
+        }
         (known.first_version, known.retention) =
             (rows.first_version().max(known.first_version), rows.retention());
         let is_foreign = known.heard.replace((as_of, self.step)).is_some_and(|(_, then)| match self.mode {
@@ -130,6 +135,7 @@ impl TableState {
             first_version: Version(0),
             retention: table.info.retention,
             heard: None,
+            before_removal: None,
             clock_read: ReadNumber::default(),
             oldest_gathered: None,
             void_reads: ReadNumber::default(),
@@ -155,8 +161,17 @@ impl TableState {
         clock.saturating_sub(self.table.info.staleness.read_bound.into())
     }
 
-    /// The time as of which the clock is known, if that is no earlier than `horizon`.
-    pub fn heard_since(&self, horizon: Time) -> Option<Time> {
-        self.heard.map(|(as_of, _)| as_of).filter(|&as_of| as_of >= horizon)
+    /// The clock that a lookup in `step` goes by, and as of when, unless all news is from before `horizon`.
+    ///
+    /// A removal has every copy checked. A job has already read its rows for this step and the next, and all of its
+    /// hosts would wait while one read them again. So for those steps the earlier news will do, while it is recent enough.
+    pub fn bound(&self, mode: Mode, step: u64, horizon: Time) -> Option<(u64, Time)> {
+        let earlier =
+            self.before_removal.filter(|&(.., heard_in)| mode != Mode::Solo && step <= heard_in + 1);
+        let news = [
+            earlier.map(|(clock, as_of, _)| (clock, as_of)),
+            self.heard.map(|(as_of, _)| (self.clock, as_of)),
+        ];
+        news.into_iter().flatten().find(|&(_, as_of)| as_of >= horizon)
     }
 }
