@@ -140,7 +140,7 @@ because its work in a turn followed the bytes logged, and none were. Two older t
 **Removed rows.** A returning row must start above its old version, and a replay may not know that version, since the row may be missing from the extents. So a table counts all updates
 in its log, which bounds every version, and each removal moves the start of new rows to the next multiple of 2^36 above that. The low bits are then the row's age, with no new field in
 the row or on the wire. The staleness rules do not use that age yet, and an absent row is still served at version 0. A checkpoint cannot name removed rows, so a shard that has lost any writes all its rows.
-Free slots beyond a 32nd are filled by moving the last rows down, while nothing walks the table. `make sim SIM='--mode removals'` checks all this but the checkpoints under faults.
+Free slots beyond a 32nd (now [an eighth](retention.md#the-speed)) are filled by moving the last rows down, while nothing walks the table. `make sim SIM='--mode removals'` checks all this but the checkpoints under faults.
 
 **At full size.** `make bench-restart ARGS='--servers 1 --rows 100000000 --updates 1.5'`, one run at `66b1366` on an idle virtual machine, with eight shards:
 

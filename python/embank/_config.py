@@ -131,8 +131,8 @@ class Retention:
     belong to the table, and can be changed while it trains, by giving `Client.table` new ones.
 
     Attributes:
-        min_count: An id gets a row once it has occurred this often in updates. Its updates before that are
-            counted, and change nothing.
+        min_count: An id gets a row once it has occurred this often in updates. Its updates before that make
+            no row. Except under `Sgd`, their largest few values are added to the update that does.
         ttl: A row is removed once it has had no update for this many seconds. Lookups do not count.
         max_rows: When the table has more rows than this, those that are rare and long unused are removed.
     """

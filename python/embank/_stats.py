@@ -63,7 +63,7 @@ class ShardStats:
         rows: The rows that are stored now.
         candidates: The ids that have been seen, but not yet `min_count` times.
         updates: The updates that the shards have acknowledged, each either applied or not admitted.
-        updates_not_admitted: Those that changed nothing, because their id had not reached `min_count`.
+        updates_not_admitted: Those that made no row, because their id had not reached `min_count`.
         rows_admitted: The rows that were stored on reaching a `min_count` above 1.
         rows_expired: The rows that were removed after `ttl` without an update.
         rows_evicted: The rows that were removed to keep `max_rows`.
