@@ -25,7 +25,7 @@ impl KeptGradient {
             let largest = largest_magnitude(gradient);
             let column = gradient.iter().position(|value| value.abs() == largest).unwrap_or(0);
             let level = (std::mem::take(&mut gradient[column]) / kept.scale()).round().clamp(-LEVELS, LEVELS);
-            kept.0 |= ((column as u64) << LEVEL_BITS | level as i8 as u64 % (1 << LEVEL_BITS)) << shift;
+            kept.0 |= ((column as u64) << LEVEL_BITS | (level as i8 as u64 % (1 << LEVEL_BITS))) << shift;
         }
         kept
     }
@@ -35,7 +35,7 @@ impl KeptGradient {
         let bits = value_bits(gradient);
         for shift in (0..VALUES_BITS / bits).map(|i| i * bits) {
             let value = (self.0 >> shift) % (1 << bits);
-            let level = (value as i8) << LEVEL_BITS >> LEVEL_BITS;
+            let level = ((value as i8) << LEVEL_BITS) >> LEVEL_BITS;
             if let Some(sum) = gradient.get_mut((value >> LEVEL_BITS) as usize).filter(|_| level != 0) {
                 let term = f32::from(level) * self.scale();
                 *sum = (*sum + term).clamp(-MAX_PUSHED_GRADIENT, MAX_PUSHED_GRADIENT);
