@@ -65,7 +65,7 @@ So we did not build a removal that is conditional on the row's last change. Thes
 
 | Cause | How we knew | Remedy | Share of the speed after it |
 |---|---|---|--:|
-| The walk took 70 ns a row. It waited for each header in turn, and dated every row | 5.3% of a profile of the whole job | Prefetch the headers, and pass over rows that are too recent by comparing log positions. Now 25 ns (`4f8051d`) | 0.87 to 0.94 |
+| The walk took 70 ns a row. It waited for each header in turn, and dated every row | 5.3% of a profile of the whole job | Prefetch the headers, and pass over rows that are too recent by comparing log positions. Now 25 ns (`4f8051d`) | 0.87 to 0.94, and 0.82 to 0.91 later |
 | Each eviction freed a sixteenth of the slots, and a table shrank at a 32nd. So it moved rows and gave back memory, only to grow again | The profile | A table shrinks once an eighth is free (`3f861da`) | Within the noise |
 | Each removal makes the clock jump. Hosts then checked their leased copies in the next lookup, with a read that waits for a commit | A build without the jump, which is not safe, ran at 0.97 to 0.98, and the same with it at 0.82 to 0.91 | See below (`e9983e1`) | 0.95 to 0.96 |
 
@@ -125,7 +125,13 @@ A replay may find the candidate missing, so the primary logs what is kept with e
 There the dropped update cost 0.001% at most, at two rates, and the checkers' counting tables need rows that are exact sums.
 So the simulator checks kept gradients only by comparing replicas, and faulty runs with calm ones. It failed 59 of 60 runs when each primary changed two bits of them in a way of its own.
 
-REALFIGURES
+| On a cluster, 8 hosts, 16 floats, `min_count=2` | Rows stored | Log loss |
+|---|--:|--:|
+| `clicks`, 32 million samples, three seeds | 44% | +0.009% in each |
+| `clicks`, 2 million, two seeds | 32% | +0.047%, +0.036% |
+| `shop`, 8 million, one seed | 40% | +0.023% |
+
+So the aim is met on the long run, and not on the short one, where more ids have been seen only once. With their candidates, those 44% of the rows take 66% of the memory, since the rows are narrow.
 
 ## The checks
 
