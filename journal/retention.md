@@ -4,7 +4,7 @@ An embank table only grew, so training without end ran into the memory budget an
 [extents](extents.md) had already given us an entry that removes rows, tombstones on disk, and versions in generations, but nothing issued that entry.
 
 The aims were flat memory and disk at 90% of the speed, and `min_count=2` storing under half of the rows of `clicks` for under 0.03% of log loss.
-The first version missed all three. The sections on the speed, the servers' memory and the loss say why, and what met them. All timings are from eight cores of a machine whose other 24 were busy.
+The first version missed all three. The sections on the speed, the servers' memory and the loss say why, and how far each is met now. All timings are from eight cores of a machine whose other 24 were busy.
 
 ## One constraint decided the design
 
@@ -76,7 +76,7 @@ An exact read ends this at once, because it may show a trainer that a row has go
 
 Old and new in turn, three times each, with the servers' files in memory, gave 0.75 to 0.84 and 0.95 to 0.96. The p99 of a step's wait was 17 to 20 ms and 12 ms, against 10 ms without a limit.
 With files on a disk that others were using, four pairs gave 0.96, 0.96, 0.99 and 1.38. The runs with a failover and a restore gave 0.98 and 1.00, but also 0.72 and 0.68.
-We put those down to the machine's load, which moved the same run between 177,000 and 235,000 samples a second. In five more, no step took longer than 0.2 s.
+We put those down to the machine's load, which moved the same run between 177,000 and 235,000 samples a second. In five more, no step took longer than 0.2 s. Three pairs with their files in memory gave 0.97, 0.90 and 0.92.
 A removal in each of several steps in a row still makes lookups wait, and so does any removal with `max_read_delay=0`. A solo job always checks its copies at once.
 
 ## The servers' memory
@@ -93,7 +93,7 @@ A server tells glibc to keep freed buffers, [for speed](shard-hot-path.md). But 
 | **That, and heaps only for the data threads, which the others share** | 849 | 852 |
 
 A call takes 1 to 2 ms. Training without a limit ran at 280,000 to 282,000 samples a second before, and at 283,000 to 286,000 after, with two data threads in each server.
-Nine runs of the benchmark now end 1% to 7% above their middle. They end about 5 s after the restore, which may be before the next call.
+Twelve runs of the benchmark now end 1% to 7% above their middle, but for one at 11%. They end about 5 s after the restore, which may be before the next call.
 A run six times as long rose to 1,010 MB in its first third, while the connections' buffers filled, and stayed there. It had 906 MB after the failover and restore, whose connections were new.
 
 ## The loss
@@ -132,6 +132,7 @@ So the simulator checks kept gradients only by comparing replicas, and faulty ru
 | `shop`, 8 million, one seed | 40% | +0.023% |
 
 So the aim is met on the long run, and not on the short one, where more ids have been seen only once. With their candidates, those 44% of the rows take 66% of the memory, since the rows are narrow.
+Keeping the values costs a job with a `min_count` 2% to 4% of its speed, 5% to 7% more processor time on the servers, and 2% more bytes, in three pairs of runs.
 
 ## The checks
 
