@@ -2,13 +2,16 @@
 
 import argparse
 import json
+import pickle
 import sys
 from pathlib import Path
 
-from testing.audit import background, chaos, clocks, fleeting, oracle, remote, workers
+from testing.audit import background, chaos, clocks, deltas, fleeting, large, oracle, remote, workers
+from testing.audit.cluster import ROLES
 from testing.audit.episodes import SCENARIOS
 from testing.audit.jobs import episodes, trainers
 from testing.audit.jobs.kinds import KINDS, Attempt
+from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
 
@@ -16,24 +19,20 @@ def main() -> bool:
     options = _parser().parse_args()
     match options.command:
         case "sandbox":
-            chaos.run(
-                options.out,
-                options.seed,
-                options.scenarios,
-                options.declare,
-                options.load_factor,
-                options.background_workers,
-                options.retention,
-            )
+            chaos.run(pickle.loads((options.out / "plan.pickle").read_bytes()))
             return True
         case "background":
             background.run(options.address, options.size)
             return True
         case "work":
             recorder = Recorder(options.out, options.name, options.beacon)
-            role = (workers.ROLES | fleeting.ROLES)[options.role]
-            kind = fleeting.Worker if options.role in fleeting.ROLES else workers.Worker
-            worker = kind(recorder, role, options.writer, options.seed, options.load_factor)
+            arguments = recorder, ROLES[options.role], options.writer, options.seed, options.load_factor
+            if options.role in deltas.ROLES:
+                worker: workers.Worker = deltas.Worker(options.out / f"{options.name}.deltas", *arguments)
+            elif options.role in large.ROLES:
+                worker = large.Worker(options.large_rows, *arguments)
+            else:
+                worker = (fleeting.Worker if options.role in fleeting.ROLES else workers.Worker)(*arguments)
             worker.run(options.address, options.bounds)
             return True
         case "train":
@@ -56,7 +55,7 @@ def _judge(options: argparse.Namespace) -> bool:
     match options.command:
         case "chaos":
             plans = [
-                campaign.Plan(
+                Plan(
                     options.out / f"seed-{seed}",
                     seed,
                     _scenarios(options, seed),
@@ -64,6 +63,7 @@ def _judge(options: argparse.Namespace) -> bool:
                     options.background_workers,
                     jobs=options.declare,
                     retention=options.retention,
+                    large_rows=options.large_rows,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -101,6 +101,16 @@ def _parser() -> argparse.ArgumentParser:
         "--scenario", action="append", choices=SCENARIOS + episodes.SCENARIOS, help="play only these"
     )
     runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
+    runs.add_argument(
+        "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
+    )
+    runs.add_argument(
+        "--retention",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="a table that forgets rows, and deltas",
+    )
+    runs.add_argument("--background-workers", type=int, default=0, help="more workers, which record nothing")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
     planted.add_argument("bugs", nargs="*")
@@ -109,7 +119,7 @@ def _parser() -> argparse.ArgumentParser:
     command("check", "judge records made earlier, or on other machines", loaded=False)
 
     work = command("work", "be one recording worker, until SIGTERM")
-    work.add_argument("role", choices=[*workers.ROLES, *fleeting.ROLES])
+    work.add_argument("role", choices=ROLES)
     work.add_argument("--name", required=True, help="unique in the run")
     work.add_argument("--writer", type=int, help="a trainer's columns, unique in the run")
 
@@ -128,21 +138,10 @@ def _parser() -> argparse.ArgumentParser:
     for each in (work, attend):
         each.add_argument("--bounds", type=_bounds, default=chaos.bounds_for(0), help="as JSON")
 
-    sandbox = command("sandbox", "what `chaos` runs inside its namespaces")
-    sandbox.add_argument("scenarios", nargs="*")
-    for each in (runs, sandbox):
-        each.add_argument(
-            "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
-        )
-        each.add_argument(
-            "--retention",
-            action=argparse.BooleanOptionalAction,
-            default=True,
-            help="a table that forgets rows",
-        )
-        each.add_argument(
-            "--background-workers", type=int, default=0, help="more workers, which record nothing"
-        )
+    for each in (runs, work):
+        each.add_argument("--large-rows", type=int, default=0, help="of a table that is trained flat out")
+
+    command("sandbox", "what `chaos` runs inside its namespaces", loaded=False)
 
     many = commands.add_parser("background", help="be many workers that record nothing, until killed")
     many.add_argument("address", help="of the coordinators")

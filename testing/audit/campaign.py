@@ -1,6 +1,8 @@
 """Runs sandboxes, side by side if asked, and judges their records."""
 
 import os
+import pickle
+import re
 import shutil
 import subprocess
 import sys
@@ -12,9 +14,11 @@ from pathlib import Path
 
 import numpy as np
 
-from testing.audit import fleeting, forgetting, hosts, liveness, record, remote, safety, timeline
+from testing.audit import fleeting, forgetting, hosts, large, liveness, record, remote, safety, timeline
 from testing.audit.history import History, by_table
-from testing.audit.jobs import counting, exactness, waiting
+from testing.audit.jobs import counting, exactness, tally, waiting
+from testing.audit.jobs.kinds import KINDS
+from testing.audit.plan import Plan
 from testing.audit.verdict import PROMISES, Verdict, headline
 
 PLANTED = {
@@ -30,6 +34,8 @@ PLANTED = {
     "version-falls": ("7", ["lose_acknowledgements", "kill_server"]),
     "checkpoint-misses-rows": ("8", []),
     "waits-for-slow-worker": ("9", ["pause_worker"]),
+    "forgets-map": ("1", ["lose_map_in_power_cut"]),
+    "trusts-stored-map": ("1", ["roll_back_map"]),
 }
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
 
@@ -49,6 +55,11 @@ PLANTED_IN_JOBS = {
     "serves-early-rows:free": ("4", ["pause_host:free", "pause_trainer:free", "isolate_host:free"]),
     "waits-for-dead-trainer:leased": ("9", ["kill_trainer:leased"]),
     "waits-for-slow-worker:free": ("9", ["pause_host:free"]),
+    "round-in-arrival-order:admitting": ("10", []),
+    "acknowledged-but-dropped:rough": ("1", ["kill_server"]),
+    "no-dedup:rough": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    "acknowledged-but-dropped:large": ("1", ["kill_server"]),
+    "replays-over-newer-rows:large": ("2", ["kill_every_node"] * 4),
 }
 """The same for bugs that the records of one job must show, whatever the other workers' do."""
 
@@ -57,26 +68,21 @@ PLANTED_IN_RETENTION = {
     "copy-outlives-row:fleeting": ("4", ["kill_server"]),
     "no-dedup:fleeting": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "removed-row-loses-version:fleeting": ("7", ["kill_server"]),
+    "acknowledged-but-dropped:fleeting": ("1", ["kill_server"]),
+    "acknowledged-but-dropped:fading": ("1", ["kill_server"]),
+    "checkpoint-keeps-removed-rows:fading": ("8", ["kill_server"]),
+    "copy-outlives-row:fading": ("4", ["kill_server"]),
+    "copy-outlives-row:fading_free": ("4", ["kill_server"]),
+    "removed-row-loses-version:fading": ("7", ["kill_server"]),
+    "no-dedup:fading_free": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
+    "checkpoint-keeps-removed-rows:fleeting deltas": ("2", ["kill_server"]),
+    "checkpoint-misses-rows:deltas": ("1", ["kill_server"]),
 }
-"""The same for the table whose rows come and go."""
+"""The same for the tables whose rows come and go, and for the readers of deltas."""
 
 ALL_PLANTED = PLANTED | PLANTED_IN_JOBS | PLANTED_IN_RETENTION
 
 _SECONDS_PER_SCENARIO = 200
-
-
-@dataclass(frozen=True)
-class Plan:
-    out: Path
-    seed: int
-    scenarios: Sequence[str]
-    load_factor: float = 1.0
-    background_workers: int = 0
-    planted: str | None = None
-    jobs: Sequence[str] = ()
-    """The declared jobs that train beside the other workers."""
-    retention: bool = False
-    """Whether the table of `fleeting.py` is trained too."""
 
 
 @dataclass
@@ -121,14 +127,23 @@ def verdict_on(histories: dict[str | None, History]) -> Verdict:
         if table is None:
             safety.check(history, verdict)
             liveness.check(history, verdict)
-        elif table == fleeting.TABLE:
-            forgetting.check(history, verdict.about(table, history))
+            safety.check_deltas(history, verdict.about("deltas", history))
+            continue
+        kind = history.attempts[0].kind if history.attempts else None
+        part = verdict.about(history.attempts[0].job if kind else table, history)
+        if table == fleeting.TABLE:
+            forgetting.check_deltas(history, verdict.about("fleeting deltas", history))
+        if table == fleeting.TABLE or (kind and kind.forgets):
+            rules = [forgetting.check, liveness.check_calls, liveness.losses_have_a_cause]
+        elif not kind:
+            rules = [safety.check_twins, liveness.check_any_client, liveness.losses_have_a_cause]
+        elif kind.oracle in ("counts", "tally"):
+            own = counting.check if kind.oracle == "counts" else tally.check
+            rules = [own, liveness.check_any_client, liveness.losses_have_a_cause]
         else:
-            attempt = history.attempts[0]
-            part = verdict.about(attempt.job, history)
-            for rules in (counting if attempt.kind.oracle == "counts" else exactness, waiting):
-                rules.check(history, part)
-            liveness.check_any_client(history, part)
+            rules = [exactness.check, liveness.check_any_client]
+        for check in [*rules, waiting.check]:
+            check(history, part)
     return verdict
 
 
@@ -171,18 +186,8 @@ def run_plan(plan: Plan) -> Outcome:
     """Runs and judges one plan. Records are kept only if they hold a surprise."""
     shutil.rmtree(plan.out, ignore_errors=True)
     plan.out.mkdir(parents=True)
-    command = [sys.executable, "-m", "testing.audit", "sandbox", str(plan.out.resolve()), *plan.scenarios]
-    command += [
-        "--seed",
-        str(plan.seed),
-        "--load-factor",
-        str(plan.load_factor),
-        "--background-workers",
-        str(plan.background_workers),
-        "--retention" if plan.retention else "--no-retention",
-        "--declare",
-        *plan.jobs,
-    ]
+    (plan.out / "plan.pickle").write_bytes(pickle.dumps(replace(plan, out=plan.out.resolve())))
+    command = [sys.executable, "-m", "testing.audit", "sandbox", str(plan.out.resolve())]
     environment = (
         os.environ | {"PATH": hosts.PATH} | ({"EMBANK_PLANTED": plan.planted} if plan.planted else {})
     )
@@ -223,8 +228,10 @@ def chaos(plans: Sequence[Plan], jobs: int) -> bool:
 def plan_for(out: Path, bug: str) -> tuple[Plan, str, str]:
     """How to show a planted bug; and the job whose records must refute a promise, and that promise."""
     (name, _, job), (promise, scenarios) = bug.partition(":"), ALL_PLANTED[bug]
-    plan = Plan(out / bug.replace(":", "-in-"), 0, scenarios, planted=name, retention=job == fleeting.TABLE)
-    return plan if plan.retention else replace(plan, jobs=job.split()), job, promise
+    plan = Plan(out / re.sub("[: ]", "-", bug), 0, scenarios, planted=name)
+    if job == large.TABLE:
+        return replace(plan, large_rows=1 << 20), job, promise
+    return replace(plan, jobs=[job] if job in KINDS else [], retention=job not in ["", *KINDS]), job, promise
 
 
 def planted(out: Path, bugs: Sequence[str], jobs: int) -> bool:

@@ -11,9 +11,8 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from pathlib import Path
 
-from testing.audit import clocks, fleeting, oracle, workers
+from testing.audit import clocks, deltas, fleeting, large, oracle, workers
 from testing.audit.cluster import BEACON, SHARDS, Cluster
 from testing.audit.episodes import SCENARIOS, Episode
 from testing.audit.faults import Faults
@@ -22,6 +21,7 @@ from testing.audit.jobs import episodes as job_episodes
 from testing.audit.jobs.crew import calm_cluster
 from testing.audit.jobs.kinds import KINDS
 from testing.audit.liveness import SLACK_S
+from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
 _BOUNDS = [
@@ -42,34 +42,27 @@ def scenarios_for(seed: int, jobs: Sequence[str]) -> list[str]:
     return random.Random(seed).sample(scenarios, len(scenarios))
 
 
-def run(
-    out: Path,
-    seed: int,
-    scenarios: Sequence[str],
-    jobs: Sequence[str],
-    load_factor: float,
-    background_workers: int,
-    retention: bool,
-) -> None:
-    """Leaves records and logs in `out`. Must be the first process of a sandbox."""
+def run(plan: Plan) -> None:
+    """Leaves records and logs in `plan.out`. Must be the first process of a sandbox."""
+    seed = plan.seed
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     network = Network()
     clocks.start_beacon(BEACON)
-    recorder, bounds = Recorder(out, "operator", BEACON), bounds_for(seed)
+    recorder, bounds = Recorder(plan.out, "operator", BEACON), bounds_for(seed)
     with recorder.call("run", name=f"of seed {seed}"):
-        cluster = Cluster(out, network, recorder, bounds, seed, load_factor, jobs, retention)
+        cluster = Cluster(plan, network, recorder, bounds)
         cluster.start()
-        if background_workers:
-            cluster.start_background_workers(background_workers)
+        if plan.background_workers:
+            cluster.start_background_workers(plan.background_workers)
         time.sleep(1.0)
-        for index, scenario in enumerate(scenarios):
+        for index, scenario in enumerate(plan.scenarios):
             draw, (name, _, job) = random.Random(f"{seed} {index}"), scenario.partition(":")
             (job_episodes.JobEpisode(cluster, draw, job) if job else Episode(cluster, draw)).play(name)
             time.sleep(0.5)
             cluster.replace_leavers()
         _final_reads(cluster, bounds)
         _change_history(cluster, bounds, random.Random(seed))
-        if any(KINDS[job].is_repeated for job in jobs):
+        if any(KINDS[job].is_repeated for job in plan.jobs):
             with calm_cluster(cluster.scratch / "calm", SHARDS) as address:
                 for team in [team for crew in cluster.crews.values() for team in crew.repeat_calmly(address)]:
                     team.await_ready()
@@ -77,11 +70,13 @@ def run(
 
 
 def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
-    if cluster.retention:
+    plan, attempts = cluster.plan, [crew.team.attempt for crew in cluster.crews.values()]
+    forgetful = [each.table for each in attempts if each.kind.forgets] + [fleeting.TABLE] * plan.retention
+    if forgetful:
         # So the last checkpoint is one of changes, with rows that have gone since this one.
         cluster.operator.checkpoint()
         time.sleep(SLACK_S)
-        fleeting.set_retention(cluster.recorder, cluster.operator.address, bounds, fleeting.SETTLED)
+        fleeting.settle(cluster.recorder, cluster.operator.address, forgetful)
     if not cluster.operator.checkpoint():
         raise RuntimeError("a calm cluster failed to save a checkpoint")
     for crew in cluster.crews.values():
@@ -93,17 +88,22 @@ def _final_reads(cluster: Cluster, bounds: oracle.Bounds) -> None:
     cluster.operator.read_everything(bounds)
     cluster.stop_workers(*workers.TRAINERS, "bulk")
     cluster.operator.read_everything(bounds)
-    if cluster.retention:
-        cluster.stop_workers(*fleeting.ROLES)
+    if plan.retention:
+        cluster.stop_workers(*fleeting.ROLES, *deltas.ROLES)
         fleeting.read_everything(cluster.recorder, cluster.operator.address)
+    if plan.large_rows:
+        cluster.stop_workers(*large.ROLES)
+        large.read_everything(cluster.recorder, cluster.operator.address, plan.large_rows)
     for crew in cluster.crews.values():
         crew.close(crew.team)
 
 
 def _read_restored(cluster: Cluster, bounds: oracle.Bounds, restored: int | str) -> None:
     cluster.operator.read_everything(bounds, restored=restored)
-    if cluster.retention:
+    if cluster.plan.retention:
         fleeting.read_everything(cluster.recorder, cluster.operator.address, name=restored)
+    if size := cluster.plan.large_rows:
+        large.read_everything(cluster.recorder, cluster.operator.address, size, name=restored)
     for crew in cluster.crews.values():
         crew.read_restored(restored)
 
@@ -111,7 +111,7 @@ def _read_restored(cluster: Cluster, bounds: oracle.Bounds, restored: int | str)
 def _change_history(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random) -> None:
     """Restores each checkpoint under workers that carry on, often after a disaster."""
     operator, faults = cluster.operator, Faults(cluster)
-    cluster.start_workers("cached")
+    cluster.start_workers("cached", columns_kept=0)
     crews = [crew for crew in cluster.crews.values() if crew.team.attempt.kind.oracle == "counts"]
     for crew in crews:
         crew.start()

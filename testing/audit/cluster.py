@@ -1,22 +1,27 @@
 """A production-shaped cluster on private hosts: etcd, coordinators, servers and their workers."""
 
 import json
+import os
 import signal
+import subprocess
 import sys
-from collections.abc import Sequence
+from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
 
-from testing.audit import fleeting, oracle, workers
+from testing.audit import deltas, fleeting, large, oracle, workers
 from testing.audit.hosts import OPERATOR, Disk, Host, Network, Process, await_ready
 from testing.audit.jobs.crew import Crew, Site
 from testing.audit.jobs.kinds import Attempt
 from testing.audit.operations import EMBANK, Operator
+from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
 SERVERS = 4
 SHARDS = 8
 BEACON = (OPERATOR, 7100)
+
+ROLES = workers.ROLES | fleeting.ROLES | deltas.ROLES | large.ROLES
 
 _PORT = 7000
 
@@ -24,28 +29,21 @@ _PORT = 7000
 class Cluster:
     """Owns every process of a run. Nothing is started until `start`."""
 
-    def __init__(
-        self,
-        out: Path,
-        network: Network,
-        recorder: Recorder,
-        bounds: oracle.Bounds,
-        seed: int,
-        load_factor: float,
-        jobs: Sequence[str],
-        retention: bool,
-    ) -> None:
+    def __init__(self, plan: Plan, network: Network, recorder: Recorder, bounds: oracle.Bounds) -> None:
+        self.plan, out, seed, load_factor = plan, plan.out, plan.seed, plan.load_factor
         self._out, self._logs, self._network = out, out / "logs", network
         self._logs.mkdir()
         self._workload = ["--bounds", json.dumps(asdict(bounds)), "--load-factor", str(load_factor)]
         self._seed, self._bounds = seed, bounds
-        self.retention = retention
-        """Whether the table of `fleeting.py` is trained too."""
-        self._writers = 0
-        self._fleeting_writers = iter(range(oracle.WRITERS))
+        self.scale = 1 + plan.large_rows // 200_000
+        """By how much a link that is slow for this cluster is faster than one for a small cluster."""
+        self._disk_bytes = (2 << 30) + 1024 * plan.large_rows
+        os.environ["EMBANK_MEMORY"] = f"{1024 + plan.large_rows // 2048}MiB"  # A flag can override this.
+        self._writers: Counter[str] = Counter()
+        """How many columns of each table have been given out."""
         self._lives = 0
         self.recorder = recorder
-        self.scratch = Disk(out / "disks" / "scratch").data
+        self.scratch = Disk(out / "disks" / "scratch", self._disk_bytes).data
         """Memory for checkpoints and copies of disks."""
         self.scratch.mkdir()
         self.disks: dict[str, Disk] = {}
@@ -59,10 +57,11 @@ class Cluster:
         self.servers = [self._server(host) for host in self._hosts("server", SERVERS)]
         self.workers: dict[str, Process] = {}
         """The living worker in each role."""
-        self._roles = [*workers.ROLES, *(fleeting.ROLES if retention else [])]
+        self._roles = [*workers.ROLES, *([*fleeting.ROLES, *deltas.ROLES] if plan.retention else [])]
+        self._roles += large.ROLES if plan.large_rows else []
         self._worker_hosts = {role: self._network.add_host(role) for role in self._roles}
         site = Site(out, recorder, address, f"{BEACON[0]}:{BEACON[1]}")
-        self.crews = {job: Crew(site, network, Attempt(job, 0, seed, load_factor)) for job in jobs}
+        self.crews = {job: Crew(site, network, Attempt(job, 0, seed, load_factor)) for job in plan.jobs}
 
     @property
     def nodes(self) -> list[Process]:
@@ -79,14 +78,16 @@ class Cluster:
 
     @property
     def spare_writers(self) -> int:
-        return oracle.WRITERS - self._writers
+        return oracle.WRITERS - self._writers["counter"]
 
     def start(self) -> None:
+        if self.plan.is_secured:
+            self._make_credentials()
         for node in self.nodes:
             node.start()
         self.operator.await_redundancy()
-        if self.retention:
-            fleeting.set_retention(self.recorder, self.operator.address, self._bounds, fleeting.RETENTION)
+        if self.plan.retention:
+            fleeting.create(self.operator.address, self._bounds)
         self.start_workers(*self._roles)
         for crew in self.crews.values():
             crew.start()
@@ -99,20 +100,22 @@ class Cluster:
         background.start()
         await_ready([background])
 
-    def start_workers(self, *roles: str) -> None:
-        """Starts a new worker in each role, and waits until they have opened their tables."""
+    def start_workers(self, *roles: str, columns_kept: int = 1) -> None:
+        """Starts a new worker in each role, and waits until they have opened their tables.
+
+        A trainer that finds no column left only reads. The last column is kept for the restore.
+        """
         for role in roles:
             self._lives += 1
             name = f"{role}-{self._lives}"
             command = [sys.executable, "-m", "testing.audit", "work", str(self._out), role, *self._workload]
             command += ["--name", name, "--seed", str(1000 * self._seed + self._lives)]
             command += ["--address", self.operator.address, "--beacon", f"{BEACON[0]}:{BEACON[1]}"]
-            if role in workers.TRAINERS:
-                assert self.spare_writers, "the counter table has no columns left for another trainer"
-                command += ["--writer", str(self._writers)]
-                self._writers += 1
-            elif role in fleeting.TRAINERS:
-                command += ["--writer", str(next(self._fleeting_writers))]
+            command += ["--large-rows", str(self.plan.large_rows)]
+            table = getattr(ROLES[role], "table", "counter")
+            if ROLES[role].job == "train" and self._writers[table] < oracle.WRITERS - columns_kept:
+                command += ["--writer", str(self._writers[table])]
+                self._writers[table] += 1
             self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
             self.workers[role].start()
         await_ready([self.workers[role] for role in roles])
@@ -154,6 +157,22 @@ class Cluster:
         by_id = {listed["id"]: at[listed["address"]] for listed in status["servers"]}
         return {shard["id"]: [by_id[each] for each in shard["in_sync"]] for shard in status["shards"]}
 
+    def _make_credentials(self) -> None:
+        """Every process finds them in its environment."""
+        folder, script = (
+            self.scratch / "credentials",
+            Path(__file__).parents[2] / "deploy" / "make-credentials",
+        )
+        hosts = [OPERATOR, *(node.host.address for node in self.nodes)]
+        subprocess.run([script, folder, *hosts], check=True, capture_output=True)
+        files = {
+            "TLS_CA": "ca.pem",
+            "TLS_CERT": "node.pem",
+            "TLS_KEY": "node.key",
+            "TOKEN_FILE": "operator-token",
+        }
+        os.environ.update({f"EMBANK_{name}": str(folder / file) for name, file in files.items()})
+
     def _note_exit(self, process: Process, status: int | None, excused: bool) -> None:
         self.recorder.note("exit", name=process.obituary(status), excused=excused)
 
@@ -161,7 +180,7 @@ class Cluster:
         return [self._network.add_host(f"{kind}-{index}") for index in range(count)]
 
     def _add_disk(self, host: Host) -> Path:
-        self.disks[host.name] = Disk(self._out / "disks" / host.name)
+        self.disks[host.name] = Disk(self._out / "disks" / host.name, self._disk_bytes)
         return self.disks[host.name].data
 
     def _add_etcd(self, hosts: list[Host]) -> list[Process]:
@@ -186,10 +205,11 @@ class Cluster:
             host,
             "server",
             *("--data", str(self._add_disk(host)), "--coordinator", self.operator.address),
-            *("--machine", host.name, "--threads", "2", "--memory", "1GiB"),
+            *("--machine", host.name, "--threads", "2"),
             *("--disk-reserve", "16MiB", *self._checkpoint_flags),
         )
 
     def _node(self, host: Host, verb: str, *flags: str) -> Process:
-        command = [*EMBANK, verb, "--listen", f"{host.address}:{_PORT}", "--insecure", *flags]
+        command = [*EMBANK, verb, "--listen", f"{host.address}:{_PORT}", *flags]
+        command += [] if self.plan.is_secured else ["--insecure"]
         return Process(host.name, host, command, self._logs)

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 
+import embank
 from testing.audit import workers
 from testing.audit.cluster import Cluster
 from testing.audit.faults import Faults
@@ -21,6 +22,7 @@ from testing.audit.operations import CommandFailed
 
 _LONG_S = 3.0
 """Long enough for a failover to finish."""
+_SPARE_BYTES = 48 << 20
 
 
 class Episode:
@@ -133,24 +135,38 @@ class Episode:
         self._hold(self._faults.lose_replies(self._cluster.servers, self._cluster.servers))
 
     def lose_packets(self) -> None:
-        self._hold(self._faults.lose_packets(self._server, self._draw.choice([2, 10, 30])))
+        self._hold(self._faults.lose_packets([self._server], self._draw.choice([2, 10, 30])))
 
-    # Disks.
+    def congest_links(self) -> None:
+        """The servers' queues are full and drop packets, but nothing has failed."""
+        with self._congestion():
+            self._cluster.operator.watch_for_alarms(_LONG_S + 2)
+
+    def fail_over_on_congested_links(self) -> None:
+        with self._congestion():
+            self._wait(1.0)
+            self._hold_long(self._harmless_fault(self._server))
+
+    def fail_over_on_lossy_links(self) -> None:
+        with self._faults.lose_packets(self._cluster.servers, self._draw.choice([1, 5])):
+            self._hold_long(self._harmless_fault(self._server))
+
+    # Disks and memory.
 
     def wipe_disk(self) -> None:
         self._hold(self._faults.wipe(self._server))
 
     def roll_back_disk(self) -> None:
-        copy = self._faults.copy_disk(self._server)
+        self._faults.copy_disks(self._server)
         self._wait(2.0)
-        self._hold(self._faults.roll_back(self._server, copy))
+        self._hold(self._faults.roll_back(self._server))
 
     def roll_back_disk_while_all_are_down(self) -> None:
         """The server with the old disk comes back first, and must not pass it off as current."""
-        copy = self._faults.copy_disk(self._server)
+        self._faults.copy_disks(self._server)
         self._wait(2.0)
         with self._faults.kill(*(s for s in self._cluster.servers if s is not self._server)):
-            self._hold(self._faults.roll_back(self._server, copy), 0.0)
+            self._hold(self._faults.roll_back(self._server), 0.0)
             self._wait()
 
     def corrupt_disk(self) -> None:
@@ -159,6 +175,14 @@ class Episode:
     def fill_disk(self) -> None:
         self._may_exit = self._server
         self._hold(self._faults.fill_disk(self._server))
+
+    def fill_memory(self) -> None:
+        """All servers are nearly full and one refuses writes, so a failed server's copies fit nowhere."""
+        operator = self._cluster.operator
+        with self._faults.limit_memory(self._cluster.servers, operator.most_memory_used() + _SPARE_BYTES):
+            with operator.filled_memory():
+                self._hold_long(self._harmless_fault(self._server))
+            self._wait()
 
     # Coordinators and etcd.
 
@@ -181,11 +205,24 @@ class Episode:
             time.sleep(SLACK_S + 2)
 
     def lose_etcd_data(self) -> None:
-        """The one scenario in which the operator helps, as the runbook says."""
+        """Here and in the next two the operator helps, as the runbook says."""
         self._hold(self._faults.wipe(*self._cluster.etcd), 1.0)
         time.sleep(_LONG_S)
         self._cluster.operator.command("rewrite-map")
         self._hold_long(self._harmless_fault(self._server))
+
+    def roll_back_map(self) -> None:
+        """The map comes from a backup, which lacks a table and a failover."""
+        cluster = self._cluster
+        self._faults.copy_disks(*cluster.etcd)
+        self._hold_long(self._harmless_fault(self._second))
+        cluster.operator.await_redundancy(cluster.supervise)
+        restarted = [*cluster.coordinators, *self._draw.choice([[], [self._server], cluster.servers])]
+        self._mend_map(self._faults.roll_back(*cluster.etcd), restarted)
+
+    def lose_map_in_power_cut(self) -> None:
+        cluster = self._cluster
+        self._mend_map(self._faults.wipe(*cluster.etcd), [*cluster.coordinators, *cluster.servers])
 
     def outage(self) -> None:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
@@ -239,6 +276,24 @@ class Episode:
             operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
 
+    def _mend_map(self, fault: AbstractContextManager[object], restarted: list[Process]) -> None:
+        operator = self._cluster.operator
+        operator.add_marker()
+        with self._faults.kill(*restarted):
+            self._hold(fault, 1.0)
+        time.sleep(_LONG_S)
+        with suppress(
+            embank.Unavailable
+        ):  # It should be refused. If not, it must not get another table's id.
+            operator.add_marker(timeout=1.0)
+        operator.rewrite_map()
+        operator.add_marker()
+        self._hold_long(self._harmless_fault(self._server))
+        operator.read_markers()
+
+    def _congestion(self) -> AbstractContextManager[None]:
+        return self._faults.congest(self._cluster.servers, self._draw.choice([2, 5]) * self._cluster.scale)
+
     def _strike_while_copying(self, *candidates: Process, keep_running: Process | None = None) -> None:
         self._cluster.operator.await_copying()
         self._wait(0.3)
@@ -250,7 +305,7 @@ class Episode:
         """At full speed a copy would be over before any fault could hit it."""
         with ExitStack() as throttles:
             for server in self._cluster.servers:
-                throttles.enter_context(server.host.throttled(mbit_s=30))
+                throttles.enter_context(server.host.throttled(mbit_s=30 * self._cluster.scale))
             yield
 
     @contextmanager

@@ -68,12 +68,12 @@ class Faults:
                 yield
 
     @contextmanager
-    def lose_packets(self, process: Process, percent: int) -> Iterator[None]:
-        others, drop = self._others([process]), f"numgen random mod 100 < {percent} drop"
+    def lose_packets(self, group: Group, percent: int) -> Iterator[None]:
+        others, drop = self._others(group), f"numgen random mod 100 < {percent} drop"
         with (
-            self._recorded("lose packets", [process]),
-            self._filtered([process], others, drop),
-            self._filtered(others, [process], drop),
+            self._recorded("lose packets", group),
+            self._filtered(group, others, drop),
+            self._filtered(self._cluster.processes, group, drop),
         ):
             yield
 
@@ -84,20 +84,22 @@ class Faults:
                 shutil.rmtree(self._data(node))
             yield
 
-    def copy_disk(self, server: Process) -> Path:
-        """What a snapshot of the running server's volume would hold."""
-        copy = self._cluster.scratch / "old-disk"
-        server.send(signal.SIGSTOP)
-        server.await_pause()
-        shutil.copytree(self._data(server), copy)
-        server.send(signal.SIGCONT)
-        return copy
+    def copy_disks(self, *nodes: Process) -> None:
+        """Keeps for `roll_back` what snapshots of the running nodes' volumes would hold."""
+        for node in nodes:
+            node.send(signal.SIGSTOP)
+            node.await_pause()
+        for node in nodes:
+            shutil.copytree(self._data(node), self._cluster.scratch / node.name)
+        for node in nodes:
+            node.send(signal.SIGCONT)
 
     @contextmanager
-    def roll_back(self, server: Process, copy: Path) -> Iterator[None]:
-        with self._down("roll back", [server], signal.SIGKILL):
-            shutil.rmtree(self._data(server))
-            shutil.move(copy, self._data(server))
+    def roll_back(self, *nodes: Process) -> Iterator[None]:
+        with self._down("roll back", nodes, signal.SIGKILL):
+            for node in nodes:
+                shutil.rmtree(self._data(node))
+                shutil.move(self._cluster.scratch / node.name, self._data(node))
             yield
 
     @contextmanager
@@ -117,6 +119,27 @@ class Faults:
             disk.fill()
             yield
             disk.free_space()
+
+    @contextmanager
+    def limit_memory(self, servers: Group, budget: int) -> Iterator[None]:
+        """A budget is a flag, so setting it and lifting it each take a restart."""
+
+        def restart(*flags: str) -> None:
+            with self.kill(*servers):
+                for server in servers:
+                    server.more_flags = list(flags)
+
+        with self._recorded("limit memory", servers):
+            restart("--memory", f"{budget >> 20}MiB")
+            yield
+            restart()
+
+    @contextmanager
+    def congest(self, servers: Group, mbit_s: int) -> Iterator[None]:
+        with self._recorded("congest", servers), ExitStack() as throttles:
+            for server in servers:
+                throttles.enter_context(server.host.throttled(mbit_s))
+            yield
 
     def _data(self, server: Process) -> Path:
         return self._cluster.disks[server.name].data

@@ -13,8 +13,8 @@ from testing.audit import oracle, workers
 from testing.audit.record import Recorder
 
 TABLE = "fleeting"
-RETENTION = embank.Retention(min_count=2, ttl=1.5, max_rows=oracle.COUNTER_ROWS // 2)
-SETTLED = embank.Retention(min_count=2)
+_RETENTION = embank.Retention(min_count=2, ttl=1.5, max_rows=oracle.COUNTER_ROWS // 2)
+_SETTLED = embank.Retention(min_count=2)
 """Set before the last checkpoint, so that its rows stay as they are once it is restored."""
 
 _TIMEOUT_S = 90.0
@@ -31,7 +31,6 @@ ROLES = {
     "fleeting-reader": Role("read_cached", timeout=1.0),
     "fleeting-deleter": Role("observe_and_delete", pause_s=0.04),
 }
-TRAINERS = [name for name, role in ROLES.items() if role.job == "train"]
 
 
 class Worker(workers.Worker):
@@ -46,12 +45,15 @@ class Worker(workers.Worker):
         return self._client.table(TABLE)
 
 
-def set_retention(
-    recorder: Recorder, address: str, bounds: oracle.Bounds, retention: embank.Retention
-) -> None:
-    """Creates the table if need be."""
-    with embank.connect(address, timeout=_TIMEOUT_S) as client, recorder.call("retain", **asdict(retention)):
-        workers.open_counter(client, bounds, TABLE, retention)
+def create(address: str, bounds: oracle.Bounds) -> None:
+    with embank.connect(address, timeout=_TIMEOUT_S) as client:
+        workers.open_counter(client, bounds, TABLE, _RETENTION)
+
+
+def settle(recorder: Recorder, address: str, tables: list[str]) -> None:
+    with embank.connect(address, timeout=_TIMEOUT_S) as client, recorder.call("retain", **asdict(_SETTLED)):
+        for table in tables:
+            client.table(table, retention=_SETTLED)
 
 
 def read_everything(recorder: Recorder, address: str, **facts: object) -> None:

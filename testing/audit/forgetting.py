@@ -1,14 +1,15 @@
-"""Tries to refute promises 2, 4, 7 and 8 on the table of `fleeting.py`, whose rows come and go.
+"""Tries to refute the promises on a table whose rows come and go: that of `fleeting.py`, or a job's.
 
 A row is *gone* when a deletion of it returns, or when a read finds it empty. No update that was flushed
-before that may ever show in it again. As everywhere, each rule errs towards acquittal.
+before that may ever show in it again. Within one *life* of a row, which its version names, nothing may be
+lost or repeated. As everywhere, each rule errs towards acquittal.
 """
 
 import numpy as np
 
-from testing.audit import oracle
+from testing.audit import oracle, safety
 from testing.audit.history import Array, History, Served, Staircase, Updates
-from testing.audit.record import Call
+from testing.audit.record import NEVER, Call
 from testing.audit.verdict import Verdict
 
 _AGE_BITS = 36
@@ -26,13 +27,75 @@ def check(history: History, verdict: Verdict) -> None:
             rows = history.restored(checkpoint)
             began, ended = (np.full(len(rows.row), it) for it in (checkpoint.earliest, checkpoint.latest))
             _nothing_returns(verdict, "8", writer, rows, gone.before(rows.row, began), ended)
+        _a_life_keeps_its_updates(history, verdict, writer)
     _versions_only_rise(history, verdict, horizon)
+    for served in (reads, lookups):
+        verdict.rows("3", "a row holds whole updates", served, safety.garbled(served), lambda _: "")
     for count in history.of("count"):
         _every_update_is_counted(history, verdict, count)
-    settled = max(call.end for call in history.of("retain"))  # The operator made both calls.
+    settled = max((call.end for call in history.of("retain")), default=NEVER)  # By the operator's clock.
     for checkpoint in history.checkpoints.values():
         if checkpoint.begin > settled:
             _living_rows_are_saved(history, verdict, checkpoint)
+
+
+def check_deltas(history: History, verdict: Verdict) -> None:
+    """A reader has no versions, so the reads before its `as_of` and after its lookup name the life."""
+    served, reads = history.from_deltas, history.reads
+    for writer in history.writers:
+        gone = _gone(history, writer).before(served.row, served.earliest)
+        _nothing_returns(verdict, "2", writer, served, gone, served.latest)
+    rank, entry = np.unique(reads.version, return_inverse=True)[1], np.arange(len(reads.row))
+    _, before = Staircase(reads.row, reads.latest, rank, entry).before(served.row, served.earliest)
+    backwards = Staircase(reads.row, NEVER - reads.earliest, len(rank) - rank, entry)
+    _, after = backwards.before(served.row, NEVER - served.latest)
+    lives = (before >= 0) & (after >= 0)
+    lives[lives] = _is_one_life(reads.version[before[lives]], reads.version[after[lives]])
+    served, least, most = served.where(lives), reads.counts[before[lives]], reads.counts[after[lives]]
+    verdict.rows(
+        "1",
+        "a reader has the rows that lived through its delta",
+        served,
+        np.asarray(((served.counts < least) | (served.counts > most)).any(axis=1)),
+        lambda i: f"the counts must be from {least[i]} to {most[i]}",
+        reads.call[before[lives]],
+    )
+
+
+def _is_one_life(earlier: Array, later: Array) -> Array:
+    return np.asarray((earlier % 2**_AGE_BITS > 0) & (earlier >> _AGE_BITS == later >> _AGE_BITS))
+
+
+def _a_life_keeps_its_updates(history: History, verdict: Verdict, writer: Updates) -> None:
+    """Some fixed number of the writer's updates came before each life. Every read bounds that number."""
+    reads = history.reads.where(history.reads.version % 2**_AGE_BITS > 0)
+    life = np.unique((reads.version >> _AGE_BITS) * oracle.COUNTER_ROWS + reads.row, return_inverse=True)[1]
+    held = reads.counts[:, writer.column].astype(np.int64)
+
+    def highest_so_far(values: Array) -> tuple[Array, Array]:
+        return Staircase(life, reads.latest, values.clip(0), reads.call).before(life, reads.earliest)
+
+    made, _ = writer.counts_by(writer.begun).before(reads.row, reads.latest)
+    flushed, _ = writer.counts_by(writer.flushed).before(reads.row, reads.earliest)
+    accepted, _ = writer.counts_by(writer.accepted).before(reads.row, reads.earliest)
+    top = len(writer.row)  # A staircase only climbs, so the least is found by counting down from here.
+    gap, witness = highest_so_far(top - (made - held))
+    write_bound = history.settings[writer.who]["write_bound"]
+    for promise, claim, due in [
+        ("1", "a life keeps the updates that were flushed into it", (flushed - (top - gap), witness)),
+        ("5", "a life lacks at most S accepted updates", (accepted - write_bound - (top - gap), witness)),
+        ("7", "what a shard has served of a life stays", highest_so_far(held)),
+    ]:
+        safety.holds_at_least(verdict, promise, claim, writer, reads, due)
+    earlier, witness = highest_so_far(flushed - held)
+    verdict.rows(
+        "2",
+        "a life holds none of its updates twice",
+        reads,
+        held > made - earlier,
+        lambda i: f"{writer.who} had made {made[i]} updates, {earlier[i]} of them before this life",
+        witness,
+    )
 
 
 def _gone(history: History, writer: Updates) -> Staircase:
@@ -80,9 +143,9 @@ def _versions_only_rise(history: History, verdict: Verdict, horizon: Array) -> N
         own = lookups.where(lookups.who == who)
         at_least("7", "a worker's versions rise from life to life", own, own, own.earliest, none)
     steps, updates = reads.version % 2**_AGE_BITS, reads.counts.sum(axis=1)
-    verdict.rows(
-        "2", "a row holds one update for each step of its life", reads, steps != updates, lambda _: ""
-    )
+    # A job's step may hold many updates.
+    wrong = (steps > updates) | ((steps == 0) & (updates > 0)) if history.attempts else steps != updates
+    verdict.rows("2", "a row holds one update for each step of its life", reads, wrong, lambda _: "")
 
 
 def _every_update_is_counted(history: History, verdict: Verdict, count: Call) -> None:
@@ -108,7 +171,7 @@ def _living_rows_are_saved(history: History, verdict: Verdict, checkpoint: Call)
     )
     np.maximum.at(before, earlier.row, earlier.version)
     np.minimum.at(after, later.row, later.version)
-    lives = (before % 2**_AGE_BITS > 0) & (before >> _AGE_BITS == after >> _AGE_BITS)
+    lives = _is_one_life(before, after)
     rows = restored.where(lives[restored.row])
     least, most = before[rows.row], after[rows.row]
     broken = (rows.version < least) | (rows.version > most)

@@ -6,7 +6,7 @@ are the whole counter-example.
 """
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
 
@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from testing.audit import oracle
+from testing.audit.clocks import DRIFT
 from testing.audit.jobs.kinds import Attempt
 from testing.audit.record import NEVER, OPEN, Call, is_part_of
 
@@ -94,7 +95,9 @@ def by_table(calls: list[Call]) -> dict[str | None, "History"]:
     tables = {call.who: call.data.get("table") for call in calls if call.kind == "start"}
     parts: dict[str | None, list[Call]] = {table: [] for table in [None, *tables.values()]}
     for call in calls:
-        if call.who in tables or "table" in call.data or call.kind in ("read", "bulk read"):
+        if call.kind == "exit":
+            parts[None].append(call)
+        elif call.who in tables or "table" in call.data or call.kind in ("read", "bulk read"):
             parts[call.data.get("table", tables.get(call.who))].append(call)
         else:  # What the operator did concerns them all.
             for part in parts.values():
@@ -142,6 +145,17 @@ class History:
     @cached_property
     def reads(self) -> Served:
         return self._served(lambda call: call.kind == "read" and call.latest < self.ends)
+
+    @cached_property
+    def from_deltas(self) -> Served:
+        """What readers of deltas held. Each counts as a read that began at the reader's `as_of`."""
+        served = self._served(lambda call: call.kind == "serve" and call.latest < self.ends)
+        ages = np.array([call.data.get("age_s", 0.0) for call in self.calls])
+        return replace(served, earliest=served.earliest - (1 + DRIFT) * ages[served.call])
+
+    @cached_property
+    def spells_without_room(self) -> list[Call]:
+        return [call for call in self.of("episode") if call.data["name"] in ("fill_disk", "fill_memory")]
 
     def restored(self, checkpoint: Call) -> Served:
         """What reads found after `checkpoint` had been restored."""

@@ -19,7 +19,6 @@ OPERATOR = "10.213.0.1"
 PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 """Where a sandbox looks for tools. Ordinary users often lack the last two."""
 
-_DISK_BYTES = 2 << 30
 _START_S = 120.0
 _PACKAGES = {"ip": "iproute2", "nft": "nftables", "etcd": "etcd-server"}
 
@@ -128,12 +127,15 @@ class Process:
     def __init__(self, name: str, host: Host, command: Sequence[str], logs: Path) -> None:
         self.name, self.host, self.log = name, host, logs / f"{name}.log"
         self._command = host.command(command)
+        self.more_flags: list[str] = []
+        """For its next lives."""
         self._child: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
         assert self._child is None
         with self.log.open("ab") as log:
-            self._child = subprocess.Popen(self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            command = [*self._command, *self.more_flags]
+            self._child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def send(self, number: int) -> None:
         if self._child:
@@ -176,10 +178,10 @@ def await_ready(starting: Sequence[Process]) -> None:
 class Disk:
     """A small file system in memory."""
 
-    def __init__(self, path: Path) -> None:
-        self._mount, self.data = path, path / "data"
+    def __init__(self, path: Path, size: int) -> None:
+        self._mount, self._size, self.data = path, size, path / "data"
         path.mkdir(parents=True)
-        _run(f"mount -t tmpfs -o size={_DISK_BYTES} none {path}")
+        _run(f"mount -t tmpfs -o size={size} none {path}")
 
     def fill(self) -> None:
         """Shrinks the disk to what it holds. It cannot shrink further, so growth means a retry."""
@@ -191,7 +193,7 @@ class Disk:
         raise RuntimeError(f"could not shrink {self._mount}")
 
     def free_space(self) -> None:
-        _run(f"mount -o remount,size={_DISK_BYTES} {self._mount}")
+        _run(f"mount -o remount,size={self._size} {self._mount}")
 
 
 def _run(command: str) -> None:

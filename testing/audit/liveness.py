@@ -22,6 +22,15 @@ _CLIENT_CALLS = (
 
 def check(history: History, verdict: Verdict) -> None:
     check_any_client(history, verdict)
+    losses_have_a_cause(history, verdict)
+    for call in history.of("congestion"):
+        alarms = call.data.get("alarms")
+        verdict.calls("R", "a congested link is not taken for a failure", bool(alarms), call, why=f"{alarms}")
+    for call in history.of("markers"):
+        wrong = {name: pair for name, pair in call.data.get("found", {}).items() if pair[0] != pair[1]}
+        verdict.calls(
+            "1", "a table keeps its own rows through an old or lost map", bool(wrong), call, why=f"{wrong}"
+        )
     for call in history.of("run", "recovery", "restore", "final read"):
         verdict.calls("R", f"every {call.kind} succeeds", call.error is not None, call)
     for call in history.of("exit"):
@@ -29,15 +38,37 @@ def check(history: History, verdict: Verdict) -> None:
 
 
 def check_any_client(history: History, verdict: Verdict) -> None:
-    calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
     for writer in history.writers:
         settings = history.settings[writer.who]
         if not (settings.get("place") and settings["attempt"].kind.hosts_meet):  # Its bound is S steps.
             _updates_leave_within_flush_interval(history, verdict, writer)
+    check_calls(history, verdict)
+
+
+def check_calls(history: History, verdict: Verdict) -> None:
+    """The rules that do not look at rows."""
+    calls = [call for call in history.of(*_CLIENT_CALLS) if call.who in history.settings]
     _calls_end_at_their_timeout(history, verdict, calls)
     _other_shards_serve(history, verdict, calls)
     _nobody_waits_for_bystanders(history, verdict, calls)
     _old_workers_get_an_error(history, verdict, calls)
+
+
+def losses_have_a_cause(history: History, verdict: Verdict) -> None:
+    """A system that reported a loss at every failover would pass the other rules for promise 2."""
+    ends = {call.data["name"]: call.earliest for call in reversed(history.of("abandon"))}
+    for call in history.of(*_CLIENT_CALLS):
+        if call.error == "UpdatesLost" and call.latest < min(history.ends, ends.get(_job_of(call), NEVER)):
+            late = history.settings[call.who]["timeout"] + SLACK_S
+            full = any(
+                it.earliest < call.latest and call.earliest < it.latest + late
+                for it in history.spells_without_room
+            )
+            verdict.calls("2", "updates are lost only to a full server, or with their job", not full, call)
+
+
+def _job_of(call: Call) -> str:
+    return call.who.partition(".")[0]
 
 
 def _updates_leave_within_flush_interval(history: History, verdict: Verdict, writer: Updates) -> None:
@@ -87,8 +118,7 @@ def _is_a_jobs_end(history: History, call: Call) -> bool:
         deaths = history.of("cache death")
         return any(is_part_of(call.who, each.data["name"]) and each.earliest < call.latest for each in deaths)
     takes_steps = call.kind == "update" or call.data.get("name") == "drain"
-    job = call.who.partition(".")[0]
-    return call.error == "JobEnded" and takes_steps and history.broken_at(job) < call.latest
+    return call.error == "JobEnded" and takes_steps and history.broken_at(_job_of(call)) < call.latest
 
 
 def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -> None:

@@ -1,10 +1,11 @@
 """What an operator does and sees, with every act recorded."""
 
+import itertools
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -37,6 +38,8 @@ class Operator:
         self._servers, self._checkpoints = servers, checkpoints
         self.saved: list[int] = []
         """The checkpoints that were taken."""
+        self._markers: list[int] = []
+        self._marker_numbers = itertools.count(1)
 
     def status(self) -> dict[str, Any]:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
@@ -70,6 +73,84 @@ class Operator:
                 if copying := states & {"rebuilding", "moving"}:
                     return self.recorder.note("copying", name=min(copying))
                 time.sleep(0.02)
+
+    def watch_for_alarms(self, seconds: float) -> None:
+        """Records each server that is taken for dead meanwhile, and each shard that loses its backup."""
+        deadline = time.monotonic() + seconds
+        with (
+            embank.connect(self.address, timeout=_PROBE_S) as client,
+            self.recorder.call("congestion") as got,
+        ):
+            up = {server["id"] for server in client.status()["servers"] if server["state"] == "up"}
+            got["alarms"] = alarms = set()
+            while time.monotonic() < deadline:
+                status = client.status()
+                alarms |= {
+                    f"server {s['id']}" for s in status["servers"] if s["id"] in up and s["state"] != "up"
+                }
+                alarms |= {f"shard {s['id']}" for s in status["shards"] if s["state"] == "rebuilding"}
+                time.sleep(0.1)
+
+    def most_memory_used(self) -> int:
+        return max(int(it["usage"]["memory_bytes"]) for it in self.status()["servers"] if it["state"] == "up")
+
+    @contextmanager
+    def filled_memory(self) -> Iterator[None]:
+        """Grows a table until a server refuses it for lack of memory, and drops it after the block."""
+        ids, gradients = np.arange(1024), np.ones((1024, 256), np.float32)
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+            client.table("filler", dim=256, optimizer=embank.Sgd(lr=1.0))
+        with self.recorder.call("fill") as got:
+            deadline = time.monotonic() + _RECOVERY_S
+            while "name" not in got:
+                if time.monotonic() > deadline:
+                    raise RuntimeError("no server has refused a write for lack of memory")
+                try:
+                    with embank.connect(
+                        self.address, timeout=2.0, cache=embank.CacheConfig(bytes=0)
+                    ) as client:
+                        for _ in range(16):
+                            ids += len(ids)
+                            client.table("filler").update(ids, gradients)
+                except embank.UpdatesLost as lost:
+                    if isinstance(lost.reason, embank.Full):
+                        got["name"] = f"until {lost.reason}"
+                except embank.Unavailable:
+                    continue
+        yield
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+            client.drop_table("filler")
+
+    def add_marker(self, timeout: float = _RECOVERY_S) -> None:
+        """Creates a table whose rows hold its number, which would show in another table that got its id."""
+        number = next(self._marker_numbers)
+        with embank.connect(self.address, timeout=timeout) as client:
+            table = _open_marker(client, number)
+            table.update(_PROBE_IDS, np.full((len(_PROBE_IDS), 1), -number, np.float32))
+            table.flush()
+        self._markers.append(number)
+
+    def read_markers(self) -> None:
+        with (
+            embank.connect(self.address, timeout=_RECOVERY_S) as client,
+            self.recorder.call("markers") as got,
+        ):
+            got["found"] = {
+                f"marker-{number}": (
+                    np.unique(_open_marker(client, number).read(_PROBE_IDS)[0]).tolist(),
+                    [number],
+                )
+                for number in self._markers
+            }
+
+    def rewrite_map(self) -> None:
+        """The command is refused until every server has started."""
+        deadline = time.monotonic() + _RECOVERY_S
+        while time.monotonic() < deadline:
+            with suppress(CommandFailed):
+                return self.command("rewrite-map")
+            time.sleep(1.0)
+        self.command("rewrite-map")
 
     def command(self, verb: str, *arguments: object) -> None:
         words = [str(argument) for argument in arguments]
@@ -121,3 +202,7 @@ class Operator:
             if shard["state"] != "healthy" or len(up & {shard["primary"], *shard["in_sync"]}) < 2
         ]
         return f"shards without two copies: {short}" if short else ""
+
+
+def _open_marker(client: embank.Client, number: int) -> embank.Table:
+    return client.table(f"marker-{number}", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())

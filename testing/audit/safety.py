@@ -38,6 +38,47 @@ def check_any_client(history: History, verdict: Verdict) -> None:
         _checkpoint(history, verdict, checkpoint)
 
 
+def check_twins(history: History, verdict: Verdict) -> None:
+    """For the table of `large.py`. Twins lie on different shards, so what one shows says nothing of another.
+
+    That leaves out the rules that take a served row as their witness.
+    """
+    for writer in history.writers:
+        _flushed_updates_stay(verdict, "1", writer, history.reads, history.reads.earliest)
+        for served in (history.reads, history.lookups):
+            _nothing_extra(verdict, "2", writer, served, served.latest)
+        _write_bound(history, verdict, writer)
+        own_updates_show_once(history, verdict, writer)
+    _versions_match_values(verdict, "3", history.reads)
+    _lookups_are_whole(history, verdict)
+    _read_bound(history, verdict, witnesses=False)
+    for checkpoint in history.checkpoints.values():
+        _checkpoint(history, verdict, checkpoint, witnesses=False)
+        _versions_match_values(verdict, "8", history.restored(checkpoint))
+
+
+def check_deltas(history: History, verdict: Verdict) -> None:
+    """A reader of deltas holds what a `read` might have, at some time from its `as_of` on."""
+    served, reads = history.from_deltas, history.reads
+    verdict.rows(
+        "3", "a served row holds whole updates", served, garbled(served), lambda i: str(served.tags[i])
+    )
+    for writer in history.writers:
+        _flushed_updates_stay(verdict, "1", writer, served, served.earliest)
+        _nothing_extra(verdict, "2", writer, served, served.latest)
+        held = Staircase(served.row, served.latest, served.counts[:, writer.column], served.call)
+        for claim, later, due in [
+            (
+                "a reader has what a shard had served",
+                served,
+                _seen(history, writer).before(served.row, served.earliest),
+            ),
+            ("a reader's rows never go back", served, held.before(served.row, served.latest)),
+            ("what a delta has held stays", reads, held.before(reads.row, reads.earliest)),
+        ]:
+            holds_at_least(verdict, "7", claim, writer, later, due)
+
+
 def holds_at_least(
     verdict: Verdict, promise: str, claim: str, writer: Updates, served: Served, due: tuple[Array, Array]
 ) -> None:
@@ -150,7 +191,7 @@ def _by_others(history: History, lookups: Served) -> Array:
     return np.asarray(total)
 
 
-def _read_bound(history: History, verdict: Verdict) -> None:
+def _read_bound(history: History, verdict: Verdict, witnesses: bool = True) -> None:
     lookups, reads = history.lookups, history.reads
     since = lookups.earliest - 1.01 * history.setting("max_read_delay", lookups.who)
     # Two proofs that a shard had reached a version: it served it, or flushes add up to it.
@@ -167,6 +208,8 @@ def _read_bound(history: History, verdict: Verdict) -> None:
     told, teller = Staircase(
         _worker_and_row(reads), _in_program_order(reads.call), reads.version, reads.call
     ).before(_worker_and_row(lookups), _in_program_order(lookups.call))
+    if not witnesses:
+        reached = told = np.zeros_like(reached)
     witness = np.choose(np.argmax([reached, flushed, told], axis=0), [witness, -1, teller])
     reached = np.max([reached, flushed, told], axis=0)
     bound = history.setting("read_bound", lookups.who)
@@ -252,7 +295,7 @@ def _in_program_order(calls: Array) -> Array:
     return np.asarray((calls + 1) / 1000)
 
 
-def _checkpoint(history: History, verdict: Verdict, checkpoint: Call) -> None:
+def _checkpoint(history: History, verdict: Verdict, checkpoint: Call, witnesses: bool = True) -> None:
     restored = history.restored(checkpoint)
     if not len(restored.row):
         return
@@ -260,8 +303,9 @@ def _checkpoint(history: History, verdict: Verdict, checkpoint: Call) -> None:
     ended = np.full(len(restored.row), checkpoint.latest)
     for writer in history.writers:
         _flushed_updates_stay(verdict, "8", writer, restored, began)
-        due = _seen(history, writer).before(restored.row, began)
-        holds_at_least(verdict, "8", "updates served before it are there", writer, restored, due)
+        if witnesses:
+            due = _seen(history, writer).before(restored.row, began)
+            holds_at_least(verdict, "8", "updates served before it are there", writer, restored, due)
         # This also catches any update that crossed over from the old history after the restore.
         _nothing_extra(verdict, "8", writer, restored, ended)
 

@@ -7,7 +7,7 @@ it flush and leave.
 import signal
 import time
 from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -81,6 +81,8 @@ class Worker:
     def __init__(
         self, recorder: Recorder, role: Role, writer: int | None, seed: int, load_factor: float
     ) -> None:
+        if role.job == "train" and writer is None:
+            role = replace(role, job="read_cached")
         self._recorder, self._role, self._writer, self._load_factor = recorder, role, writer, load_factor
         self._random = np.random.default_rng(seed)
         self._idle = self._leaving = False

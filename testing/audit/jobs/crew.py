@@ -15,7 +15,6 @@ import numpy as np
 import embank
 from testing.audit import oracle, workers
 from testing.audit.hosts import OPERATOR, Host, Network, Process, await_ready
-from testing.audit.jobs import trainers
 from testing.audit.jobs.kinds import Attempt
 from testing.audit.operations import EMBANK
 from testing.audit.record import Recorder
@@ -43,7 +42,7 @@ class Team:
             place: self._start(attempt.who(*place), hosts[place[0]], "--place", *map(str, place))
             for place in attempt.places
         }
-        watched = attempt.kind.oracle != "calm run" and not attempt.calm
+        watched = not attempt.kind.is_brief and not attempt.calm
         self._onlookers = [self._start(f"{attempt.name}-onlooker", hosts[-1])] if watched else []
         self.agents: dict[int, int] = {}
         """The process id of each shared cache."""
@@ -125,6 +124,8 @@ class Crew:
         team.await_end()
         if team.attempt.kind.oracle == "counts":
             self._read(team.attempt, after=team.attempt.name)
+        elif team.attempt.kind.oracle == "tally":
+            self._read_tally(team.attempt)
 
     def read_restored(self, checkpoint: int | str) -> None:
         tables = {each.table: each for each in self._attempts if each.kind.oracle == "counts"}
@@ -140,15 +141,26 @@ class Crew:
     def _read(self, attempt: Attempt, **facts: object) -> None:
         recorder = self._site.recorder
         with recorder.call("final read"), embank.connect(self._site.address, timeout=_PATIENCE_S) as client:
-            table, rows = trainers.open_table(client, attempt), np.arange(oracle.COUNTER_ROWS)
+            table, rows = client.table(attempt.table), np.arange(oracle.COUNTER_ROWS)
 
             def count() -> None:
-                with recorder.call("count", table=attempt.table) as got:
+                with recorder.call("count", table=attempt.table, **facts) as got:
                     got["updates"] = client.table_stats(attempt.table)[1]
 
             count()
             workers.fetch(recorder, "read", table, rows, table=attempt.table, **facts)
             count()
+
+    def _read_tally(self, attempt: Attempt) -> None:
+        recorder = self._site.recorder
+        with (
+            recorder.call("final read"),
+            embank.connect(self._site.address, timeout=_PATIENCE_S) as client,
+            recorder.call("tally", table=attempt.table) as got,
+        ):
+            values = client.table(attempt.table).read(oracle.ids(np.arange(attempt.rows)))[0]
+            got["extremes"] = values.min(axis=1), values.max(axis=1)
+            got["updates"] = client.table_stats(attempt.table)[1]
 
 
 @contextmanager

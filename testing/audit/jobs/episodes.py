@@ -19,6 +19,8 @@ SCENARIOS = [
     *(f"{trouble}:{job}" for job in ("leased", "free") for trouble in _TROUBLES),
     *("pause_host:exact", "pause_trainer:repeatable", "isolate_host:repeatable", "pause_trainer:solo"),
     *("isolate_host:joint", "kill_trainer:joint", "kill_agent:joint"),
+    *("kill_amid_failover:fading", "pause_host:fading", "kill_agent:fading_free", "isolate_host:fading_free"),
+    *("pause_trainer:admitting", "isolate_host:rough", "kill_trainer:rough"),
 ]
 
 

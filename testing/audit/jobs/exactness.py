@@ -36,9 +36,9 @@ def check(history: History, verdict: Verdict) -> None:
         )
     for call in calls:
         if call.error == "UpdatesLost" and call.earliest <= until:
-            full = [each for each in history.of("episode") if each.data["name"] == "fill_disk"]
+            full = history.spells_without_room
             excused = any(each.earliest < call.latest and call.earliest < each.latest for each in full)
-            verdict.calls("10", "only a full disk cuts a job short", not excused, call)
+            verdict.calls("10", "only a full server cuts a job short", not excused, call)
 
 
 class _Reference:

@@ -3,9 +3,12 @@
 from dataclasses import dataclass
 from typing import Literal
 
-from testing.audit import oracle
+import numpy as np
 
-Oracle = Literal["counts", "reference", "calm run"]
+import embank
+from testing.audit import oracle, workers
+
+Oracle = Literal["counts", "reference", "calm run", "tally"]
 """What a job is judged by. One of several hosts that has a reference is compared with a calm run too."""
 
 
@@ -15,6 +18,18 @@ class Kind:
     """How many trainers each host has."""
     synchronous: bool
     oracle: Oracle
+    wire: Literal["int8"] | None = None
+    retention: embank.Retention | None = None
+
+    @property
+    def is_brief(self) -> bool:
+        """Whether its lookups are recorded only as digests, so that they can be large."""
+        return self.oracle in ("calm run", "tally")
+
+    @property
+    def forgets(self) -> bool:
+        """Whether its table loses rows."""
+        return self.retention is not None and self.retention.ttl is not None
 
     @property
     def is_solo(self) -> bool:
@@ -30,6 +45,8 @@ class Kind:
         return self.hosts_meet and self.oracle != "counts"
 
 
+_FADING = embank.Retention(min_count=2, ttl=3.0, max_rows=oracle.COUNTER_ROWS * 3 // 4)
+
 # Three hosts, because a sum of two floats is the same in either order.
 KINDS = {
     "leased": Kind((2, 2, 1), True, "counts"),
@@ -38,6 +55,10 @@ KINDS = {
     "repeatable": Kind((2, 1, 1), True, "calm run"),
     "joint": Kind((2,), True, "counts"),
     "solo": Kind((3,), True, "reference"),
+    "fading": Kind((2, 1, 1), True, "counts", retention=_FADING),
+    "fading_free": Kind((2, 1), False, "counts", retention=_FADING),
+    "admitting": Kind((1, 2, 1), True, "calm run", "int8", embank.Retention(min_count=2)),
+    "rough": Kind((2, 1), False, "tally"),
 }
 
 ATTEMPTS_ON_A_COUNTER = 2
@@ -89,7 +110,18 @@ class Attempt:
 
     @property
     def rows(self) -> int:
-        return 20_000 if self.kind.oracle == "calm run" else oracle.COUNTER_ROWS
+        return {"calm run": 20_000, "tally": 500_000}.get(self.kind.oracle, oracle.COUNTER_ROWS)
+
+    def key(self, place: tuple[int, int] | None) -> list[int]:
+        """Seeds all that a trainer, or the onlooker, draws."""
+        return [self.seed, self.number, *(place or (99, 99))]
+
+    def batch(self, place: tuple[int, int] | None, number: int) -> workers.Rows:
+        draw = np.random.default_rng([*self.key(place), number])
+        if not self.kind.is_brief:
+            return workers.draw_rows(draw, number)
+        size = int(256 * min(self.load_factor, 64))
+        return (self.rows ** draw.random(size)).astype(np.int64) - 1  # The skew is Zipf's.
 
     @property
     def bounds(self) -> oracle.Bounds:

@@ -50,12 +50,16 @@ def last_batch_file(out: Path, attempt: Attempt) -> Path:
 
 
 def open_table(client: embank.Client, attempt: Attempt) -> embank.Table:
+    name, retention = attempt.table, attempt.kind.retention
     if attempt.kind.oracle == "counts":
-        return workers.open_counter(client, attempt.bounds, attempt.table)
+        return workers.open_counter(client, attempt.bounds, name, retention)
     if attempt.kind.oracle == "calm run":
-        return client.table(attempt.table, dim=16, optimizer=embank.Adagrad(lr=ADAGRAD_LR))
+        return client.table(name, dim=16, optimizer=embank.Adagrad(lr=ADAGRAD_LR), retention=retention)
+    if attempt.kind.oracle == "tally":
+        leases = embank.Staleness(slack=2.0)
+        return client.table(name, dim=16, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros(), staleness=leases)
     return client.table(
-        attempt.table,
+        name,
         dim=4,
         optimizer=embank.Adagrad(lr=ADAGRAD_LR, initial_accumulator=ADAGRAD_START),
         init=embank.Zeros(),
@@ -70,13 +74,13 @@ class _Member:
         self._recorder, self._attempt, self._place = recorder, attempt, place
         self._column = attempt.column(place)
         self._counts = attempt.kind.oracle == "counts"
-        self._key = [attempt.seed, attempt.number, *(place or (99, 99))]
+        self._key = attempt.key(place)
         self._timing = np.random.default_rng()
         self._leaving = False
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "_leaving", True))
 
     def _connect(self, address: str) -> None:
-        attempt, cache = self._attempt, embank.CacheConfig()
+        attempt, cache = self._attempt, embank.CacheConfig(wire=self._attempt.kind.wire)
         if self._counts:
             cramped = self._place and self._place[0] == 1
             size = 1 << 14 if cramped else 1 << 24
@@ -103,15 +107,10 @@ class _Member:
         raise _ToldToLeave
 
     def _rows(self, batch: int) -> Rows:
-        draw = np.random.default_rng([*self._key, batch])
-        if self._attempt.kind.oracle != "calm run":
-            return workers.draw_rows(draw, batch)
-        # These are recorded only as a digest, so they can be many. Their skew is Zipf's.
-        size = int(256 * min(self._attempt.load_factor, 64))
-        return (self._attempt.rows ** draw.random(size)).astype(np.int64) - 1
+        return self._attempt.batch(self._place, batch)
 
     def _fetch(self, kind: str, rows: Rows, **facts: Any) -> NDArray[np.float32]:
-        brief = self._attempt.kind.oracle == "calm run"
+        brief = self._attempt.kind.is_brief
         with self._recorder.call(kind, **facts, **({} if brief else {"rows": rows})) as got:
             fetch = partial(self._table.lookup, versions=True) if kind == "lookup" else self._table.read
             values, versions = fetch(oracle.ids(rows))
@@ -183,7 +182,9 @@ class Trainer(_Member):
         if not self._attempt.kind.hosts_meet:
             time.sleep(_NAP_S)  # What it holds must leave unasked.
         self._again(partial(self._settle, "drain", self._job.drain))
-        self._again(lambda: self._fetch("read", np.arange(self._attempt.rows), **self._position(), last=True))
+        if self._attempt.kind.oracle != "tally":  # The operator reads that, once all hosts have left.
+            everything = np.arange(self._attempt.rows)
+            self._again(lambda: self._fetch("read", everything, **self._position(), last=True))
         stats = self._table.stats()
         self._recorder.note("finish", **{name: getattr(stats, name) for name in COUNTERS})
 
@@ -202,6 +203,8 @@ class Trainer(_Member):
                 self._table.prefetch(oracle.ids(self._rows(self._batch + ahead)), steps_ahead=ahead)
         if self._counts:
             gradients, facts = self._count(rows, draw)
+        elif self._attempt.kind.oracle == "tally":
+            gradients, facts = np.full_like(values, -1), {}
         else:  # They depend on what was served, so that one wrong bit spreads.
             gradients = values - draw.standard_normal(values.shape, np.float32)
             recorded = self._attempt.kind.oracle == "reference"
@@ -246,7 +249,7 @@ class Trainer(_Member):
 
 
 class Onlooker(_Member):
-    """Declares nothing. It reads the job's table, and in some attempts writes it too."""
+    """Declares nothing. It reads the job's table, and in some attempts writes it or deletes rows."""
 
     def run(self, address: str) -> None:
         self._connect(address)
@@ -267,6 +270,9 @@ class Onlooker(_Member):
             return
         rows = self._rows(turn)
         self._fetch("lookup", rows)
+        if self._attempt.kind.forgets and draw.random() < 0.05:
+            with self._recorder.call("delete", rows=np.unique(rows)):
+                self._table.delete(oracle.ids(rows))
         for _ in range(0 if self._column is None else 8 if draw.random() < 0.1 else 1):
             gradients, facts = self._count(rows, draw)
             with self._recorder.call("update", **facts):

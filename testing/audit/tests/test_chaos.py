@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from testing.audit import campaign
+from testing.audit.plan import Plan
 from testing.audit.verdict import PROMISES
 
 PLANTED_BUILD = Path(__file__).parents[3] / "target" / "planted"
@@ -18,7 +19,7 @@ def test_every_promise_holds_through_a_few_faults(tmp_path: Path) -> None:
         "outage",
         "pause_worker",
     ]
-    outcome = campaign.run_plan(campaign.Plan(tmp_path / "run", seed=0, scenarios=scenarios))
+    outcome = campaign.run_plan(Plan(tmp_path / "run", seed=0, scenarios=scenarios))
     assert not outcome.broken.total(), outcome.report
     assert all(outcome.checked[promise] for promise in PROMISES if promise != "10"), outcome.report
 
@@ -39,7 +40,7 @@ def test_every_promise_holds_through_a_few_faults(tmp_path: Path) -> None:
 )
 def test_every_promise_holds_for_jobs(tmp_path: Path, promises: dict[str, str], scenarios: list[str]) -> None:
     scenarios = ["lose_acknowledgements_then_fail_over", *scenarios]
-    outcome = campaign.run_plan(campaign.Plan(tmp_path / "run", 0, scenarios, jobs=list(promises)))
+    outcome = campaign.run_plan(Plan(tmp_path / "run", 0, scenarios, jobs=list(promises)))
     assert not outcome.broken.total(), outcome.report
     untested = [
         (job, p) for job, each in promises.items() for p in each.split() if not outcome.checked_in[job, p]
@@ -67,14 +68,14 @@ def test_a_planted_bug_is_noticed_in_each_kind_of_job(
     """The job "" stands for the workers that declare nothing."""
     assert PLANTED_BUILD.exists(), "run `make planted` first"
     monkeypatch.setenv("PYTHONPATH", str(PLANTED_BUILD))
-    plan = campaign.Plan(tmp_path / "run", 0, scenarios, planted=bug, jobs=[job for job in jobs if job])
+    plan = Plan(tmp_path / "run", 0, scenarios, planted=bug, jobs=[job for job in jobs if job])
     outcome = campaign.run_plan(plan)
     assert all(outcome.broken_in[job, promise] for job in jobs), outcome.report
 
 
 def test_every_promise_holds_while_rows_come_and_go(tmp_path: Path) -> None:
     scenarios = ["lose_acknowledgements_then_fail_over", "wipe_disk", "fault_during_checkpoint"]
-    outcome = campaign.run_plan(campaign.Plan(tmp_path / "run", 0, scenarios, retention=True))
+    outcome = campaign.run_plan(Plan(tmp_path / "run", 0, scenarios, retention=True))
     assert not outcome.broken.total(), outcome.report
     assert all(outcome.checked_in["fleeting", promise] for promise in "2478"), outcome.report
 
