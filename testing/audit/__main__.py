@@ -4,9 +4,10 @@ import argparse
 import json
 import pickle
 import sys
+from dataclasses import replace
 from pathlib import Path
 
-from testing.audit import background, chaos, clocks, deltas, fleeting, large, oracle, remote, workers
+from testing.audit import background, chaos, clocks, deltas, fleeting, large, remote, workers
 from testing.audit.cluster import ROLES
 from testing.audit.episodes import SCENARIOS
 from testing.audit.jobs import episodes, trainers
@@ -26,14 +27,20 @@ def main() -> bool:
             return True
         case "work":
             recorder = Recorder(options.out, options.name, options.beacon)
-            arguments = recorder, ROLES[options.role], options.writer, options.seed, options.load_factor
+            arguments = (
+                recorder,
+                ROLES[options.role],
+                options.writer,
+                1000 * options.seed + options.life,
+                options.load_factor,
+            )
             if options.role in deltas.ROLES:
                 worker: workers.Worker = deltas.Worker(options.out / f"{options.name}.deltas", *arguments)
             elif options.role in large.ROLES:
                 worker = large.Worker(options.large_rows, *arguments)
             else:
                 worker = (fleeting.Worker if options.role in fleeting.ROLES else workers.Worker)(*arguments)
-            worker.run(options.address, options.bounds)
+            worker.run(options.address, Plan(options.out, options.seed, []).bounds)
             return True
         case "train":
             recorder = Recorder(options.out, options.name, options.beacon)
@@ -44,7 +51,10 @@ def main() -> bool:
                 trainers.Onlooker(recorder, options.attempt, None).run(options.address)
             return True
         case "attend":
-            remote.attend(options.out, options.address, options.beacon, options.bounds)
+            remote.attend(_plan(options), options.batches, options.address, options.beacon)
+            return True
+        case "drive":
+            remote.drive(_plan(options), options.machine, options.batches, options.address, options.beacon)
             return True
     return _judge(options)
 
@@ -55,15 +65,12 @@ def _judge(options: argparse.Namespace) -> bool:
     match options.command:
         case "chaos":
             plans = [
-                Plan(
-                    options.out / f"seed-{seed}",
-                    seed,
-                    _scenarios(options, seed),
-                    options.load_factor,
-                    options.background_workers,
-                    jobs=options.declare,
-                    retention=options.retention,
-                    large_rows=options.large_rows,
+                replace(
+                    _plan(options),
+                    out=options.out / f"seed-{seed}",
+                    seed=seed,
+                    scenarios=_scenarios(options, seed),
+                    background_workers=options.background_workers,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -74,6 +81,18 @@ def _judge(options: argparse.Namespace) -> bool:
     outcome = campaign.judge(options.out)
     print(outcome.report)
     return not outcome.broken.total()
+
+
+def _plan(options: argparse.Namespace) -> Plan:
+    return Plan(
+        options.out,
+        options.seed,
+        [],
+        options.load_factor,
+        jobs=options.declare,
+        retention=options.retention,
+        large_rows=options.large_rows,
+    )
 
 
 def _scenarios(options: argparse.Namespace, seed: int) -> list[str]:
@@ -101,15 +120,6 @@ def _parser() -> argparse.ArgumentParser:
         "--scenario", action="append", choices=SCENARIOS + episodes.SCENARIOS, help="play only these"
     )
     runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
-    runs.add_argument(
-        "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
-    )
-    runs.add_argument(
-        "--retention",
-        action=argparse.BooleanOptionalAction,
-        default=True,
-        help="a table that forgets rows, and deltas",
-    )
     runs.add_argument("--background-workers", type=int, default=0, help="more workers, which record nothing")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
@@ -121,9 +131,12 @@ def _parser() -> argparse.ArgumentParser:
     work = command("work", "be one recording worker, until SIGTERM")
     work.add_argument("role", choices=ROLES)
     work.add_argument("--name", required=True, help="unique in the run")
+    work.add_argument("--life", type=int, required=True, help="unique in the run")
     work.add_argument("--writer", type=int, help="a trainer's columns, unique in the run")
 
-    attend = command("attend", "be the beacon and watch redundancy, until SIGTERM", loaded=False)
+    attend = command("attend", "be the beacon and watch redundancy, until SIGTERM")
+    drive = command("drive", "run one machine's share of the workers and jobs")
+    drive.add_argument("machine", type=int, choices=range(remote.MACHINES))
 
     train = command("train", "be one recording member of a job", loaded=False)
     train.add_argument("--name", required=True, help="unique in the run")
@@ -132,13 +145,23 @@ def _parser() -> argparse.ArgumentParser:
     )
     train.add_argument("--place", type=int, nargs=2, help="its host and trainer; an onlooker has none")
 
-    for each in (work, attend, train):
+    for each in (work, attend, drive, train):
         each.add_argument("--address", required=True, help="of the coordinators")
         each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
-    for each in (work, attend):
-        each.add_argument("--bounds", type=_bounds, default=chaos.bounds_for(0), help="as JSON")
+    for each in (attend, drive):
+        each.add_argument("--batches", type=int, required=True, help="that each job takes")
+    for each in (runs, attend, drive):
+        each.add_argument(
+            "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
+        )
+        each.add_argument(
+            "--retention",
+            action=argparse.BooleanOptionalAction,
+            default=True,
+            help="a table that forgets rows, and deltas",
+        )
 
-    for each in (runs, work):
+    for each in (runs, attend, drive, work):
         each.add_argument("--large-rows", type=int, default=0, help="of a table that is trained flat out")
 
     command("sandbox", "what `chaos` runs inside its namespaces", loaded=False)
@@ -147,10 +170,6 @@ def _parser() -> argparse.ArgumentParser:
     many.add_argument("address", help="of the coordinators")
     many.add_argument("size", type=int)
     return parser
-
-
-def _bounds(text: str) -> oracle.Bounds:
-    return oracle.Bounds(**json.loads(text))
 
 
 def _address(text: str) -> clocks.Address:

@@ -10,7 +10,6 @@ import signal
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 from testing.audit import clocks, deltas, fleeting, large, oracle, workers
 from testing.audit.cluster import BEACON, SHARDS, Cluster
@@ -24,18 +23,6 @@ from testing.audit.liveness import SLACK_S
 from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
-_BOUNDS = [
-    oracle.Bounds(read_bound=32, write_bound=4, adaptive=False),
-    oracle.Bounds(read_bound=256, write_bound=16, adaptive=False),
-    oracle.Bounds(read_bound=4, write_bound=1, adaptive=False),
-    oracle.Bounds(read_bound=128, write_bound=8, adaptive=False),
-]
-
-
-def bounds_for(seed: int) -> oracle.Bounds:
-    """Adaptive clients that share a table hold little back, so they test less, and get one seed in eight."""
-    return replace(_BOUNDS[seed % len(_BOUNDS)], adaptive=seed % 8 == 5)
-
 
 def scenarios_for(seed: int, jobs: Sequence[str]) -> list[str]:
     scenarios = SCENARIOS + [each for each in job_episodes.SCENARIOS if each.partition(":")[2] in jobs]
@@ -48,9 +35,9 @@ def run(plan: Plan) -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     network = Network()
     clocks.start_beacon(BEACON)
-    recorder, bounds = Recorder(plan.out, "operator", BEACON), bounds_for(seed)
+    recorder, bounds = Recorder(plan.out, "operator", BEACON), plan.bounds
     with recorder.call("run", name=f"of seed {seed}"):
-        cluster = Cluster(plan, network, recorder, bounds)
+        cluster = Cluster(plan, network, recorder)
         cluster.start()
         if plan.background_workers:
             cluster.start_background_workers(plan.background_workers)

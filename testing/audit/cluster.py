@@ -1,12 +1,10 @@
 """A production-shaped cluster on private hosts: etcd, coordinators, servers and their workers."""
 
-import json
 import os
 import signal
 import subprocess
 import sys
 from collections import Counter
-from dataclasses import asdict
 from pathlib import Path
 
 from testing.audit import deltas, fleeting, large, oracle, workers
@@ -26,15 +24,30 @@ ROLES = workers.ROLES | fleeting.ROLES | deltas.ROLES | large.ROLES
 _PORT = 7000
 
 
+def roles_in(plan: Plan) -> list[str]:
+    roles = [*workers.ROLES, *([*fleeting.ROLES, *deltas.ROLES] if plan.retention else [])]
+    return roles + list(large.ROLES if plan.large_rows else [])
+
+
+def start_worker(site: Site, plan: Plan, host: Host, role: str, life: int, writer: int | None) -> Process:
+    """`life` is unique in the run, and `writer` among the trainers of its table."""
+    name = f"{role}-{life}"
+    command = [sys.executable, "-m", "testing.audit", "work", str(site.out), role, "--name", name]
+    command += ["--seed", str(plan.seed), "--life", str(life), "--load-factor", str(plan.load_factor)]
+    command += ["--large-rows", str(plan.large_rows), "--address", site.address, "--beacon", site.beacon]
+    command += [] if writer is None else ["--writer", str(writer)]
+    worker = Process(name, host, command, site.out / "logs")
+    worker.start()
+    return worker
+
+
 class Cluster:
     """Owns every process of a run. Nothing is started until `start`."""
 
-    def __init__(self, plan: Plan, network: Network, recorder: Recorder, bounds: oracle.Bounds) -> None:
+    def __init__(self, plan: Plan, network: Network, recorder: Recorder) -> None:
         self.plan, out, seed, load_factor = plan, plan.out, plan.seed, plan.load_factor
         self._out, self._logs, self._network = out, out / "logs", network
         self._logs.mkdir()
-        self._workload = ["--bounds", json.dumps(asdict(bounds)), "--load-factor", str(load_factor)]
-        self._seed, self._bounds = seed, bounds
         self.scale = 1 + plan.large_rows // 200_000
         """By how much a link that is slow for this cluster is faster than one for a small cluster."""
         self._disk_bytes = (2 << 30) + 1024 * plan.large_rows
@@ -57,10 +70,9 @@ class Cluster:
         self.servers = [self._server(host) for host in self._hosts("server", SERVERS)]
         self.workers: dict[str, Process] = {}
         """The living worker in each role."""
-        self._roles = [*workers.ROLES, *([*fleeting.ROLES, *deltas.ROLES] if plan.retention else [])]
-        self._roles += large.ROLES if plan.large_rows else []
+        self._roles = roles_in(plan)
         self._worker_hosts = {role: self._network.add_host(role) for role in self._roles}
-        site = Site(out, recorder, address, f"{BEACON[0]}:{BEACON[1]}")
+        self._site = site = Site(out, recorder, address, f"{BEACON[0]}:{BEACON[1]}")
         self.crews = {job: Crew(site, network, Attempt(job, 0, seed, load_factor)) for job in plan.jobs}
 
     @property
@@ -87,7 +99,7 @@ class Cluster:
             node.start()
         self.operator.await_redundancy()
         if self.plan.retention:
-            fleeting.create(self.operator.address, self._bounds)
+            fleeting.create(self.operator.address, self.plan.bounds)
         self.start_workers(*self._roles)
         for crew in self.crews.values():
             crew.start()
@@ -107,17 +119,12 @@ class Cluster:
         """
         for role in roles:
             self._lives += 1
-            name = f"{role}-{self._lives}"
-            command = [sys.executable, "-m", "testing.audit", "work", str(self._out), role, *self._workload]
-            command += ["--name", name, "--seed", str(1000 * self._seed + self._lives)]
-            command += ["--address", self.operator.address, "--beacon", f"{BEACON[0]}:{BEACON[1]}"]
-            command += ["--large-rows", str(self.plan.large_rows)]
-            table = getattr(ROLES[role], "table", "counter")
+            table, writer = getattr(ROLES[role], "table", "counter"), None
             if ROLES[role].job == "train" and self._writers[table] < oracle.WRITERS - columns_kept:
-                command += ["--writer", str(self._writers[table])]
+                writer = self._writers[table]
                 self._writers[table] += 1
-            self.workers[role] = Process(name, self._worker_hosts[role], command, self._logs)
-            self.workers[role].start()
+            host = self._worker_hosts[role]
+            self.workers[role] = start_worker(self._site, self.plan, host, role, self._lives, writer)
         await_ready([self.workers[role] for role in roles])
 
     def stop_workers(self, *roles: str) -> None:

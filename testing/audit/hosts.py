@@ -121,6 +121,16 @@ class Host:
         )
 
 
+class ThisMachine(Host):
+    """For a run on separate machines, which need no namespaces."""
+
+    def __init__(self) -> None:
+        self.name = self.address = "127.0.0.1"
+
+    def command(self, command: Sequence[str]) -> list[str]:
+        return list(command)
+
+
 class Process:
     """A program on a host that can be started again and again, with one log for all its lives."""
 

@@ -1,8 +1,17 @@
 """What a run is to do."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
+
+from testing.audit import oracle
+
+_BOUNDS = [
+    oracle.Bounds(read_bound=32, write_bound=4, adaptive=False),
+    oracle.Bounds(read_bound=256, write_bound=16, adaptive=False),
+    oracle.Bounds(read_bound=4, write_bound=1, adaptive=False),
+    oracle.Bounds(read_bound=128, write_bound=8, adaptive=False),
+]
 
 
 @dataclass(frozen=True)
@@ -19,6 +28,11 @@ class Plan:
     """Whether the table of `fleeting.py` is trained too, and the readers of `deltas.py` run."""
     large_rows: int = 0
     """The size of the table of `large.py`, if there is to be one."""
+
+    @property
+    def bounds(self) -> oracle.Bounds:
+        """Adaptive clients that share a table hold little back, so they get only one seed in eight."""
+        return replace(_BOUNDS[self.seed % len(_BOUNDS)], adaptive=self.seed % 8 == 5)
 
     @property
     def is_secured(self) -> bool:

@@ -5,7 +5,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
@@ -34,16 +34,21 @@ class Site:
 
 
 class Team:
-    """The processes of one attempt, which start at once. `hosts` has one more, for the onlooker."""
+    """The processes of one attempt, which start at once.
 
-    def __init__(self, site: Site, attempt: Attempt, hosts: Sequence[Host]) -> None:
+    `hosts` has those whose members are to start, by their numbers. The onlooker's comes after the job's own.
+    """
+
+    def __init__(self, site: Site, attempt: Attempt, hosts: Mapping[int, Host]) -> None:
         self._site, self.attempt = site, attempt
         self.trainers = {
             place: self._start(attempt.who(*place), hosts[place[0]], "--place", *map(str, place))
             for place in attempt.places
+            if place[0] in hosts
         }
         watched = not attempt.kind.is_brief and not attempt.calm
-        self._onlookers = [self._start(f"{attempt.name}-onlooker", hosts[-1])] if watched else []
+        outside = hosts.get(len(attempt.kind.layout))
+        self._onlookers = [self._start(f"{attempt.name}-onlooker", outside)] if watched and outside else []
         self.agents: dict[int, int] = {}
         """The process id of each shared cache."""
 
@@ -71,6 +76,9 @@ class Team:
         self._site.recorder.note("abandon", name=self.attempt.name)
         for process in self.trainers.values():
             process.send(signal.SIGTERM)
+
+    def is_training(self) -> bool:
+        return any(process.exit_status() is None for process in self.trainers.values())
 
     def await_end(self) -> None:
         """Returns when the trainers and their agents are gone."""
@@ -102,7 +110,7 @@ class Crew:
     def __init__(self, site: Site, network: Network, first: Attempt) -> None:
         self._site, self._next = site, first
         count = len(first.kind.layout) + 1
-        self._hosts = [network.add_host(f"{first.job}-{index}") for index in range(count)]
+        self._hosts = {index: network.add_host(f"{first.job}-{index}") for index in range(count)}
         self._attempts: list[Attempt] = []
         self.team: Team
 
@@ -122,15 +130,11 @@ class Crew:
     def close(self, team: Team) -> None:
         """Waits for an attempt's end, and records what it has left in the table."""
         team.await_end()
-        if team.attempt.kind.oracle == "counts":
-            self._read(team.attempt, after=team.attempt.name)
-        elif team.attempt.kind.oracle == "tally":
-            self._read_tally(team.attempt)
+        read_table(self._site, team.attempt)
 
     def read_restored(self, checkpoint: int | str) -> None:
-        tables = {each.table: each for each in self._attempts if each.kind.oracle == "counts"}
-        for attempt in tables.values():
-            self._read(attempt, name=checkpoint)
+        for attempt in {each.table: each for each in self._attempts}.values():
+            read_table(self._site, attempt, checkpoint)
 
     def repeat_calmly(self, address: str) -> list[Team]:
         """Starts each attempt that ought to be repeatable again, at full speed, on another cluster."""
@@ -138,36 +142,34 @@ class Crew:
         chosen = [each for each in self._attempts if each.kind.is_repeated]
         return [Team(site, replace(attempt, calm=True), self._hosts) for attempt in chosen]
 
-    def _read(self, attempt: Attempt, **facts: object) -> None:
-        recorder = self._site.recorder
-        with recorder.call("final read"), embank.connect(self._site.address, timeout=_PATIENCE_S) as client:
-            table, rows = client.table(attempt.table), np.arange(oracle.COUNTER_ROWS)
 
-            def count() -> None:
-                with recorder.call("count", table=attempt.table, **facts) as got:
-                    got["updates"] = client.table_stats(attempt.table)[1]
+def read_table(site: Site, attempt: Attempt, restored: int | str | None = None) -> None:
+    """Records what an attempt has left in its table, or what a restore has put there."""
+    recorder, name = site.recorder, attempt.table
+    facts = {"after": attempt.name} if restored is None else {"name": restored}
 
+    def count() -> None:
+        with recorder.call("count", table=name, **facts) as got:
+            got["updates"] = client.table_stats(name)[1]
+
+    with recorder.call("final read"), embank.connect(site.address, timeout=_PATIENCE_S) as client:
+        rows = np.arange(attempt.rows)
+        if attempt.kind.oracle == "counts":
             count()
-            workers.fetch(recorder, "read", table, rows, table=attempt.table, **facts)
+            workers.fetch(recorder, "read", client.table(name), rows, table=name, **facts)
             count()
-
-    def _read_tally(self, attempt: Attempt) -> None:
-        recorder = self._site.recorder
-        with (
-            recorder.call("final read"),
-            embank.connect(self._site.address, timeout=_PATIENCE_S) as client,
-            recorder.call("tally", table=attempt.table) as got,
-        ):
-            values = client.table(attempt.table).read(oracle.ids(np.arange(attempt.rows)))[0]
-            got["extremes"] = values.min(axis=1), values.max(axis=1)
-            got["updates"] = client.table_stats(attempt.table)[1]
+        elif attempt.kind.oracle == "tally" and restored is None:
+            with recorder.call("tally", table=name) as got:
+                values = client.table(name).read(oracle.ids(rows))[0]
+                got["extremes"] = values.min(axis=1), values.max(axis=1)
+                got["updates"] = client.table_stats(name)[1]
 
 
 @contextmanager
-def calm_cluster(data: Path, shards: int) -> Iterator[str]:
+def calm_cluster(data: Path, shards: int, host: str = OPERATOR) -> Iterator[str]:
     """Yields its address. It has as many shards as the other, on fewer servers."""
     command = [*EMBANK, "up", "--servers", "2", "--shards", str(shards), "--data", str(data)]
-    command += ["--listen", f"{OPERATOR}:0", "--insecure"]
+    command += ["--listen", f"{host}:0", "--insecure"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
         assert up.stdout
         try:
