@@ -33,9 +33,10 @@ PLANTED = {
     "own-gradient-twice": ("7", ["lose_acknowledgements"]),
     "version-falls": ("7", ["lose_acknowledgements", "kill_server"]),
     "checkpoint-misses-rows": ("8", []),
+    "replays-over-newer-rows": ("2", ["power_cut_after_logs_were_trimmed"] * 4),
     "waits-for-slow-worker": ("9", ["pause_worker"]),
-    "forgets-map": ("1", ["lose_map_in_power_cut"]),
-    "trusts-stored-map": ("1", ["roll_back_map"]),
+    "trusts-stored-map": ("R", ["roll_back_map_in_power_cut"]),
+    "removed-row-returns": ("2", ["power_cut_after_logs_were_trimmed"] * 4),
 }
 """Each deliberate bug of a `planted` build, the promise that it breaks, and scenarios that show it."""
 
@@ -59,7 +60,6 @@ PLANTED_IN_JOBS = {
     "acknowledged-but-dropped:rough": ("1", ["kill_server"]),
     "no-dedup:rough": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "acknowledged-but-dropped:large": ("1", ["kill_server"]),
-    "replays-over-newer-rows:large": ("2", ["kill_every_node"] * 4),
 }
 """The same for bugs that the records of one job must show, whatever the other workers' do."""
 
@@ -76,7 +76,7 @@ PLANTED_IN_RETENTION = {
     "removed-row-loses-version:fading": ("7", ["kill_server"]),
     "no-dedup:fading_free": ("2", ["lose_acknowledgements", "lose_acknowledgements_then_fail_over"]),
     "checkpoint-keeps-removed-rows:fleeting deltas": ("2", ["kill_server"]),
-    "checkpoint-misses-rows:deltas": ("1", ["kill_server"]),
+    "acknowledged-but-dropped:deltas": ("1", ["kill_server"]),
 }
 """The same for the tables whose rows come and go, and for the readers of deltas."""
 
@@ -229,6 +229,8 @@ def plan_for(out: Path, bug: str) -> tuple[Plan, str, str]:
     """How to show a planted bug; and the job whose records must refute a promise, and that promise."""
     (name, _, job), (promise, scenarios) = bug.partition(":"), ALL_PLANTED[bug]
     plan = Plan(out / re.sub("[: ]", "-", bug), 0, scenarios, planted=name)
+    if name == "removed-row-returns":
+        return replace(plan, retention=True), job, promise
     if job == large.TABLE:
         return replace(plan, large_rows=1 << 20), job, promise
     return replace(plan, jobs=[job] if job in KINDS else [], retention=job not in ["", *KINDS]), job, promise

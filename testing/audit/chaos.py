@@ -47,6 +47,8 @@ def run(plan: Plan) -> None:
             (job_episodes.JobEpisode(cluster, draw, job) if job else Episode(cluster, draw)).play(name)
             time.sleep(0.5)
             cluster.replace_leavers()
+            if plan.retention:
+                cluster.operator.bury_and_dig()
         _final_reads(cluster, bounds)
         _change_history(cluster, bounds, random.Random(seed))
         if any(KINDS[job].is_repeated for job in plan.jobs):

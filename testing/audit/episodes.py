@@ -7,14 +7,13 @@ of the cluster's failure timeout.
 
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 
-import embank
 from testing.audit import workers
-from testing.audit.cluster import Cluster
+from testing.audit.cluster import SHARDS, Cluster
 from testing.audit.faults import Faults
 from testing.audit.hosts import Process
 from testing.audit.liveness import SLACK_S
@@ -23,6 +22,7 @@ from testing.audit.operations import CommandFailed
 _LONG_S = 3.0
 """Long enough for a failover to finish."""
 _SPARE_BYTES = 48 << 20
+_TRIMMED_LOG_BYTES = 128 << 20
 
 
 class Episode:
@@ -205,24 +205,20 @@ class Episode:
             time.sleep(SLACK_S + 2)
 
     def lose_etcd_data(self) -> None:
-        """Here and in the next two the operator helps, as the runbook says."""
+        """Here and in the next three the operator helps, as the runbook says."""
         self._hold(self._faults.wipe(*self._cluster.etcd), 1.0)
         time.sleep(_LONG_S)
         self._cluster.operator.command("rewrite-map")
         self._hold_long(self._harmless_fault(self._server))
 
     def roll_back_map(self) -> None:
-        """The map comes from a backup, which lacks a table and a failover."""
-        cluster = self._cluster
-        self._faults.copy_disks(*cluster.etcd)
-        self._hold_long(self._harmless_fault(self._second))
-        cluster.operator.await_redundancy(cluster.supervise)
-        restarted = [*cluster.coordinators, *self._draw.choice([[], [self._server], cluster.servers])]
-        self._mend_map(self._faults.roll_back(*cluster.etcd), restarted)
+        self._mend_map(self._old_map(), [self._server])
+
+    def roll_back_map_in_power_cut(self) -> None:
+        self._mend_map(self._old_map(), self._cluster.servers)
 
     def lose_map_in_power_cut(self) -> None:
-        cluster = self._cluster
-        self._mend_map(self._faults.wipe(*cluster.etcd), [*cluster.coordinators, *cluster.servers])
+        self._mend_map(self._faults.wipe(*self._cluster.etcd), self._cluster.servers)
 
     def outage(self) -> None:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
@@ -265,6 +261,11 @@ class Episode:
             self._hold(self._harmless_fault(self._server))
             saving.result()
 
+    def power_cut_after_logs_were_trimmed(self) -> None:
+        """Small tables would otherwise never be saved in extents, and every restart would replay all."""
+        self._cluster.operator.lengthen_logs(SHARDS * _TRIMMED_LOG_BYTES * self._draw.uniform(1.0, 1.6))
+        self._hold(self._faults.kill(*self._cluster.servers), 1.0)
+
     def fault_during_shard_moves(self) -> None:
         """A server is drained; then it returns to service, and shards move back."""
         operator, drained = self._cluster.operator, self._cluster.server_id(self._server)
@@ -276,16 +277,23 @@ class Episode:
             operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
 
-    def _mend_map(self, fault: AbstractContextManager[object], restarted: list[Process]) -> None:
+    def _old_map(self) -> AbstractContextManager[None]:
+        """Backs the map up and lets a server fail. The fault that it returns restores that backup."""
+        cluster = self._cluster
+        self._faults.copy_disks(*cluster.etcd)
+        self._hold_long(self._harmless_fault(self._second))
+        cluster.operator.await_redundancy(cluster.supervise)
+        return self._faults.roll_back(*cluster.etcd)
+
+    def _mend_map(self, fault: AbstractContextManager[object], servers: Sequence[Process]) -> None:
+        """The coordinators return first, when they can least know what their map lacks."""
         operator = self._cluster.operator
         operator.add_marker()
-        with self._faults.kill(*restarted):
-            self._hold(fault, 1.0)
-        time.sleep(_LONG_S)
-        with suppress(
-            embank.Unavailable
-        ):  # It should be refused. If not, it must not get another table's id.
-            operator.add_marker(timeout=1.0)
+        with self._faults.kill(*servers):
+            with self._faults.kill(*self._cluster.coordinators):
+                self._hold(fault, 1.0)
+            operator.ask_for_next_marker(_LONG_S)
+        operator.ask_for_next_marker(1.0)
         operator.rewrite_map()
         operator.add_marker()
         self._hold_long(self._harmless_fault(self._server))

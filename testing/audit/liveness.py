@@ -26,12 +26,18 @@ def check(history: History, verdict: Verdict) -> None:
     for call in history.of("congestion"):
         alarms = call.data.get("alarms")
         verdict.calls("R", "a congested link is not taken for a failure", bool(alarms), call, why=f"{alarms}")
+    for call in history.of("dig"):
+        for promise, claim, rows in [
+            ("2", "a deleted row never returns", call.data.get("returned", [])),
+            ("1", "a row stays until it is deleted", call.data.get("vanished", [])),
+        ]:
+            verdict.calls(promise, claim, len(rows) > 0, call, why=f"rows {rows[:8]}")
     for call in history.of("markers"):
-        wrong = {name: pair for name, pair in call.data.get("found", {}).items() if pair[0] != pair[1]}
+        wrong = {number: held for number, held in call.data.get("found", {}).items() if held != {number}}
         verdict.calls(
             "1", "a table keeps its own rows through an old or lost map", bool(wrong), call, why=f"{wrong}"
         )
-    for call in history.of("run", "recovery", "restore", "final read"):
+    for call in history.of("run", "recovery", "restore", "final read", "dig"):
         verdict.calls("R", f"every {call.kind} succeeds", call.error is not None, call)
     for call in history.of("exit"):
         verdict.calls("R", "no process stops without cause", not call.data["excused"], call)

@@ -1,6 +1,5 @@
 """What an operator does and sees, with every act recorded."""
 
-import itertools
 import subprocess
 import sys
 import time
@@ -19,6 +18,8 @@ EMBANK = [sys.executable, "-m", "embank"]
 _RECOVERY_S = 60.0
 _PROBE_S = 10.0
 _COMMAND_S = 120.0
+_BURIED = 512
+_NO_CACHE = embank.CacheConfig(bytes=0)
 _PROBE_IDS = np.arange(256, dtype=np.uint64)  # Enough to fall on every shard.
 
 
@@ -38,8 +39,7 @@ class Operator:
         self._servers, self._checkpoints = servers, checkpoints
         self.saved: list[int] = []
         """The checkpoints that were taken."""
-        self._markers: list[int] = []
-        self._marker_numbers = itertools.count(1)
+        self._batches_born = self._markers = 0
 
     def status(self) -> dict[str, Any]:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
@@ -106,9 +106,7 @@ class Operator:
                 if time.monotonic() > deadline:
                     raise RuntimeError("no server has refused a write for lack of memory")
                 try:
-                    with embank.connect(
-                        self.address, timeout=2.0, cache=embank.CacheConfig(bytes=0)
-                    ) as client:
+                    with embank.connect(self.address, timeout=2.0, cache=_NO_CACHE) as client:
                         for _ in range(16):
                             ids += len(ids)
                             client.table("filler").update(ids, gradients)
@@ -121,27 +119,53 @@ class Operator:
         with embank.connect(self.address, timeout=_RECOVERY_S) as client:
             client.drop_table("filler")
 
-    def add_marker(self, timeout: float = _RECOVERY_S) -> None:
+    def lengthen_logs(self, size: float) -> None:
+        """Pushes about `size` bytes of gradients to a few wide rows."""
+        gradients = np.ones((len(_PROBE_IDS), 4096), np.float32)
+        with embank.connect(self.address, timeout=_RECOVERY_S, cache=_NO_CACHE) as client:
+            table = client.table("wide", dim=4096, optimizer=embank.Sgd(lr=1.0))
+            for _ in range(int(size / gradients.nbytes)):
+                table.update(_PROBE_IDS, gradients)
+                table.flush()
+
+    def add_marker(self) -> None:
         """Creates a table whose rows hold its number, which would show in another table that got its id."""
-        number = next(self._marker_numbers)
-        with embank.connect(self.address, timeout=timeout) as client:
-            table = _open_marker(client, number)
+        number = self._markers = self._markers + 1
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+            table = _open_narrow(client, f"marker-{number}")
             table.update(_PROBE_IDS, np.full((len(_PROBE_IDS), 1), -number, np.float32))
             table.flush()
-        self._markers.append(number)
+
+    def ask_for_next_marker(self, timeout: float) -> None:
+        """While the map is in doubt this should be refused. If it is not, the marker will show any harm."""
+        with suppress(embank.Unavailable), embank.connect(self.address, timeout=timeout) as client:
+            _open_narrow(client, f"marker-{self._markers + 1}")
 
     def read_markers(self) -> None:
         with (
             embank.connect(self.address, timeout=_RECOVERY_S) as client,
             self.recorder.call("markers") as got,
         ):
-            got["found"] = {
-                f"marker-{number}": (
-                    np.unique(_open_marker(client, number).read(_PROBE_IDS)[0]).tolist(),
-                    [number],
-                )
-                for number in self._markers
+            tables = {
+                number: _open_narrow(client, f"marker-{number}") for number in range(1, self._markers + 1)
             }
+            got["found"] = {number: set(table.read(_PROBE_IDS)[0].flat) for number, table in tables.items()}
+
+    def bury_and_dig(self) -> None:
+        """Writes a batch of rows, deletes half of each of two older ones, and reads all batches so far.
+
+        A row so lives long enough to be saved in an extent, and nothing but a deletion may remove it.
+        """
+        born = self._batches_born = self._batches_born + 1
+        rows = np.arange(born * _BURIED)
+        ids, age, lifetime = oracle.ids(rows), born - 1 - rows // _BURIED, np.where(rows % 2, 2, 5)
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client, self.recorder.call("dig") as got:
+            table = _open_narrow(client, "buried")
+            table.update(ids[age == 0], np.full((_BURIED, 1), -1, np.float32))
+            table.delete(ids[age == lifetime])
+            values = table.read(ids)[0][:, 0]
+            got["returned"] = np.flatnonzero((age >= lifetime) & (values != 0))
+            got["vanished"] = np.flatnonzero((age < lifetime) & (values != 1))
 
     def rewrite_map(self) -> None:
         """The command is refused until every server has started."""
@@ -186,7 +210,7 @@ class Operator:
 
     def _probe(self) -> bool:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
-            table = client.table("probe", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            table = _open_narrow(client, "probe")
             table.update(_PROBE_IDS, np.ones((len(_PROBE_IDS), 1), np.float32))
             table.flush()
         return True
@@ -204,5 +228,5 @@ class Operator:
         return f"shards without two copies: {short}" if short else ""
 
 
-def _open_marker(client: embank.Client, number: int) -> embank.Table:
-    return client.table(f"marker-{number}", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+def _open_narrow(client: embank.Client, name: str) -> embank.Table:
+    return client.table(name, dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
