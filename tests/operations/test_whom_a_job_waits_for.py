@@ -55,9 +55,9 @@ def training(cluster: Cluster, compute: Callable[[int], object] = lambda host: N
             host.result()
 
 
-def top(cluster: Cluster) -> tuple[float, str, float]:
+def top(cluster: Cluster, seconds: int = 5) -> tuple[float, str, float]:
     """A step's wait, who is slowest, and by how much."""
-    screen = cluster.run("top", "--once", "--interval", 5)
+    screen = cluster.run("top", "--once", "--interval", seconds)
     found = re.search(r"^wait +([\d.]+) ms a step.*^slowest +(\w+ \d+) \(([\d.]+) ms", screen, re.M | re.S)
     assert found, screen
     return float(found[1]), found[2], float(found[3])
@@ -101,9 +101,9 @@ def test_a_server_with_a_slow_disk_is_named_and_not_its_partners(tmp_path):
     with cluster, training(cluster):
         slow = cluster.id_of(cluster.servers[1])
         disk.slow_down()
-        # Workers report once a second, so their next reports still count quick steps from before.
-        cluster.run("top", "--once", "--interval", 2)
-        step_wait_ms, slowest, its_ms = top(cluster)
+        _, slowest, its_ms = top(cluster)
         assert largest(cluster, "embank_round_save_seconds") == slow
+        # Workers report once a second, so their reports in that screen still counted quick steps from before.
+        step_wait_ms = top(cluster, seconds=2)[0]
     assert slowest == f"server {slow}" and its_ms > DELAY_MS / 2
     assert step_wait_ms > DELAY_MS / 2

@@ -55,6 +55,7 @@ class Story:
         history = History(sorted(self.calls, key=lambda call: call.who))
         verdict = Verdict(history)
         safety.check(history, verdict)
+        safety.check_deltas(history, verdict)
         liveness.check(history, verdict)
         return verdict
 
@@ -86,6 +87,7 @@ def an_update_that_raised_is_applied(scenario: Story, wrong: bool) -> str:
 
 def a_refused_update_is_applied(scenario: Story, wrong: bool) -> str:
     scenario.update(2)
+    scenario.add("operator", "episode", name="fill_disk")
     scenario.add("ann", "flush", error="UpdatesLost", refused=int(wrong), unknown=int(not wrong))
     scenario.add("ann", "flush", acknowledged=1)
     read = scenario.serve("bob", "read", 2)
@@ -93,6 +95,36 @@ def a_refused_update_is_applied(scenario: Story, wrong: bool) -> str:
     values = only[:, None] * read.data["values"]
     read.data.update(rows=np.arange(oracle.COUNTER_ROWS), versions=2 * only, values=values)
     return "2"
+
+
+def a_failover_is_answered_by_reporting_a_loss(scenario: Story, wrong: bool) -> str:
+    scenario.update()
+    scenario.add("operator", "episode", name="kill_server" if wrong else "fill_memory")
+    scenario.add("ann", "flush", error="UpdatesLost", unknown=1)
+    return "2"
+
+
+def a_reader_of_deltas_is_older_than_it_says(scenario: Story, wrong: bool) -> str:
+    scenario.update(flush=True)
+    scenario.serve("cat", "serve", 0, age_s=0.0 if wrong else 1.0)
+    return "1"
+
+
+def a_reader_of_deltas_goes_back(scenario: Story, wrong: bool) -> str:
+    scenario.update(2)
+    scenario.serve("cat", "serve", 2, age_s=1.0)
+    scenario.serve("cat", "serve", 2 - wrong, age_s=1.0)
+    return "7"
+
+
+def a_table_shows_the_rows_of_another(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "markers", found={1: {1.0}, 2: {3.0 if wrong else 2.0}})
+    return "1"
+
+
+def a_congested_server_is_taken_for_dead(scenario: Story, wrong: bool) -> str:
+    scenario.add("operator", "congestion", alarms={"server 1"} if wrong else set())
+    return "R"
 
 
 def a_version_parts_from_its_values(scenario: Story, wrong: bool) -> str:
@@ -251,6 +283,7 @@ def test_calls_that_the_clocks_cannot_order_prove_nothing() -> None:
 def test_an_update_reported_lost_may_be_missing() -> None:
     scenario = Story()
     scenario.update(3)
+    scenario.add("operator", "episode", name="fill_disk")
     scenario.add("ann", "flush", error="UpdatesLost")
     scenario.serve("bob", "read", 0)
     assert not scenario.verdict().broken

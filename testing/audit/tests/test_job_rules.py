@@ -14,6 +14,7 @@ from testing.audit.record import Call
 ROW = np.array([5])
 TAG = 3
 S = 2
+LIFE = 2**36
 
 
 class Story:
@@ -207,6 +208,43 @@ def repeatable_a_failover_cuts_the_job_short(story: Story, wrong: bool) -> str:
     story.add("operator", "episode", name="kill_server" if wrong else "fill_disk").latest += 5
     story.add(story.ann, "update", error="UpdatesLost", batch=0)
     return "10"
+
+
+def fading_a_life_lacks_a_drained_update(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.serve(story.onlooker, "read", 1, version=LIFE + 1)  # One was not admitted.
+    story.update()
+    story.add(story.ann, "flush", name="drain")
+    story.serve(story.onlooker, "read", 1, version=LIFE * (2 - wrong) + 1)
+    return "1"
+
+
+def fading_a_life_gets_an_update_twice(story: Story, wrong: bool) -> str:
+    story.update(2)
+    story.add(story.ann, "flush", name="drain")
+    story.serve(story.onlooker, "read", 1, version=LIFE + 1)
+    story.update()
+    story.serve(story.onlooker, "read", 2 + wrong, version=LIFE + 2)
+    return "2"
+
+
+def fading_a_deleted_row_returns(story: Story, wrong: bool) -> str:
+    story.update()
+    story.add(story.ann, "flush", name="drain")
+    story.add(story.onlooker, "delete", rows=ROW)
+    story.serve(story.onlooker, "read", int(wrong), version=LIFE + wrong)
+    return "2"
+
+
+def rough_a_gradient_goes_to_another_row(story: Story, wrong: bool) -> str:
+    story.add(story.ann, "update", batch=0)
+    rows = story.attempt.batch((0, 0), 0)
+    values = 1.02 * np.bincount(rows, minlength=story.attempt.rows)
+    values[values.argmin()] = wrong
+    story.add(
+        "operator", "tally", table=story.attempt.table, extremes=(values, values), updates=len(set(rows))
+    )
+    return "2"
 
 
 @pytest.mark.parametrize(
