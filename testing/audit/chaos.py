@@ -36,7 +36,7 @@ def run(plan: Plan) -> None:
     network = Network()
     clocks.start_beacon(BEACON)
     recorder, bounds = Recorder(plan.out, "operator", BEACON), plan.bounds
-    with recorder.call("run", name=f"of seed {seed}"):
+    with recorder.call("run", name=f"of seed {seed}", is_saturated=plan.large_rows > 0):
         cluster = Cluster(plan, network, recorder)
         cluster.start()
         if plan.background_workers:

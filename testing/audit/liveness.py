@@ -142,6 +142,8 @@ def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -
 def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list[Call]) -> None:
     """While only a worker or the control plane is in trouble, others' calls keep succeeding."""
     deaths = {death.data["name"]: death.earliest for death in history.of("death")}
+    # A saturated cluster is slow in each of a drain's empty steps. Only then is each judged by itself.
+    is_saturated = any(run.data.get("is_saturated") for run in history.of("run"))
     for episode in history.of("episode", "unwatched"):
         if episode.kind == "unwatched":
             promise, claim = "6", "training goes on without coordinators and etcd"
@@ -160,6 +162,8 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
             if call.error == "Unavailable":
                 stuck_since[key] = first
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
+            if is_saturated and first is call:
+                waited = min(waited, call.data.get("longest_step_s", waited))
             verdict.calls(promise, claim, waited > SLACK_S, episode, call, why=f"it waited {waited:.1f} s")
 
 

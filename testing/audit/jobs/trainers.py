@@ -11,6 +11,7 @@ import hashlib
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
@@ -233,11 +234,18 @@ class Trainer(_Member):
 
     def _settle(self, name: str, call: Callable[[], None]) -> None:
         first = self._job.next_step
-        with self._recorder.call("flush", name=name, **self._position()) as got:
-            try:
-                call()
-            finally:
-                got["steps_taken"] = self._job.next_step - first
+        with (
+            self._recorder.call("flush", name=name, **self._position()) as got,
+            ThreadPoolExecutor(1) as pool,
+        ):
+            step, since, longest, settling = first, time.monotonic(), 0.0, pool.submit(call)
+            while wait([settling], timeout=0.02).not_done:
+                longest = max(longest, time.monotonic() - since)
+                if step != self._job.next_step:
+                    step, since = self._job.next_step, time.monotonic()
+            got["longest_step_s"] = max(longest, time.monotonic() - since)
+            got["steps_taken"] = self._job.next_step - first
+            settling.result()
 
     def _position(self) -> dict[str, int]:
         return {"batch": self._batch, "step": self._job.next_step}

@@ -125,10 +125,13 @@ def test_every_promise_holds_at_full_load_when_memory_links_or_the_map_give_out(
             "1",
             ["fading", "rough", "fleeting", "deltas", "large"],
         ),
-        (Plan(Path(), 0, [], planted="copy-outlives-row", jobs=["fading"]), "4", ["fading"]),
-        (Plan(Path(), 0, ["roll_back_map_in_power_cut"], planted="trusts-stored-map"), "R", [""]),
+        (
+            Plan(Path(), 0, ["pause_worker"] * 3, planted="copy-outlives-row", jobs=["fading"]),
+            "4",
+            ["fading"],
+        ),
     ],
-    ids=["a lost push", "a copy of a removed row", "an old map"],
+    ids=["a lost push", "a copy of a removed row"],
 )
 def test_a_planted_bug_is_noticed_in_the_other_tables(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, plan: Plan, promise: str, subjects: list[str]

@@ -210,6 +210,20 @@ def repeatable_a_failover_cuts_the_job_short(story: Story, wrong: bool) -> str:
     return "10"
 
 
+def leased_one_step_of_a_slow_drain_waits_for_a_stranger(story: Story, wrong: bool) -> str:
+    story.add("operator", "run", is_saturated=True)
+    story.add("operator", "episode", name="pause_worker", worker="stranger").latest += 60
+    story.add(story.ann, "flush", seconds=4, steps_taken=60, longest_step_s=3.0 if wrong else 0.1)
+    return "9"
+
+
+def leased_only_saturation_excuses_a_slow_drain(story: Story, wrong: bool) -> str:
+    story.add("operator", "run", is_saturated=not wrong)
+    story.add("operator", "episode", name="pause_worker", worker="stranger").latest += 60
+    story.add(story.ann, "flush", seconds=4, steps_taken=60, longest_step_s=0.1)
+    return "9"
+
+
 def fading_a_life_lacks_a_drained_update(story: Story, wrong: bool) -> str:
     story.update(2)
     story.serve(story.onlooker, "read", 1, version=LIFE + 1)  # One was not admitted.
