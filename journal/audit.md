@@ -116,3 +116,42 @@ so that run says little about a `read` just after a refused round.
 Three planted bugs were missed at first, because no scenario reached them: `serves-early-rows` and `peek-sees-last-parts` need longer runs, and `no-dedup`
 in a synchronous job needs more lost replies. Even then it mostly ends the job without cause, and only sometimes doubles an update, so it counts there under promise 6. Two were never seen. With `joint-step-ignores-bound`, trainers that were cut off still stopped at exactly
 S updates. With `plain-push-leaves-twin`, a leaving host's parts were gone before the paused host woke. Both were [caught later](restored-checks.md#two-planted-bugs).
+
+## Full load, and what 0.2 added
+
+A third auditor, who had not read the implementation either, compared the documents with what the records could refute.
+
+| Gap | How it showed | What closes it |
+|---|---|---|
+| No restart ever loaded an extent | A flush takes 128 MiB of log in one shard, and the tables took 13 MB. `removed-row-returns` and `replays-over-newer-rows` were missed, even with a large table and a full disk | A scenario pushes a gigabyte to a few wide rows and then cuts the power. Both bugs are caught |
+| The rules for retention had only upper bounds on what a row holds | By reading them: a shard that lost a living row's updates would have passed | A version names a row's life, and every read of that life bounds how many updates came before it. Those bounds must agree |
+| A worker could report `UpdatesLost` at any time and pass | By reading the rules | A loss needs a full server, a restore, or the end of its job |
+| Small tables and a light load | | `--large-rows` |
+| Jobs with a retention, `int8`, free-running hosts on `compact`, deltas, TLS, congestion, full memory, an old map | | Four jobs, two readers and eight scenarios |
+
+**Twins, not samples.** A record of every row of a saturating worker would grow by about 100 MB a second. Sampling would miss a fault in one row of a million.
+So each audited row stands for thousands of ids that get the same updates, and a call records the few different states that it found among them. Every served row is judged.
+The price is that twins lie on different shards, so one cannot be a witness against another.
+
+**A delta is a slow read.** A reader's rows are judged as a `read` that began at `as_of`, so they needed few rules of their own.
+
+These were found at `f33a013`, and were open when this was written:
+
+| | Seed | What the record showed |
+|---|---|---|
+| H | 3 | A worker with D = 0 was served a row of the old history 13 ms after `restore` had returned. With two coordinators and servers that are 30 ms late, 18 of 50 such lookups succeeded, and 8 of 50 flushes. With one coordinator none did |
+| I | 4200 | With the map lost and the servers not yet back, the coordinator said that an existing table does not exist. `export --follow` exited, and `client.table` raises `ValueError` |
+| J | 4200 | A disk filled during a `drain`, which raised `JobEnded`. The documents give that error only for a trainer that left or hosts that disagree |
+| K | 4200 | A lookup of 8,192 rows stayed stuck for 4.7 s after a spell of lost replies had ended. In seed 4203 two reads did, for 3.7 and 5.1 s. The cause is not known |
+| L | 4104 | Twice the first timeout on a shared host blamed the shards, and did not name the paused host. The other trainer's, 15 to 70 ms later, did. Both came just after a failover |
+
+Where the audit was wrong, or missed something:
+
+- **Seed 4103 refuted `flush_interval` and promise 9** while three more audits ran on its six cores. For just that time a flush on a calm cluster took about 450 ms in place of 11,
+  and one shard's writes stalled for 4 s. We take that for the machine's doing, and changed no rule.
+- **A drain of 64 empty steps took 3.6 s on a saturated cluster,** and ended before the paused stranger woke. Such a run now judges each of a drain's steps by itself. Other runs keep the old rule.
+- **Seed 4203 could not lose a shard at its end.** Wiping a large disk took 0.2 s, in which the other holder found a new backup, so `accept-loss` had nothing to accept. That holder is now paused first.
+- **Two planted bugs show only in some runs.** `plain-push-leaves-twin` was missed again. `copy-outlives-row` refutes a job's rules only about once a second, so its trials are now longer.
+- **`trusts-stored-map` was missed** until the coordinators came back before all servers did.
+- **`forgets-map` shows neither here nor in the tests of a lost map on real processes,** which recover all the same. Only the simulator catches it.
+- **`ignores-free-space` was missed** with full memory, and `checkpoint-misses-rows` by the readers of deltas. No planted bug lies in the exporter, the reader or TLS.

@@ -134,6 +134,7 @@ def _lose_a_shard(cluster: Cluster, bounds: oracle.Bounds, draw: random.Random, 
     operator, faults = cluster.operator, Faults(cluster)
     holders = draw.choice(list(cluster.holders().values()))
     draw.shuffle(holders)
+    holders[1].send(signal.SIGSTOP)  # Or it would find a new backup while a large disk is being wiped.
     with faults.wipe(holders[0]), (faults.wipe if disks_lost == 2 else faults.kill)(holders[1]):
         pass
     time.sleep(4.0)

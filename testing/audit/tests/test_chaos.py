@@ -126,7 +126,7 @@ def test_every_promise_holds_at_full_load_when_memory_links_or_the_map_give_out(
             ["fading", "rough", "fleeting", "deltas", "large"],
         ),
         (
-            Plan(Path(), 0, ["pause_worker"] * 3, planted="copy-outlives-row", jobs=["fading"]),
+            Plan(Path(), 0, ["pause_worker"] * 6, planted="copy-outlives-row", jobs=["fading"]),
             "4",
             ["fading"],
         ),
