@@ -2,13 +2,17 @@
 
 import argparse
 import json
+import pickle
 import sys
+from dataclasses import replace
 from pathlib import Path
 
-from testing.audit import background, chaos, clocks, fleeting, oracle, remote, workers
+from testing.audit import background, chaos, clocks, deltas, fleeting, large, remote, workers
+from testing.audit.cluster import ROLES
 from testing.audit.episodes import SCENARIOS
 from testing.audit.jobs import episodes, trainers
 from testing.audit.jobs.kinds import KINDS, Attempt
+from testing.audit.plan import Plan
 from testing.audit.record import Recorder
 
 
@@ -16,25 +20,27 @@ def main() -> bool:
     options = _parser().parse_args()
     match options.command:
         case "sandbox":
-            chaos.run(
-                options.out,
-                options.seed,
-                options.scenarios,
-                options.declare,
-                options.load_factor,
-                options.background_workers,
-                options.retention,
-            )
+            chaos.run(pickle.loads((options.out / "plan.pickle").read_bytes()))
             return True
         case "background":
             background.run(options.address, options.size)
             return True
         case "work":
             recorder = Recorder(options.out, options.name, options.beacon)
-            role = (workers.ROLES | fleeting.ROLES)[options.role]
-            kind = fleeting.Worker if options.role in fleeting.ROLES else workers.Worker
-            worker = kind(recorder, role, options.writer, options.seed, options.load_factor)
-            worker.run(options.address, options.bounds)
+            arguments = (
+                recorder,
+                ROLES[options.role],
+                options.writer,
+                1000 * options.seed + options.life,
+                options.load_factor,
+            )
+            if options.role in deltas.ROLES:
+                worker: workers.Worker = deltas.Worker(options.out / f"{options.name}.deltas", *arguments)
+            elif options.role in large.ROLES:
+                worker = large.Worker(options.large_rows, *arguments)
+            else:
+                worker = (fleeting.Worker if options.role in fleeting.ROLES else workers.Worker)(*arguments)
+            worker.run(options.address, Plan(options.out, options.seed, []).bounds)
             return True
         case "train":
             recorder = Recorder(options.out, options.name, options.beacon)
@@ -45,7 +51,10 @@ def main() -> bool:
                 trainers.Onlooker(recorder, options.attempt, None).run(options.address)
             return True
         case "attend":
-            remote.attend(options.out, options.address, options.beacon, options.bounds)
+            remote.attend(_plan(options), options.batches, options.address, options.beacon)
+            return True
+        case "drive":
+            remote.drive(_plan(options), options.machine, options.batches, options.address, options.beacon)
             return True
     return _judge(options)
 
@@ -56,14 +65,12 @@ def _judge(options: argparse.Namespace) -> bool:
     match options.command:
         case "chaos":
             plans = [
-                campaign.Plan(
-                    options.out / f"seed-{seed}",
-                    seed,
-                    _scenarios(options, seed),
-                    options.load_factor,
-                    options.background_workers,
-                    jobs=options.declare,
-                    retention=options.retention,
+                replace(
+                    _plan(options),
+                    out=options.out / f"seed-{seed}",
+                    seed=seed,
+                    scenarios=_scenarios(options, seed),
+                    background_workers=options.background_workers,
                 )
                 for seed in range(options.seed, options.seed + options.runs)
             ]
@@ -74,6 +81,18 @@ def _judge(options: argparse.Namespace) -> bool:
     outcome = campaign.judge(options.out)
     print(outcome.report)
     return not outcome.broken.total()
+
+
+def _plan(options: argparse.Namespace) -> Plan:
+    return Plan(
+        options.out,
+        options.seed,
+        [],
+        options.load_factor,
+        jobs=options.declare,
+        retention=options.retention,
+        large_rows=options.large_rows,
+    )
 
 
 def _scenarios(options: argparse.Namespace, seed: int) -> list[str]:
@@ -101,6 +120,7 @@ def _parser() -> argparse.ArgumentParser:
         "--scenario", action="append", choices=SCENARIOS + episodes.SCENARIOS, help="play only these"
     )
     runs.add_argument("--deal", action="store_true", help="deal the scenarios out among the runs")
+    runs.add_argument("--background-workers", type=int, default=0, help="more workers, which record nothing")
 
     planted = command("planted", "see that each bug of a planted build is caught", loaded=False)
     planted.add_argument("bugs", nargs="*")
@@ -109,11 +129,14 @@ def _parser() -> argparse.ArgumentParser:
     command("check", "judge records made earlier, or on other machines", loaded=False)
 
     work = command("work", "be one recording worker, until SIGTERM")
-    work.add_argument("role", choices=[*workers.ROLES, *fleeting.ROLES])
+    work.add_argument("role", choices=ROLES)
     work.add_argument("--name", required=True, help="unique in the run")
+    work.add_argument("--life", type=int, required=True, help="unique in the run")
     work.add_argument("--writer", type=int, help="a trainer's columns, unique in the run")
 
-    attend = command("attend", "be the beacon and watch redundancy, until SIGTERM", loaded=False)
+    attend = command("attend", "be the beacon and watch redundancy, until SIGTERM")
+    drive = command("drive", "run one machine's share of the workers and jobs")
+    drive.add_argument("machine", type=int, choices=range(remote.MACHINES))
 
     train = command("train", "be one recording member of a job", loaded=False)
     train.add_argument("--name", required=True, help="unique in the run")
@@ -122,15 +145,12 @@ def _parser() -> argparse.ArgumentParser:
     )
     train.add_argument("--place", type=int, nargs=2, help="its host and trainer; an onlooker has none")
 
-    for each in (work, attend, train):
+    for each in (work, attend, drive, train):
         each.add_argument("--address", required=True, help="of the coordinators")
         each.add_argument("--beacon", type=_address, required=True, help="HOST:PORT")
-    for each in (work, attend):
-        each.add_argument("--bounds", type=_bounds, default=chaos.bounds_for(0), help="as JSON")
-
-    sandbox = command("sandbox", "what `chaos` runs inside its namespaces")
-    sandbox.add_argument("scenarios", nargs="*")
-    for each in (runs, sandbox):
+    for each in (attend, drive):
+        each.add_argument("--batches", type=int, required=True, help="that each job takes")
+    for each in (runs, attend, drive):
         each.add_argument(
             "--declare", nargs="*", choices=KINDS, default=list(KINDS), help="only these jobs, or none"
         )
@@ -138,20 +158,18 @@ def _parser() -> argparse.ArgumentParser:
             "--retention",
             action=argparse.BooleanOptionalAction,
             default=True,
-            help="a table that forgets rows",
+            help="a table that forgets rows, and deltas",
         )
-        each.add_argument(
-            "--background-workers", type=int, default=0, help="more workers, which record nothing"
-        )
+
+    for each in (runs, attend, drive, work):
+        each.add_argument("--large-rows", type=int, default=0, help="of a table that is trained flat out")
+
+    command("sandbox", "what `chaos` runs inside its namespaces", loaded=False)
 
     many = commands.add_parser("background", help="be many workers that record nothing, until killed")
     many.add_argument("address", help="of the coordinators")
     many.add_argument("size", type=int)
     return parser
-
-
-def _bounds(text: str) -> oracle.Bounds:
-    return oracle.Bounds(**json.loads(text))
 
 
 def _address(text: str) -> clocks.Address:
