@@ -28,7 +28,7 @@ from embank._config import (
     TableInfo,
     Uniform,
 )
-from embank._errors import Error
+from embank._errors import Error, TableNotFound
 from embank._job import Job, Updates
 from embank._stats import parse_shard_stats
 from embank._table import Output, Table
@@ -433,7 +433,10 @@ class Client:
         return _native.Transfers(self._connect(), progress)
 
     def _existing(self, name: str) -> TableInfo | None:
-        return next((table for table in self.tables() if table.name == name), None)
+        try:
+            return self._connect().find_table(name)
+        except TableNotFound:
+            return None
 
     def _forget(self, job: Job) -> None:
         self._jobs = {table: other for table, other in self._jobs.items() if other is not job}

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,7 +12,7 @@ import pytest
 from trained import IDS, STALENESS, contents, files, open_table, train
 
 import embank
-from harness import NO_CACHE, Cluster, run_embank
+from harness import NO_CACHE, Cluster, Etcd, run_embank
 
 HOLDS_UPDATES = embank.CacheConfig(flush_interval=3600)
 MODES = pytest.mark.parametrize("direct", [False, True], ids=["relayed", "direct"])
@@ -100,6 +101,35 @@ def test_a_restore_needs_a_flag_to_overwrite_and_then_cuts_off_the_old_workers(t
         except embank.UpdatesLost as lost:
             assert lost.refused + lost.unknown <= 5
         assert (contents(client), contents(client, "newer")) == (saved, newer)
+
+
+def test_no_old_worker_is_served_once_a_restore_has_returned(tmp_path: Path) -> None:
+    """A second coordinator hears of a new map only when it next reads etcd, and so do the servers that follow it."""
+    uncached = embank.CacheConfig(bytes=0, max_read_delay=0.0)
+    with (
+        Etcd(tmp_path / "etcd") as etcd,
+        Cluster(tmp_path / "cluster", servers=4, shards=8, etcd=etcd, coordinators=2) as running,
+        embank.connect(running.address) as operator,
+        ThreadPoolExecutor() as pool,
+    ):
+        operator.table("ads", dim=1).update([1], np.ones((1, 1), np.float32))
+        operator.checkpoint(tmp_path / "saved", progress=False)
+        for turn in range(24):
+            with embank.connect(running.address.split(",")[turn % 2], cache=uncached) as old:
+                table = old.table("ads")
+                table.lookup(np.arange(64))
+                late, restoring = (
+                    running.servers[turn // 2 % 4],
+                    pool.submit(operator.restore, tmp_path / "saved", overwrite=True, progress=False),
+                )
+                while not restoring.done():
+                    late.pause()
+                    wait([restoring], timeout=0.03)
+                    late.resume()
+                    wait([restoring], timeout=0.002)
+                restoring.result()
+                with pytest.raises(embank.HistoryChanged):
+                    table.lookup([turn])
 
 
 def test_a_clients_flush_owns_up_to_the_updates_that_a_restore_cut_off(tmp_path: Path) -> None:

@@ -113,6 +113,19 @@ def test_a_coordinator_that_restarts_with_no_map_creates_no_cluster_over_the_dat
             cluster.wait_until_redundant()
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "old"])
+def test_no_table_is_said_to_be_missing_by_a_map_that_no_server_confirms(
+    tmp_path: Path, is_lost: bool
+) -> None:
+    with Cluster(tmp_path / "cluster", servers=2, shards=2) as cluster:
+        backup = None if is_lost else back_up_map(cluster)
+        write(cluster.address, ads=1.0)
+        cut_power_and_restore_map(cluster, backup)
+        with embank.connect(cluster.address, timeout=1.0) as client, pytest.raises(embank.Unavailable):
+            client.table("ads")
+        assert "cannot tell whether its map" in refusal(cluster, "export", "ads", tmp_path / "export")
+
+
 def test_the_map_is_not_rewritten_while_a_server_that_may_have_a_newer_one_is_missing(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=3, shards=1) as cluster:
         write(cluster.address, ads=222)

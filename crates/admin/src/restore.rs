@@ -34,7 +34,8 @@ pub struct RestoreOptions {
 impl Transfers {
     /// Loads a checkpoint's tables and, if it loads all, starts a new history. Other tables keep their rows.
     ///
-    /// Until the last moment the new rows lie beside the old, so an error leaves the cluster as it was.
+    /// Until the last moment the new rows lie beside the old, so an error leaves the cluster as it was,
+    /// unless it says otherwise. Once this has returned, no shard serves a worker of the old tables.
     pub fn restore(&self, location: &Location, options: RestoreOptions) -> Result<Checkpoint> {
         let is_direct = !options.relay && self.is_direct(location)?;
         let mut checkpoint = Checkpoint::load(location, options.checkpoint)?;

@@ -45,8 +45,9 @@ impl Transfers {
                 let ids: Vec<_> =
                     staged.tables.iter().filter(|table| is_ours(table)).map(|table| table.id).collect();
                 let filled = fill(&ids)?;
-                self.change_catalog(|catalog| put_in_place(catalog, &staged, tables, &ids, swap))
-                    .map(|_| filled)
+                let placed =
+                    self.change_catalog(|catalog| put_in_place(catalog, &staged, tables, &ids, swap))?;
+                self.await_catalog(placed.revision).map(|()| filled)
             });
         // Out of reach, they stay hidden until the next load of the same name.
         if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Unavailable(_))) {

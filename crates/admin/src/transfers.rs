@@ -39,6 +39,8 @@ impl Transfers {
     pub(crate) fn new(control: Arc<ControlClient>, show_progress: bool) -> Result<Self> {
         let pool = TaskPool { show_progress, interrupted: control.options().interrupted };
         let pool_control = control.interrupted_by(task_pool::is_stopped)?;
+        // This waits for a map that servers have confirmed. One that stands in for a lost map has another id.
+        control.call(Call::Catalog)?;
         let routes = control.routes()?;
         Ok(Self { control, pool_control, pool, id: routes.cluster, shards: routes.primaries.len() as u32 })
     }
@@ -53,6 +55,24 @@ impl Transfers {
     /// Stores the catalog's next revision. It is refused if another change came first.
     pub(crate) fn replace_catalog(&self, next: Catalog) -> Result<()> {
         self.control.call(Call::ReplaceCatalog(next)).map(drop)
+    }
+
+    /// Waits until every shard has committed this `revision` of the catalog. Servers hear of it in their own time, and
+    /// until then they would serve the workers that it shuts out.
+    pub(crate) fn await_catalog(&self, revision: u64) -> Result<()> {
+        let ask = |shard| ServerCall::AwaitCatalog { cluster: self.id, shard, revision };
+        let asked = self.for_each_shard("switching", MAX_DIRECT_SHARDS, |shard, _| {
+            self.pool_control.call_primary(shard, ask(shard))
+        });
+        asked.map(drop).map_err(|error| match error {
+            Error::Unavailable(Outage { shards, detail }) => {
+                let detail = format!(
+                    "the new tables are in place, but not every shard is known to use them yet: {detail}"
+                );
+                Outage { shards, detail }.into()
+            }
+            other => other,
+        })
     }
 
     /// Runs `task` for every shard.

@@ -106,8 +106,10 @@ impl ControlClient {
 
     /// The table called `name`.
     pub fn table(&self, name: &str) -> Result<TableInfo> {
-        let table = self.status()?.tables.into_iter().find(|table| table.name == name);
-        table.ok_or_else(|| Cause::TableNotFound { table: name.into() }.into())
+        match self.call(Call::FindTable { name: name.into() })? {
+            Answer::Table(table, _) => Ok(*table),
+            other => Err(unexpected(other)),
+        }
     }
 
     /// Deletes the table called `name`, and returns what it was.

@@ -83,6 +83,11 @@ impl Client {
         })?)))
     }
 
+    fn find_table<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+        let client = self.0.get()?;
+        config::info(py, &detached(py, || client.control().table(name))?)
+    }
+
     fn tables<'py>(&self, py: Python<'py>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let client = self.0.get()?;
         let tables = detached(py, || Operator::of(client).status())?.tables;

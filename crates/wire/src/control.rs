@@ -55,12 +55,17 @@ pub enum Call {
     /// Writes the servers' newest map into a store that has lost it, or has an older one: [`Answer::MapRewritten`].
     /// It waits to hear from every server but those in `without`.
     RewriteMap { without: Vec<ServerId> },
+    /// For the [`Answer::Table`] of this name. That there is none is said only once servers have confirmed the map.
+    FindTable { name: String },
 }
 
 impl Call {
     /// Whether a worker's token is enough for this call.
     pub fn is_open_to_workers(&self) -> bool {
-        matches!(self, Self::Watch | Self::OpenTable { .. } | Self::Status | Self::Workers)
+        matches!(
+            self,
+            Self::Watch | Self::OpenTable { .. } | Self::FindTable { .. } | Self::Status | Self::Workers
+        )
     }
 }
 
@@ -112,6 +117,8 @@ pub enum ServerCall {
     Transfer { cluster: ClusterId, shard: ShardId, transfer: TransferRequest },
     /// Removes whichever of these rows one shard has: [`ServerAnswer::Deleted`].
     Delete { cluster: ClusterId, shard: ShardId, table: TableId, ids: Vec<RowId> },
+    /// Is unavailable until one shard has committed this revision of the catalog: [`ServerAnswer::HasCatalog`].
+    AwaitCatalog { cluster: ClusterId, shard: ShardId, revision: u64 },
 }
 
 impl ServerCall {
@@ -132,6 +139,8 @@ pub enum ServerAnswer {
     Unavailable(String),
     /// The rows are gone from both copies.
     Deleted,
+    /// The shard serves nobody by an older catalog any more.
+    HasCatalog,
 }
 
 impl From<Error> for Answer {

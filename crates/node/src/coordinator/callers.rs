@@ -8,8 +8,7 @@ use embank_link::Link;
 use embank_placement::{Change, ClusterMap};
 use embank_wire::control::{Answer, Call};
 use embank_wire::frame::MAX_BODY_BYTES;
-use embank_wire::status::Status;
-use embank_wire::{Error, Role, Routes};
+use embank_wire::{Cause, Error, Role, Routes};
 
 use super::Coordinator;
 use crate::host;
@@ -31,7 +30,11 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
                 Answer::Denied("this call needs the operator's token".into())
             }
             Call::Watch => return stream_routes(coordinator, link).await,
-            Call::Status => Answer::Status(Box::new(fresh_status(coordinator).await)),
+            Call::Status => {
+                refresh(coordinator).await;
+                Answer::Status(Box::new(coordinator.status()))
+            }
+            Call::FindTable { name } => find_table(coordinator, name).await.unwrap_or_else(Answer::from),
             Call::Workers => Answer::Workers(Box::new(coordinator.workers.sum())),
             call => change(coordinator, call, &link).await.unwrap_or_else(Answer::from),
         };
@@ -42,11 +45,21 @@ pub(super) async fn serve_connection(coordinator: &Coordinator, mut link: Link) 
 }
 
 /// Reads the map first, or a caller that asks two coordinators in turn could see time run backwards.
-async fn fresh_status(coordinator: &Coordinator) -> Status {
+async fn refresh(coordinator: &Coordinator) {
     if coordinator.is_current() {
         let _ = tokio::time::timeout(STORE_TIMEOUT, coordinator.jobs.change(|_| None)).await;
     }
-    coordinator.status()
+}
+
+/// A map that no server has confirmed may be an old one, or stand in for one that was lost.
+async fn find_table(coordinator: &Coordinator, name: String) -> Result<Answer, Error> {
+    refresh(coordinator).await;
+    let mut placement = coordinator.placement.lock();
+    let map = placement.map().clone();
+    match map.catalog.tables.iter().find(|table| table.name == name) {
+        Some(table) => Ok(Answer::Table(table.clone().into(), map.routes())),
+        None => placement.check_confirmed().and(Err(Cause::TableNotFound { table: name }.into())),
+    }
 }
 
 async fn stream_routes(coordinator: &Coordinator, mut link: Link) -> Result<()> {
@@ -83,6 +96,7 @@ async fn change(coordinator: &Coordinator, call: Call, link: &Link) -> Result<An
         return Ok(Answer::Table(table.clone().into(), map.routes()));
     }
     if call == Call::Catalog {
+        coordinator.placement.lock().check_confirmed()?;
         return coordinator.jobs.change(planner(call)).await.map(|map| Answer::Catalog(map.catalog.clone()));
     }
     tracing::info!(peer = %link.peer, ?call, "an operator asks");
@@ -116,6 +130,7 @@ fn planner(call: Call) -> impl Fn(&ClusterMap) -> Option<Change> {
         Call::Forget { server } => Some(Change::Forget { server }),
         Call::ReplaceCatalog(next) => Some(Change::ReplaceCatalog(next)),
         Call::Catalog
+        | Call::FindTable { .. }
         | Call::Watch
         | Call::Status
         | Call::Workers

@@ -31,6 +31,9 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::Delete { cluster, shard, table, ids } => {
                 delete(server, cluster, shard, table, ids).await
             }
+            ServerCall::AwaitCatalog { cluster, shard, revision } => {
+                has_catalog(server, cluster, shard, revision).await
+            }
         };
         link.sender.send(&outcome.unwrap_or_else(|refusal| refusal.into_error(None).into())).await?;
     }
@@ -52,6 +55,17 @@ async fn table_stats(
         })
     });
     Ok(ServerAnswer::TableStats(counted.ok_or(Refusal::NotPrimary)??))
+}
+
+async fn has_catalog(
+    server: &Server,
+    cluster: ClusterId,
+    shard: ShardId,
+    revision: u64,
+) -> Result<ServerAnswer, Refusal> {
+    let hosted = proven_primary(server, cluster, shard).await?;
+    let own = hosted.drive(|replica, _| replica.shard().map(|shard| shard.catalog().revision));
+    (own.flatten() >= Some(revision)).then_some(ServerAnswer::HasCatalog).ok_or(Refusal::Busy)
 }
 
 async fn delete(
