@@ -145,6 +145,12 @@ These were found at `f33a013`, and were open when this was written:
 | K | 4200 | A lookup of 8,192 rows stayed stuck for 4.7 s after a spell of lost replies had ended. In seed 4203 two reads did, for 3.7 and 5.1 s. The cause is not known |
 | L | 4104 | Twice the first timeout on a shared host blamed the shards, and did not name the paused host. The other trainer's, 15 to 70 ms later, did. Both came just after a failover |
 
+**H.** A restore returned as soon as the map was stored, and we had only ever tried it with one coordinator, which tells the servers before it answers. A second one hears of the map when it next reads etcd.
+A restore or an import now asks every primary until it has committed the new catalog. The same reproduction then served none of 50 lookups and acknowledged none of 50 flushes.
+
+**I.** The coordinator already knew that no server had confirmed its map, and changed nothing for that reason. But callers searched its status for their table. They now ask for the table by name,
+and are told to wait where the answer would be "none". Exports, checkpoints and restores wait for a confirmed map too.
+
 Where the audit was wrong, or missed something:
 
 - **Seed 4103 refuted `flush_interval` and promise 9** while three more audits ran on its six cores. For just that time a flush on a calm cluster took about 450 ms in place of 11,
