@@ -99,6 +99,7 @@ class Outcome:
     amid: Counter[str] = field(default_factory=Counter)
     recoveries_s: list[float] = field(default_factory=list)
     losses_reported: int = 0
+    trainers_that_only_read: int = 0
 
     def add(self, other: "Outcome") -> None:
         self.checked += other.checked
@@ -109,6 +110,7 @@ class Outcome:
         self.amid += other.amid
         self.recoveries_s += other.recoveries_s
         self.losses_reported += other.losses_reported
+        self.trainers_that_only_read += other.trainers_that_only_read
 
     def summary(self) -> str:
         kinds = ", ".join(f"{count} {kind}" for kind, count in self.faults.most_common())
@@ -117,7 +119,8 @@ class Outcome:
         return (
             f"  {self.faults.total()} faults: {kinds}; {amid or 'none amid other work'}\n"
             f"  full redundancy {np.median(waits):.1f} s after healing, {max(waits):.1f} s at worst; "
-            f"{self.losses_reported} workers reported lost updates"
+            f"{self.losses_reported} workers reported lost updates; "
+            f"{self.trainers_that_only_read} trainers found no free column, and only read"
         )
 
 
@@ -157,6 +160,7 @@ def judge(directory: Path) -> Outcome:
         amid=_faults_amid_other_work(history),
         recoveries_s=[call.seconds for call in history.of("recovery") if call.error is None],
         losses_reported=len({call.who for call in calls if call.error == "UpdatesLost"}),
+        trainers_that_only_read=len(history.of("no column")),
     )
     for promise in PROMISES:
         outcome.checked[promise], outcome.broken[promise] = verdict.total(promise)

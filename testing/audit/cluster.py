@@ -123,6 +123,8 @@ class Cluster:
             if ROLES[role].job == "train" and self._writers[table] < oracle.WRITERS - columns_kept:
                 writer = self._writers[table]
                 self._writers[table] += 1
+            elif ROLES[role].job == "train":
+                self.recorder.note("no column", name=role)
             host = self._worker_hosts[role]
             self.workers[role] = start_worker(self._site, self.plan, host, role, self._lives, writer)
         await_ready([self.workers[role] for role in roles])

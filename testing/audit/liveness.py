@@ -142,15 +142,15 @@ def _other_shards_serve(history: History, verdict: Verdict, calls: list[Call]) -
 def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list[Call]) -> None:
     """While only a worker or the control plane is in trouble, others' calls keep succeeding."""
     deaths = {death.data["name"]: death.earliest for death in history.of("death")}
-    # A saturated cluster is slow in each of a drain's empty steps. Only then is each judged by itself.
-    is_saturated = any(run.data.get("is_saturated") for run in history.of("run"))
-    for episode in history.of("episode", "unwatched"):
+    episodes = [
+        it for it in history.of("episode", "unwatched") if it.kind != "episode" or "worker" in it.data
+    ]
+    usual_step_s = _usual_empty_step_s(history, episodes)
+    for episode in episodes:
         if episode.kind == "unwatched":
             promise, claim = "6", "training goes on without coordinators and etcd"
-        elif "worker" in episode.data:
-            promise, claim = "9", "a worker's trouble delays no other"
         else:
-            continue
+            promise, claim = "9", "a worker's trouble delays no other"
         stuck_since: dict[str, Call] = {}
         for call in calls:
             if is_part_of(call.who, episode.data.get("worker", "")) or _overlap(episode, call) <= 0:
@@ -162,9 +162,22 @@ def _nobody_waits_for_bystanders(history: History, verdict: Verdict, calls: list
             if call.error == "Unavailable":
                 stuck_since[key] = first
             waited = min(call.latest, episode.latest) - max(first.earliest, episode.earliest)
-            if is_saturated and first is call:
-                waited = min(waited, call.data.get("longest_step_s", waited))
+            if first is call and call.data.get("steps_taken"):
+                beyond_usual = waited - call.data["steps_taken"] * usual_step_s
+                waited = min(waited, max(beyond_usual, call.data.get("longest_step_s", waited)))
             verdict.calls(promise, claim, waited > SLACK_S, episode, call, why=f"it waited {waited:.1f} s")
+
+
+def _usual_empty_step_s(history: History, episodes: list[Call]) -> float:
+    """On a saturated cluster a drain takes seconds in any case. Those outside `episodes` show how long."""
+    if not any(run.data.get("is_saturated") for run in history.of("run")):
+        return 0.0
+    paces = [
+        call.seconds / call.data["steps_taken"]
+        for call in history.of("flush")
+        if call.data.get("steps_taken") and not call.error and all(_overlap(it, call) <= 0 for it in episodes)
+    ]
+    return float(np.median(paces or [0.0]))
 
 
 def _old_workers_get_an_error(history: History, verdict: Verdict, calls: list[Call]) -> None:

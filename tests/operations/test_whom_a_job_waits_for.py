@@ -55,9 +55,9 @@ def training(cluster: Cluster, compute: Callable[[int], object] = lambda host: N
             host.result()
 
 
-def top(cluster: Cluster, seconds: int = 5) -> tuple[float, str, float]:
+def top(cluster: Cluster) -> tuple[float, str, float]:
     """A step's wait, who is slowest, and by how much."""
-    screen = cluster.run("top", "--once", "--interval", seconds)
+    screen = cluster.run("top", "--once", "--interval", 5)
     found = re.search(r"^wait +([\d.]+) ms a step.*^slowest +(\w+ \d+) \(([\d.]+) ms", screen, re.M | re.S)
     assert found, screen
     return float(found[1]), found[2], float(found[3])
@@ -98,12 +98,14 @@ def test_a_host_that_hangs_is_named_though_no_round_ends(tmp_path):
 def test_a_server_with_a_slow_disk_is_named_and_not_its_partners(tmp_path):
     cluster = Cluster(tmp_path)
     disk = FaultyDisk(cluster.servers[1], slow_sync_ms=DELAY_MS)
-    with cluster, training(cluster):
+    with cluster, training(cluster), ThreadPoolExecutor(1) as background:
         slow = cluster.id_of(cluster.servers[1])
         disk.slow_down()
-        _, slowest, its_ms = top(cluster)
+        first_screen = background.submit(top, cluster)
+        # Workers report once a second, so their next reports still count quick steps from before.
+        cluster.run("top", "--once", "--interval", 2)
+        step_wait_ms = top(cluster)[0]
+        _, slowest, its_ms = first_screen.result()
         assert largest(cluster, "embank_round_save_seconds") == slow
-        # Workers report once a second, so their reports in that screen still counted quick steps from before.
-        step_wait_ms = top(cluster, seconds=2)[0]
     assert slowest == f"server {slow}" and its_ms > DELAY_MS / 2
     assert step_wait_ms > DELAY_MS / 2

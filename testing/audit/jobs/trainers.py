@@ -9,9 +9,10 @@ SIGUSR1 makes a trainer name a last batch, after which all drain and leave. SIGT
 
 import hashlib
 import signal
+import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
@@ -233,19 +234,25 @@ class Trainer(_Member):
             return np.zeros(0, np.float32)
 
     def _settle(self, name: str, call: Callable[[], None]) -> None:
-        first = self._job.next_step
+        first, is_over = self._job.next_step, threading.Event()
         with (
             self._recorder.call("flush", name=name, **self._position()) as got,
             ThreadPoolExecutor(1) as pool,
         ):
-            step, since, longest, settling = first, time.monotonic(), 0.0, pool.submit(call)
-            while wait([settling], timeout=0.02).not_done:
-                longest = max(longest, time.monotonic() - since)
-                if step != self._job.next_step:
-                    step, since = self._job.next_step, time.monotonic()
-            got["longest_step_s"] = max(longest, time.monotonic() - since)
-            got["steps_taken"] = self._job.next_step - first
-            settling.result()
+            longest = pool.submit(self._time_longest_step, is_over)
+            try:
+                call()  # On the main thread, as in a user's script, so that signals reach it.
+            finally:
+                is_over.set()
+                got.update(steps_taken=self._job.next_step - first, longest_step_s=longest.result())
+
+    def _time_longest_step(self, is_over: threading.Event) -> float:
+        step, since, longest = self._job.next_step, time.monotonic(), 0.0
+        while not is_over.wait(0.02):
+            longest = max(longest, time.monotonic() - since)
+            if step != self._job.next_step:
+                step, since = self._job.next_step, time.monotonic()
+        return max(longest, time.monotonic() - since)
 
     def _position(self) -> dict[str, int]:
         return {"batch": self._batch, "step": self._job.next_step}

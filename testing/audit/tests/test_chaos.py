@@ -130,8 +130,9 @@ def test_every_promise_holds_at_full_load_when_memory_links_or_the_map_give_out(
             "4",
             ["fading"],
         ),
+        (Plan(Path(), 0, ["roll_back_map_in_power_cut"], planted="trusts-stored-map"), "R", [""]),
     ],
-    ids=["a lost push", "a copy of a removed row"],
+    ids=["a lost push", "a copy of a removed row", "an old map"],
 )
 def test_a_planted_bug_is_noticed_in_the_other_tables(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, plan: Plan, promise: str, subjects: list[str]

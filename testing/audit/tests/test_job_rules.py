@@ -210,18 +210,25 @@ def repeatable_a_failover_cuts_the_job_short(story: Story, wrong: bool) -> str:
     return "10"
 
 
-def leased_one_step_of_a_slow_drain_waits_for_a_stranger(story: Story, wrong: bool) -> str:
-    story.add("operator", "run", is_saturated=True)
+def _drains(story: Story, usual_s: float, longest_step_s: float = 0.1, is_saturated: bool = True) -> str:
+    """One takes `usual_s`. The next takes 4 s, while a stranger is paused."""
+    story.add("operator", "run", is_saturated=is_saturated)
+    story.add(story.ann, "flush", seconds=usual_s, steps_taken=60, longest_step_s=0.1)
     story.add("operator", "episode", name="pause_worker", worker="stranger").latest += 60
-    story.add(story.ann, "flush", seconds=4, steps_taken=60, longest_step_s=3.0 if wrong else 0.1)
+    story.add(story.ann, "flush", seconds=4, steps_taken=60, longest_step_s=longest_step_s)
     return "9"
+
+
+def leased_one_step_of_a_slow_drain_waits_for_a_stranger(story: Story, wrong: bool) -> str:
+    return _drains(story, usual_s=3, longest_step_s=3.0 if wrong else 0.1)
+
+
+def leased_each_step_of_a_drain_waits_a_little_for_a_stranger(story: Story, wrong: bool) -> str:
+    return _drains(story, usual_s=1 if wrong else 3)
 
 
 def leased_only_saturation_excuses_a_slow_drain(story: Story, wrong: bool) -> str:
-    story.add("operator", "run", is_saturated=not wrong)
-    story.add("operator", "episode", name="pause_worker", worker="stranger").latest += 60
-    story.add(story.ann, "flush", seconds=4, steps_taken=60, longest_step_s=0.1)
-    return "9"
+    return _drains(story, usual_s=3, is_saturated=not wrong)
 
 
 def fading_a_life_lacks_a_drained_update(story: Story, wrong: bool) -> str:
