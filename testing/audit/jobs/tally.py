@@ -46,7 +46,8 @@ def _made(history: History, drained: bool) -> tuple[Array, int]:
         calls = [(index, call) for index, call in enumerate(history.calls) if call.who == who]
         if drained:
             flushes = [index for index, call in calls if call.kind == "flush" and not call.error]
-            calls = [it for it in calls if it[0] < min(max(flushes, default=-1), history.flushed_until(who))]
+            saved_until = min(max(flushes, default=-1), history.flushed_until(who))
+            calls = [it for it in calls if it[0] < saved_until]
         for _, call in calls:
             if call.kind == "update" and call.error in (None, OPEN):
                 rows, counts = np.unique(attempt.batch(place, call.data["batch"]), return_counts=True)
