@@ -161,3 +161,21 @@ Where the audit was wrong, or missed something:
 - **`trusts-stored-map` was missed** until the coordinators came back before all servers did.
 - **`forgets-map` shows neither here nor in the tests of a lost map on real processes,** which recover all the same. Only the simulator catches it.
 - **`ignores-free-space` was missed** with full memory, and `checkpoint-misses-rows` by the readers of deltas. No planted bug lies in the exporter, the reader or TLS.
+
+## A check of those changes
+
+A fourth auditor, who had not read the implementation either, compared each changed test with the one that it replaced.
+
+| Change | Was it as strict? | What was done |
+|---|---|---|
+| On a saturated cluster, each step of a drain was judged by itself | No. A drain that waited 2 s for a stranger in each of 62 steps would have passed. But the old rule was wrong there: in seed 4203, drains took up to 2.5 s with no fault at all | The whole delay counts again, less what the job's drains take while no worker is in trouble. The limit on one step stays. A story shows each of the two |
+| Drains and flushes ran on another thread, in every run | No. Signals no longer reached a waiting call | They are on the main thread again, and the stopwatch has the other |
+| The second holder is paused before the first is wiped | Yes. The coordinators' logs of seed 4203 show that each of the wiped server's shards had a new pair before the second kill, so none was lost | |
+| Full memory may cut a job short, and two stories have a full disk | Yes. Only the new scenario is excused, and both stories still differ from their controls in one fact | |
+| The short runs | Yes, but a trial of `trusts-stored-map` had been dropped from them | It is back, and catches the bug |
+| A trainer with no free column only reads | It excuses nothing, but it could lighten the load unseen, where the run used to stop. It did not happen to the first table in seeds 4104, 4200 or 4203 | The summary counts such trainers |
+| The test of a slow disk in `embank top` | For the server's name it was stricter. But a step's wait was given 5 s to show, in place of 2 | Two screens overlap, so both limits hold |
+| Longer trials of `copy-outlives-row` | No rule changed. But a short run may miss that bug in a job, and only the workers that declare nothing show it at once | |
+| The simulator's watch on retention was rearranged | Yes. It makes the same assertions on the same rows, in the same order | |
+
+Most of the time that judging took went to one line, which searched the whole record once for each call. Without that, the record of seed 4203 gives the same counts for every rule.
