@@ -69,9 +69,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         host.lock().unwrap().group.set_arena(rank, arena.clone());
         let service = Service::new(Trainer(host.clone(), rank), arena);
         let mut lent = service.connect();
-        service.serve(&Request::Resize(1024), &mut lent);
+        service.serve(&Request::Resize(1024), &mut lent).unwrap().answer.unwrap();
         for table in catalog().tables.drain(..2) {
-            service.serve(&call(Operation::Open { table, history: History(0) }, Vec::new()), &mut lent);
+            let open = call(Operation::Open { table, history: History(0) }, Vec::new());
+            service.serve(&open, &mut lent).unwrap().answer.unwrap();
         }
         (service, lent, memory)
     });

@@ -71,9 +71,9 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         if let Poll::Ready(outcome) = host.poll(&mut pending) {
             match outcome {
                 Ok(Outcome::Rows(rows)) => {
- assert_eq!(rows[0].values().len(), 2);
- rows[0].copy_versions_to(&mut [Version(0); 2]);
-}
+                    assert_eq!(rows[0].values().len(), 2);
+                    rows[0].copy_versions_to(&mut [Version(0); 2]);
+                }
                 Ok(Outcome::Accepted { .. }) => step += 1,
                 _ => {}
             }

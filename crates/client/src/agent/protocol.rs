@@ -92,7 +92,8 @@ pub enum Request {
 /// From the agent. Places in the shared memory are in floats.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reply {
-    pub(super) answer: Result<Answer>,
+    /// How the request ended.
+    pub answer: Result<Answer>,
     /// The values of each batch of a lookup or a read.
     pub(super) rows: Vec<Range<usize>>,
     /// Where the arrays of the next call go. A step's gradients stay where they are, so it moves with each step.

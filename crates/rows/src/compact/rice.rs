@@ -328,24 +328,26 @@ mod tests {
     proptest! {
         #[test]
         fn runs_come_back_unless_a_stream_is_cut_short(
-            numbers in prop::collection::vec((0..1u16 << 15, 0..40u16), 3 * 80),
-            count in 1..=80usize,
+            numbers in prop::collection::vec((0..1u16 << 15, 0..400u16), 3 * 1024),
+            rarity in prop::sample::select(vec![40, 400]),
+            count in prop_oneof![0..=144usize, Just(1024)],
             smallness in 0..15u16,
         ) {
+            let runs @ Runs { stride, .. } = Runs { count, stride: count.max(1).next_multiple_of(16) };
             // Most are small, and a few are far larger than the others.
-            let mut numbers: Vec<_> = numbers.iter().map(|&(x, luck)| x >> smallness.min(15 * luck)).collect();
-            let runs = Runs { count, stride: 80 };
-            numbers.chunks_mut(80).for_each(|run| run[count..].fill(0));
+            let small = |&(x, luck): &(u16, u16)| x >> smallness.min(15 * (luck % rarity));
+            let mut numbers = Vec::from_iter(numbers[..3 * stride].iter().map(small));
+            numbers.chunks_mut(stride).for_each(|run| run[count..].fill(0));
             let (mut writer, mut bytes) = (RiceWriter::default(), Vec::new());
-            writer.put_with_orders(runs, &numbers[..80]);
-            writer.put_with_orders(runs, &numbers[80..]);
+            writer.put_with_orders(runs, &numbers[..stride]);
+            writer.put_with_orders(runs, &numbers[stride..]);
             let [low_bytes, _] = writer.finish(&mut bytes);
             let read = |lows, unary| {
-                let (mut reader, mut found) = (RiceReader::default(), vec![0; 3 * 80]);
-                reader.start(lows, unary, 80);
-                reader.take_with_orders(runs, &mut found[..80])?;
-                reader.take_with_orders(runs, &mut found[80..])?;
-                found.chunks_mut(80).for_each(|run| run[count..].fill(0));
+                let (mut reader, mut found) = (RiceReader::default(), vec![0; 3 * stride]);
+                reader.start(lows, unary, stride);
+                reader.take_with_orders(runs, &mut found[..stride])?;
+                reader.take_with_orders(runs, &mut found[stride..])?;
+                found.chunks_mut(stride).for_each(|run| run[count..].fill(0));
                 Some(found)
             };
             let (lows, unary) = bytes.split_at(low_bytes);

@@ -1,5 +1,6 @@
 use proptest::prelude::*;
 
+use super::group::{Group, most_rows};
 use super::*;
 use crate::simd::{ARCH, largest_magnitude};
 use crate::{Block, BlockBuilder, Format, Init, MAX_DIM, RowId, mix};
@@ -42,13 +43,15 @@ fn round_trip(rows: &[Vec<f32>], basis: &Basis, precision: Precision, noise: u64
     let dim = rows[0].len();
     let mut builder = BlockBuilder::new(Format::Compact, dim, 1000, basis);
     rows.iter().for_each(|row| builder.add(row, precision, noise));
-    let (most_bytes, bytes) = (builder.bytes() + group::MAX_GROUP_BYTES, builder.finish());
+    let (most_bytes, bytes) = (builder.bytes(), builder.finish());
     let block = Block { format: Format::Compact, bytes: &bytes };
     assert!(block.is_whole(rows.len(), dim) && bytes.len() <= most_bytes);
     let header_bytes = FIXED_HEADER_BYTES + basis.worth_sending(1000).len() * direction_bytes(dim);
-    assert!(
-        bytes.len() <= header_bytes + group::MAX_GROUP_BYTES + rows.len() * Format::Compact.row_bytes(dim)
-    );
+    let mut rest = if dim <= MAX_WIDTH { &bytes[header_bytes..] } else { &[] };
+    while let bytes_left @ 1.. = rest.len() {
+        let group = Group::take(&mut rest, dim).unwrap();
+        assert!(bytes_left - rest.len() <= group.rows * Format::Compact.row_bytes(dim));
+    }
     let found = decode_all(&bytes, dim);
     (bytes, found)
 }
@@ -125,6 +128,9 @@ fn the_gradients_of_a_bag_take_less_than_a_byte_each_after_the_first() {
         (round_trip(&bag[..1], &fit(&bag), ABSOLUTE, 0).0, round_trip(&bag, &fit(&bag), ABSOLUTE, 0));
     assert!(all.len() < one.len() + 750, "{} bytes", all.len());
     assert!(found.iter().all(|row| *row == found[0]));
+
+    let of_many_groups = vec![normal_row(2, 10.0, 0); 70_000];
+    assert!(error(&round_trip(&of_many_groups, &Basis::default(), ABSOLUTE, 0).1, &of_many_groups) < 2.0);
 }
 
 #[test]
@@ -274,5 +280,26 @@ proptest! {
             bytes[at.index(reach)] = byte;
             decode_all(&bytes, dim);
         }
+    }
+
+    /// Damage mostly spoils a group's header or cuts its codes short, and then little is decoded.
+    #[test]
+    fn whole_groups_of_any_codes_decode_within_the_limit_whatever_was_decoded_before(
+        dim in prop_oneof![1..70usize, Just(128), Just(MAX_WIDTH)],
+        directions in 0..=MAX_DIRECTIONS,
+        groups in prop::collection::vec((1..=32usize, 0..3u64), 1..4),
+        seed: u64,
+    ) {
+        let random = |stream: u64| (0..).map(move |i| mix(mix(seed ^ stream) ^ i) as u8);
+        let mut bytes = Vec::from_iter(random(0).take(FIXED_HEADER_BYTES + directions * direction_bytes(dim)));
+        bytes[FIXED_HEADER_BYTES - 1] = directions as u8;
+        for (stream, (rows, sparseness)) in (1..).step_by(4).zip(groups) {
+            bytes.extend(Group::header(rows.min(most_rows(dim)), [4096, 8191]));
+            let thin = |(byte, mask): (u8, u8)| [byte | mask, byte, byte & mask][sparseness as usize];
+            bytes.extend(random(stream).zip(random(stream + 1)).map(thin).take(4096 + 8191));
+        }
+        let found = decode_all(&bytes, dim);
+        round_trip(&related_rows(200, 40), &Basis::default(), Precision::FINEST, seed);
+        prop_assert_eq!(decode_all(&bytes, dim), found);
     }
 }
