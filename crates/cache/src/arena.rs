@@ -46,6 +46,24 @@ struct Free {
     never_used: usize,
 }
 
+impl Free {
+    /// Only once all the `floats` have been used does it cut up a larger buffer, since that is never whole again.
+    fn take(&mut self, size: usize, floats: usize) -> Option<usize> {
+        if let Some(offset) = self.by_size.get_mut(&size).and_then(Vec::pop) {
+            return Some(offset);
+        } else if size <= floats - self.never_used {
+            self.never_used += size;
+            return Some(self.never_used - size);
+        }
+        let (larger, offset) =
+            self.by_size.range_mut(size..).find_map(|(&it, all)| Some((it, all.pop()?)))?;
+        for part in (size.ilog2()..larger.ilog2()).map(|bits| 1 << bits) {
+            self.by_size.entry(part).or_default().push(offset + part);
+        }
+        Some(offset)
+    }
+}
+
 impl Arena {
     /// The address space that an arena should have. Only the pages that are written take memory.
     pub const BYTES: usize = 16 << 30;
@@ -70,14 +88,7 @@ impl Arena {
         // A row that nobody wrote must not pass for one in a test.
         let elsewhere = || vec![f32::NAN; len].into();
         let Some(map) = &self.map else { return elsewhere() };
-        let offset = match free.by_size.get_mut(&size).and_then(Vec::pop) {
-            Some(offset) => offset,
-            None if size <= map.len() / size_of::<f32>() - free.never_used => {
-                free.never_used += size;
-                free.never_used - size
-            }
-            None => return elsewhere(),
-        };
+        let Some(offset) = free.take(size, map.len() / size_of::<f32>()) else { return elsewhere() };
         let start = NonNull::new(map.as_mut_ptr().cast::<f32>().wrapping_add(offset));
         Buffer { start: start.expect("it is in the mapping"), len, home: Home::Arena(self.clone(), offset) }
     }
@@ -250,6 +261,14 @@ mod tests {
                 prop_assert!(held.iter().flat_map(|it| it.1.place()).all(|place| place.end <= 2048));
             }
         }
+    }
+
+    #[test]
+    fn large_buffers_that_once_filled_the_mapping_leave_room_for_small_ones() {
+        let arena = Arc::new(Arena::shared(MmapOptions::new().len(8192).map_anon().unwrap().into()));
+        drop([1024, 1024].map(|len| arena.take(len)));
+        let small = Vec::from_iter((0..32).map(|_| arena.take(64)));
+        assert!(small.iter().all(|it| it.place().is_some()));
     }
 
     #[test]

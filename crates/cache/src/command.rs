@@ -1,6 +1,6 @@
 //! What a host's group tells its partitions, and what they tell it. A driver only passes these on, in order.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use embank_rows::{ShardId, TypicalGradient, number};
 use embank_wire::{Error, History, Lost, Time};
@@ -35,10 +35,11 @@ pub(crate) enum Order {
     Prefetch(Vec<Arc<SplitBatch>>),
     /// These batches will not be named again.
     Release(Vec<BatchId>),
-    /// Fills in a batch's rows, checked against news from `horizon` or later.
-    Lookup { ticket: Ticket, rows: Arc<BatchRows>, horizon: Time },
+    /// Fills in a batch's rows, checked against news from `horizon` or later. An order can wait through a whole
+    /// outage, so it does not keep the buffer of a call that is given up.
+    Lookup { ticket: Ticket, rows: Weak<BatchRows>, horizon: Time },
     /// Fills in a batch's rows as the shard has them.
-    Read { ticket: Ticket, rows: Arc<BatchRows> },
+    Read { ticket: Ticket, rows: Weak<BatchRows> },
     /// Nobody waits for this ticket any more.
     Cancel(Ticket),
     /// A shard gets no other step until it has reported [`Report::Ready`]. It begins this one once its last round is over.

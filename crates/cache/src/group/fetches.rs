@@ -1,7 +1,7 @@
 //! The lookups and reads whose rows are coming in from the partitions.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 use embank_rows::ShardId;
@@ -83,11 +83,11 @@ impl Fetches {
         rank: Rank,
         batch: &Arc<SplitBatch>,
         out: &mut Orders,
-        order: impl FnOnce(Ticket, Arc<BatchRows>) -> Order,
+        order: impl FnOnce(Ticket, Weak<BatchRows>) -> Order,
     ) -> Ticket {
         let rows = Arc::new(BatchRows::new(batch.clone(), self.arenas.entry(rank).or_default()));
         let ticket = out.ticket();
-        out.send(order(ticket, rows.clone()));
+        out.send(order(ticket, Arc::downgrade(&rows)));
         let rows = FetchedRows { rows, pieces: Vec::new() };
         self.all.insert(ticket, Fetch { rows, missing: batch.rows(), as_of: Time(u64::MAX) });
         ticket

@@ -337,9 +337,11 @@ impl ShardCache {
                 self.reader.cancel_unwanted_reads(state);
             }
             Order::Lookup { ticket, rows, horizon } => {
-                self.reader.begin_lookup(*ticket, rows, *horizon, state)
+                rows.upgrade().inspect(|rows| self.reader.begin_lookup(*ticket, rows, *horizon, state));
             }
-            Order::Read { ticket, rows } => asking::ask_exactly(*ticket, rows, state),
+            Order::Read { ticket, rows } => {
+                rows.upgrade().inspect(|rows| asking::ask_exactly(*ticket, rows, state));
+            }
             Order::Cancel(ticket) => {
                 self.reader.cancel(*ticket, state);
                 self.flushes.retain(|flush| flush.0 != *ticket);

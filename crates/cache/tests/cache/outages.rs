@@ -1,8 +1,9 @@
 //! What becomes of updates and copies while shards are silent, busy or full, and when writers expire.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use embank_cache::{CacheConfig, Call};
+use embank_cache::{Arena, CacheConfig, Call, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_wire::{Error, Full, History, Lost, Refusal, ServerId, Staleness};
 
@@ -252,6 +253,21 @@ fn lookups_and_prefetches_that_are_repeated_during_an_outage_leave_one_question_
     rig.workers[0].partition.handle_link(shard_of(RowId(1)), true);
     rig.lookup(0, &row);
     assert_eq!(rig.sent.len(), 1);
+}
+
+/// A synchronous host's orders queue behind a step whose last round has not closed, for as long as an outage lasts.
+#[test]
+fn calls_that_are_given_up_keep_no_buffer_while_their_orders_wait() {
+    let (mut rig, arena) = (Rig::new(SGD, fixed(1000, 64), &[uncached()]), Arc::new(Arena::private()));
+    let (group, mut queued) = (&mut rig.workers[0].group, Vec::new());
+    group.set_arena(Rank(0), arena.clone());
+    for call in [Call::Lookup, Call::Read].repeat(10) {
+        let mut pending = PendingCall::new(rig.now, Rank(0), call(vec![(TABLE, batch(0..100))]));
+        assert!(group.poll(rig.now, &mut pending).is_pending());
+        group.cancel(pending);
+        queued.extend(group.take_commands());
+    }
+    assert_eq!(arena.take(100 * DIM).place(), Some(0..100 * DIM));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use embank_cache::{Arena, Call, FetchedRows, Gradients, Handle, Rank};
 use embank_rows::copy_gradients;
 use embank_wire::Lost;
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::{ONLY_RANK, RunningHost};
@@ -33,7 +34,7 @@ impl Trainer {
 
     /// The trainer of a cache that is not shared. Closing it stops the cache.
     pub fn alone(host: RunningHost) -> Self {
-        Self::new(Arc::new(host), ONLY_RANK, Arc::new(Arena::private()))
+        Self::new(Arc::new(host), ONLY_RANK, Arc::new(private_arena()))
     }
 
     fn trainers(&self) -> u32 {
@@ -77,6 +78,13 @@ impl Trainer {
         let lost = group.take_lost(self.rank).into_iter().chain(in_doubt).map(Error::from);
         failure.into_iter().chain(lost).reduce(worse).map_or(Ok(()), Err)
     }
+}
+
+/// Where a mapping counts even while it is untouched, a whole arena would take what the model needs.
+fn private_arena() -> Arena {
+    let is_strict = std::fs::read("/proc/sys/vm/overcommit_memory").is_ok_and(|mode| mode.starts_with(b"2"));
+    let is_limited = [Resource::As, Resource::Data].into_iter().any(|it| getrlimit(it).current.is_some());
+    if is_strict || is_limited { Arena::default() } else { Arena::private() }
 }
 
 impl Calls for Trainer {
@@ -138,5 +146,20 @@ impl Drop for Trainer {
     fn drop(&mut self) {
         let shared = &self.host.shared;
         shared.change(|state| state.group.handle_departure(shared.now(), self.rank));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Rlimit, setrlimit};
+
+    use super::*;
+
+    #[test]
+    fn a_lone_trainer_reserves_none_of_a_limited_address_space() {
+        // No other test of this process comes near it.
+        let before = getrlimit(Resource::As);
+        setrlimit(Resource::As, Rlimit { current: before.current.or(Some(1 << 46)), ..before }).unwrap();
+        assert_eq!(Arc::new(private_arena()).take(1).place(), None);
     }
 }
