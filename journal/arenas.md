@@ -39,6 +39,9 @@ With 2 hosts on `clicks` and a model of 30 ms, the median wait fell from 6.6–7
 Two smaller things were kept. A condition variable woke a host's callers one after another, about 90 µs apart, so they are now woken together. And loops asked memory for the row 20 turns ahead, and so never for the first 20.
 With many shards or tables that is most of a list. Asking for them first took 3% to 15% off the host's CPU in five of six pairs of runs, and added 8% in the sixth.
 
+A review found three faults in the first arenas (`c6c9503`). A lookup that was given up during an outage kept its buffer for as long as its order was queued, so retries took memory without end. A mapping that large buffers had once
+filled had no room for small ones. And a lone trainer reserved 16 GiB even under `ulimit -v`. The simulator takes its buffers from the heap, so only the tests on real processes use one twice.
+
 ## What did not help
 
 | | Result |

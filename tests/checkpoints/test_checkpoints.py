@@ -104,7 +104,7 @@ def test_a_restore_needs_a_flag_to_overwrite_and_then_cuts_off_the_old_workers(t
 
 
 def test_no_old_worker_is_served_once_a_restore_has_returned(tmp_path: Path) -> None:
-    """A second coordinator hears of a new map only when it next reads etcd, and so do the servers that follow it."""
+    """A second coordinator hears of a new map only when it next reads etcd."""
     uncached = embank.CacheConfig(bytes=0, max_read_delay=0.0)
     with (
         Etcd(tmp_path / "etcd") as etcd,

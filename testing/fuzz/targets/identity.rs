@@ -8,7 +8,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let Some((&kind, data)) = data.split_first() else { return };
     // A file holds its contents twice, each with a checksum, which is 0 here.
     let sealed = |contents: &[u8]| [contents, b"\n00000000\n"].concat().repeat(2);
-    let sound = br#"{"format":3,"identity":{"cluster":1,"server":1},"machine":null,"stopped_cleanly":true}"#;
+    let sound = br#"{"format":4,"identity":{"cluster":1,"server":1},"machine":null,"stopped_cleanly":true}"#;
     let (identity, map) = match kind % 3 {
         0 => (data.to_vec(), data.to_vec()),
         1 => (sealed(data), Vec::new()),

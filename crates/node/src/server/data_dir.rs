@@ -23,7 +23,7 @@ use crate::{LockedDir, host};
 const FILE: &str = "identity";
 const MAP_FILE: &str = "map";
 const MAP_MAGIC: &[u8] = b"embank last map 1\n";
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const REPLICA: &str = "shard-";
 const RETIRED: &str = "retired-";
 const ORPHAN: &str = "orphan-";
