@@ -99,11 +99,11 @@ impl Steps {
     pub fn handle_waiting(&mut self, shard: ShardId, round: Option<(u64, Vec<u32>)>) {
         match round {
             Some(round) => _ = self.waiting.insert(shard, round),
-            None => self.has_asked &= self.waiting.remove(&shard).is_none(),
+            None => _ = self.waiting.remove(&shard),
         }
     }
 
-    /// Whether a shard has not said whom it waits for. That is true only once for each round.
+    /// Whether a shard has not said whom it waits for. That is true only once for each step.
     pub fn take_unexplained_wait(&mut self) -> bool {
         self.waiting.len() < self.shards as usize && !std::mem::replace(&mut self.has_asked, true)
     }

@@ -100,7 +100,9 @@ impl ShardCache {
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
-            Order::AskWhoIsMissing => self.state.stream.pushes.ask_who_is_missing(),
+            // The question stands until the host's next step, through new primaries and rounds that have yet to open.
+            Order::AskWhoIsMissing => self.state.stream.pushes.asks_who_is_missing = true,
+            Order::Step(_) => self.state.stream.pushes.asks_who_is_missing = false,
             _ => {}
         }
         self.orders.push_back(order.clone());

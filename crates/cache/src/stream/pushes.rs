@@ -70,8 +70,10 @@ pub(crate) struct Pushes {
     fates: Vec<(Block, Fate)>,
     /// Why a part of a round was given up, until that is reported. The part may have had no rows.
     pub lost_part: Option<Error>,
-    /// Whether to repeat the open round's first part, which a shard answers with whom it waits for.
-    must_repeat_part: bool,
+    /// Whether to repeat an open round's first part, which a shard answers with whom it waits for.
+    pub asks_who_is_missing: bool,
+    /// Whether that has been done since the parts were last sent.
+    has_repeated_part: bool,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
     backoff: Backoff,
@@ -138,11 +140,6 @@ impl Pushes {
         }
     }
 
-    /// Has the shard say whom the open round waits for, if there is one.
-    pub fn ask_who_is_missing(&mut self) {
-        self.must_repeat_part = self.queue.iter().any(|push| push.tag.is_some());
-    }
-
     /// Takes a table's rows out of all pushes.
     pub fn remove_table(&mut self, table: TableId, reason: &Error) {
         for (i, push) in self.queue.iter_mut().enumerate() {
@@ -206,20 +203,20 @@ impl Pushes {
             return Some((RequestBody::Close(*id), false));
         }
         let (may_push, is_retry) = (self.may_push(), self.sent < self.ever_sent);
+        let must_ask = self.asks_who_is_missing && !self.has_repeated_part;
         let request = match &mut self.state {
             WriterState::Absent if !self.queue.is_empty() => {
                 self.state = WriterState::Opening;
                 RequestBody::Open(RequestId(self.ended))
             }
             &mut WriterState::Open(id) if may_push => {
+                self.has_repeated_part = false;
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 self.request(id, self.sent - 1)
             }
-            &mut WriterState::Open(id)
-                if self.sent > 0 && self.queue[0].tag.is_some() && self.must_repeat_part =>
-            {
-                self.must_repeat_part = false;
+            &mut WriterState::Open(id) if must_ask && self.sent > 0 && self.queue[0].tag.is_some() => {
+                self.has_repeated_part = true;
                 return Some((self.request(id, 0), true));
             }
             WriterState::Closing { id, is_sent: is_sent @ false, .. } => {

@@ -1,6 +1,6 @@
 //! Caches of clients that have declared no job, driven through their public calls against real shards.
 //!
-//! Jobs of several hosts need a primary's rounds, so the simulator tests those.
+//! Jobs of several hosts need a primary's rounds, so the simulator tests those. `rounds` has only one host's side.
 
 mod copies;
 mod exactness;
@@ -8,3 +8,4 @@ mod hostile_network;
 mod memory;
 mod outages;
 mod rig;
+mod rounds;

@@ -8,13 +8,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use embank_cache::{
-    CacheConfig, Call, Gradients, Group, Handle, HostConfig, Outcome, Partition, PendingCall, Rank, Stats,
+    CacheConfig, Call, Gradients, Group, Handle, HostConfig, JobSpec, Outcome, Partition, PendingCall, Rank,
+    Stats,
 };
 use embank_rows::{Batch, Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec, Version};
 use embank_shard::{LogEntry, Shard, ShardConfig, WriterState, is_repeated_push};
 use embank_wire::{
     Catalog, Error, Found, History, Read, ReadKind, Refusal, Reply, ReplyBody, RequestBody, RequestId,
-    Sequence, Staleness, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder,
+    Sequence, Staleness, Step, TableInfo, TableRead, TableRows, Time, WantedRowsBuilder,
 };
 
 pub const SHARDS: u32 = 2;
@@ -79,16 +80,10 @@ pub struct Worker {
 }
 
 impl Worker {
-    fn new(cache: CacheConfig, seed: u64) -> Self {
+    fn new(cache: CacheConfig, job: Option<JobSpec>, seed: u64) -> Self {
         let timeout = Duration::from_secs(1);
-        let config = HostConfig {
-            cache,
-            job: None,
-            shards: SHARDS,
-            leave_timeout: timeout,
-            full_timeout: timeout,
-            seed,
-        };
+        let config =
+            HostConfig { cache, job, shards: SHARDS, leave_timeout: timeout, full_timeout: timeout, seed };
         let mut partition = Partition::new(&config, (0..SHARDS).map(ShardId));
         (0..SHARDS).for_each(|shard| partition.handle_link(ShardId(shard), true));
         Self { group: Group::new(config), partition, retries: 0, awaited: Vec::new() }
@@ -145,7 +140,7 @@ impl Rig {
         let mut rig = Self {
             now: Time(0) + Duration::from_secs(100),
             shards: (0..SHARDS).map(shard).collect(),
-            workers: (0..).zip(workers).map(|(seed, &config)| Worker::new(config, seed)).collect(),
+            workers: (0..).zip(workers).map(|(seed, &config)| Worker::new(config, None, seed)).collect(),
             table,
             network: VecDeque::new(),
             stalled: BTreeSet::new(),
@@ -157,6 +152,16 @@ impl Rig {
         for worker in 0..workers.len() {
             rig.call(worker, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();
         }
+        rig
+    }
+
+    /// One worker, which is host 0 of a synchronous job of two. These shards have no rounds: they apply a part at once.
+    pub fn in_job(staleness: Staleness) -> Self {
+        let (name, first_step) = ("job".into(), Step(0));
+        let job = JobSpec { name, host: 0, hosts: 2, trainers: 1, is_synchronous: true, first_step };
+        let mut rig = Self::new(SGD, staleness, &[]);
+        rig.workers.push(Worker::new(CacheConfig::default(), Some(job), 0));
+        rig.call(0, Call::Open { table: rig.table.clone(), history: History(0) }).unwrap().unwrap();
         rig
     }
 

@@ -7,6 +7,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use embank_cache::{Call, Group, HostConfig, Outcome, PendingCall, Rank};
+use embank_rows::ShardId;
 use embank_wire::{Cause, ClusterId, Histogram, Outage, Time};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -52,19 +53,11 @@ impl Shared {
         group: Group,
         partitions: Partitions,
     ) -> Self {
-        let link_trouble = vec![Some("not dialled yet".into()); config.shards as usize];
         Self {
             options,
             config: config.clone(),
             cluster,
-            state: Mutex::new(State {
-                group,
-                link_trouble,
-                coordinator_trouble: None,
-                is_stopped: false,
-                is_broken: false,
-                sleepers: Vec::new(),
-            }),
+            state: Mutex::new(State::new(group, config.shards)),
             partitions,
             traffic: Mutex::default(),
             step_wait_us: Mutex::default(),
@@ -151,6 +144,17 @@ impl Shared {
 }
 
 impl State {
+    fn new(group: Group, shards: u32) -> Self {
+        Self {
+            group,
+            link_trouble: vec![Some("not dialled yet".into()); shards as usize],
+            coordinator_trouble: None,
+            is_stopped: false,
+            is_broken: false,
+            sleepers: Vec::new(),
+        }
+    }
+
     fn check(&self) -> Result<()> {
         if self.is_broken {
             return Err(
@@ -162,12 +166,14 @@ impl State {
 
     /// Adds what is known of the shards that a call was waiting for, unless they wait for another member of the job.
     fn explain(&self, Outage { shards, detail }: Outage) -> Outage {
-        let are_all_connected = shards.iter().all(|shard| self.link_trouble[shard.0 as usize].is_none());
-        if !detail.is_empty() && are_all_connected {
+        let is_connected = |shard: &ShardId| self.link_trouble[shard.0 as usize].is_none();
+        if !detail.is_empty() && shards.iter().all(is_connected) {
             return Outage { shards, detail };
         }
         let mut text = format!("{} of {} shards have not answered", shards.len(), self.link_trouble.len());
-        for shard in shards.iter().take(MAX_SHARDS_NAMED) {
+        let mut worst_first = shards.clone();
+        worst_first.sort_by_key(is_connected);
+        for shard in worst_first.iter().take(MAX_SHARDS_NAMED) {
             let why = self.link_trouble[shard.0 as usize].as_deref();
             let _ = write!(
                 text,
@@ -178,6 +184,37 @@ impl State {
         if let Some(why) = &self.coordinator_trouble {
             let _ = write!(text, "; nor has any coordinator: {why}");
         }
+        // A shard that has just moved is out of reach for a moment, and may well not be the cause.
+        if !detail.is_empty() {
+            let _ = write!(text, ". Also, {detail}");
+        }
         Outage { shards, detail: text + ". `embank status` may say more" }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embank_cache::CacheConfig;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_that_is_being_dialled_does_not_hide_a_missing_host() {
+        let (cache, timeout) = (CacheConfig::default(), Duration::ZERO);
+        let config = HostConfig {
+            cache,
+            job: None,
+            shards: 8,
+            leave_timeout: timeout,
+            full_timeout: timeout,
+            seed: 0,
+        };
+        let mut state = State::new(Group::new(config), 8);
+        state.link_trouble.fill(None);
+        state.link_trouble[4] = Some("no answer yet".into());
+        let detail = "step 204 still waits for host 1".to_owned();
+        let said =
+            state.explain(Outage { shards: (0..8).map(ShardId).collect(), detail: detail.clone() }).detail;
+        assert!(said.contains(&detail) && said.contains("shard 4: no answer yet"), "{said}");
     }
 }
