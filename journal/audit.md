@@ -155,3 +155,25 @@ Where the audit was wrong, or missed something:
 - **`trusts-stored-map` was missed** until the coordinators came back before all servers did.
 - **`forgets-map` shows neither here nor in the tests of a lost map on real processes,** which recover all the same. Only the simulator catches it.
 - **`ignores-free-space` was missed** with full memory, and `checkpoint-misses-rows` by the readers of deltas. No planted bug lies in the exporter, the reader or TLS.
+
+## Defects J and L: the wrong error in a job
+
+**J: a full disk ended a job that had lost nothing.** In the record all four trainers got `JobEnded` in the 35th empty step of a drain, and then closed without an error.
+No update was dropped: the refused parts had no rows, so there was nothing for `UpdatesLost` to count. A host gave up on any push that stayed refused, and a host that gives up on a part must leave its rounds.
+
+| Option | Why, or why not |
+|---|---|
+| Document `JobEnded` for this case | It is true, but a job is thrown away for nothing |
+| Raise `UpdatesLost` with a count of 0 | It reports a loss that did not happen |
+| **Keep sending parts that have no rows** | Chosen. The call raises `Unavailable`, which names the full server, and the job goes on once there is room |
+
+Parts with rows are given up as before. If only some hosts had rows, those get `UpdatesLost`, and the others wait for them as for any host that has left.
+
+**L: a timeout did not name the paused host.** We took the two cases for one defect, but they had two causes. The coordinators' logs show a planned move of shard 4 in each.
+
+- In one, the shard moved about halfway through the call, just when the host asked whom the round waits for. The host asked only once, and the new primary speaks unasked only after a second.
+  The question now stands until the host's next step, and is repeated whenever the parts are sent. That also covers a round that opens after the question.
+- In the other, the shard moved as the call ran out, to a server that had yet to be dialled. One unconnected shard made the message drop what the other seven had said, and it listed shards 0 to 2, which were fine.
+  The message now gives both facts, and lists unconnected shards first.
+
+The logs and the record have different clocks, which we matched only to about 0.2 s. So these causes are inferred. Each has a test that fails without its fix, and the second gives the recorded message word for word.

@@ -104,6 +104,8 @@ class Job:
         Raises:
             ValueError: Gradients were given to `update` since the last `step`.
             Unavailable: A shard, host or trainer, which it names, did not answer in time.
+            JobEnded: As for `step`.
+            UpdatesLost: Earlier updates were refused.
         """
         self._check_open()
         if self._step:

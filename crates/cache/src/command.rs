@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use embank_rows::{ShardId, TypicalGradient, number};
-use embank_wire::{Error, History, Lost, Time};
+use embank_wire::{Error, Full, History, Lost, Time};
 
 use crate::arena::{BatchRows, Values};
 use crate::batch::{BatchId, Piece, SplitBatch};
@@ -128,6 +128,8 @@ pub(crate) enum Report {
     HistoryOver(History),
     /// The round of this step waits for these hosts. With `None`, the round that was last said to wait is over.
     Waiting(Option<(u64, Vec<u32>)>),
+    /// The open round has been refused for lack of room, and so waits too.
+    Full(Full),
     /// The job cannot go on, for this reason.
     Broken(String),
 }

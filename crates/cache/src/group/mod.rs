@@ -165,6 +165,7 @@ impl Group {
             Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
             Report::HistoryOver(_) => {}
             Report::Waiting(round) => self.steps.handle_waiting(shard, round),
+            Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use embank_planted::planted;
 use embank_rows::ShardId;
-use embank_wire::{Error, Result};
+use embank_wire::{Error, Full, Result};
 
 use crate::arena::Values;
 use crate::batch::SplitBatch;
@@ -26,6 +26,8 @@ pub(super) struct Steps {
     unready: BTreeSet<ShardId>,
     /// For the shards whose open rounds have been said to wait: the step, and the hosts that it waits for.
     waiting: BTreeMap<ShardId, (u64, Vec<u32>)>,
+    /// The shards that have refused their open rounds for lack of room.
+    full: BTreeMap<ShardId, Full>,
     /// Whether the shards have been asked whom the latest step waits for.
     has_asked: bool,
     shards: u32,
@@ -55,6 +57,7 @@ impl Steps {
             trainers: (0..config.trainers()).map(|_| Trainer::default()).collect(),
             unready: BTreeSet::new(),
             waiting: BTreeMap::new(),
+            full: BTreeMap::new(),
             has_asked: false,
             shards: config.shards,
             ended: None,
@@ -99,8 +102,15 @@ impl Steps {
     pub fn handle_waiting(&mut self, shard: ShardId, round: Option<(u64, Vec<u32>)>) {
         match round {
             Some(round) => _ = self.waiting.insert(shard, round),
-            None => _ = self.waiting.remove(&shard),
+            None => {
+                self.waiting.remove(&shard);
+                self.full.remove(&shard);
+            }
         }
+    }
+
+    pub fn handle_full(&mut self, shard: ShardId, full: Full) {
+        self.full.insert(shard, full);
     }
 
     /// Whether a shard has not said whom it waits for. That is true only once for each step.
@@ -165,7 +175,7 @@ impl Steps {
         was_open
     }
 
-    /// Names the trainers or hosts that a call of this `rank`, which awaits these `shards`, is held up by, if any.
+    /// Names the trainers, hosts or full server that a call of this `rank`, which awaits these `shards`, is held up by, if any.
     pub fn describe_wait(&self, rank: Rank, shards: &BTreeSet<ShardId>) -> String {
         let Some(host) = self.host else { return String::new() };
         let (who, step) = if self.is_waiting(rank) {
@@ -183,7 +193,10 @@ impl Steps {
         };
         let describe =
             |who| format!("step {step} still waits for {who}. Every trainer must call step() equally often");
-        who.map(describe).unwrap_or_default()
+        let full = shards.iter().find_map(|shard| {
+            Some(format!("shard {shard} has had no room for the job's step: {}", self.full.get(shard)?))
+        });
+        Vec::from_iter(full.into_iter().chain(who.map(describe))).join(". Also, ")
     }
 }
 

@@ -58,7 +58,7 @@ pub(crate) struct ShardCache {
     owes_ready: bool,
     /// Whether the latest step has a peek, whose answer shows that every host has taken that step.
     has_peeked: bool,
-    /// Whether the group has been told that the open round waits for other hosts.
+    /// Whether the group has been told that the open round waits, for other hosts or for room.
     has_reported_wait: bool,
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
     flushes: Vec<(Ticket, Option<u64>)>,
@@ -137,6 +137,11 @@ impl ShardCache {
                 self.has_reported_wait = true;
                 state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
             }
+            Some(News::Full(full)) if state.mode == Mode::Synchronous => {
+                self.has_reported_wait = true;
+                state.reports.add(Report::Full(full));
+            }
+            Some(News::Full(_)) => {}
             Some(News::Dropped(id)) => {
                 let dropped = state.tables.values().find(|known| known.table.info.id == id);
                 if let Some(known) = dropped {

@@ -11,7 +11,7 @@ mod reads;
 use std::time::Duration;
 
 use embank_rows::TableId;
-use embank_wire::{Refusal, ReplyBody, RequestBody, Rows, Subject, Time};
+use embank_wire::{Full, Refusal, ReplyBody, RequestBody, Rows, Subject, Time};
 
 pub(crate) use self::pushes::{Block, Fate, Outgoing, Pushes};
 pub(crate) use self::reads::{Destination, Question, ReadNumber, Reads, Section};
@@ -29,6 +29,8 @@ pub(crate) enum News {
     Answer(Question, Rows, Time),
     /// The open round waits for these hosts.
     Waiting(Vec<u32>),
+    /// A server has no room for a push.
+    Full(Full),
     Dropped(TableId),
     HistoryOver,
     /// A read can never be answered, or a push is refused for good. That push may hold no update to report as lost.
@@ -83,6 +85,7 @@ impl Stream {
                 self.pushes.handle_refusal(now, subject, &refusal, full_timeout)?;
                 return match refusal {
                     Refusal::HistoryChanged => Some(News::HistoryOver),
+                    Refusal::Full(full) => Some(News::Full(full)),
                     Refusal::Dropped(table) => Some(News::Dropped(table)),
                     Refusal::Invalid(why) => Some(News::Invalid(why)),
                     _ => None,

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::{
-    Error, Forecast, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush, Time,
-    WriterId,
+    Error, Forecast, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush,
+    Time, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -295,7 +295,9 @@ impl Pushes {
                 self.remove_table(*table, &reason);
                 false
             }
-            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= full_timeout,
+            Refusal::Full(_) => {
+                now - *self.full_since.get_or_insert(now) >= full_timeout && !self.has_only_empty_parts()
+            }
             Refusal::Invalid(_) => true,
             _ => false,
         };
@@ -350,6 +352,12 @@ impl Pushes {
             let is_like_the_first = next.tag.is_some() == self.queue[0].tag.is_some();
             is_like_the_first && (next.tag.is_some() || self.window.is_none_or(|window| self.sent < window))
         })
+    }
+
+    /// Giving up on those would end a synchronous job, although it has lost nothing.
+    fn has_only_empty_parts(&self) -> bool {
+        let is_in_round = |push: &Outgoing| push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free);
+        !self.queue.is_empty() && self.queue.iter().all(|push| is_in_round(push) && push.blocks.is_empty())
     }
 
     /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.

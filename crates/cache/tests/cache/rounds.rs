@@ -1,10 +1,12 @@
 //! One host of a synchronous job, whose round does not close.
 
+use std::time::Duration;
+
 use embank_cache::{Call, PendingCall, Rank};
 use embank_rows::ShardId;
-use embank_wire::{Reply, ReplyBody, RequestBody};
+use embank_wire::{Error, Full, Refusal, Reply, ReplyBody, RequestBody, ServerId};
 
-use crate::rig::{Rig, SHARDS, fixed};
+use crate::rig::{Rig, SHARDS, batch, fixed};
 
 /// What a timeout would say of a wait for the open round.
 fn explain_wait(rig: &mut Rig) -> String {
@@ -40,4 +42,47 @@ fn a_new_primary_is_asked_again_who_is_missing() {
     rig.settle();
     let said = explain_wait(&mut rig);
     assert!(said.contains("step 0 still waits for host 1"), "{said:?}");
+}
+
+/// Takes a step with so many rows, which a full disk refuses for longer than the host's patience.
+fn step_onto_full_disk(rows: u64) -> Rig {
+    let mut rig = Rig::in_job(fixed(0, 0));
+    rig.refusal = Some(Refusal::Full(Full::Disk(ServerId(3))));
+    rig.update(0, &batch(0..rows));
+    rig.wait(Duration::from_secs(3));
+    rig
+}
+
+#[test]
+fn a_round_without_rows_waits_out_a_full_disk() {
+    let mut rig = step_onto_full_disk(0);
+    let blocked = rig.call(0, Call::Step(Vec::new()));
+    assert!(blocked.is_none(), "{blocked:?}");
+    let said = explain_wait(&mut rig);
+    assert!(said.contains("the disk of server 3 is full"), "{said:?}");
+
+    rig.refusal = None;
+    rig.wait(Duration::from_secs(1));
+    rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+    rig.call(0, Call::Settle).unwrap().unwrap();
+    rig.holds_pushes = true;
+    rig.call(0, Call::Step(Vec::new())).unwrap().unwrap();
+    assert_eq!(explain_wait(&mut rig), "");
+}
+
+#[test]
+fn a_round_with_rows_that_a_full_disk_refuses_is_reported_as_lost() {
+    let mut rig = step_onto_full_disk(50);
+    let Some(Err(Error::UpdatesLost(lost))) = rig.call(0, Call::Step(Vec::new())) else {
+        panic!("the loss went unreported")
+    };
+    assert_eq!((lost.refused, lost.unknown), (50, 0));
+}
+
+#[test]
+fn a_host_can_leave_while_its_round_waits_out_a_full_disk() {
+    let mut rig = step_onto_full_disk(0);
+    rig.workers[0].group.leave_now(rig.now, Rank(0));
+    rig.wait(Duration::from_millis(100));
+    rig.call(0, Call::Leave).unwrap().unwrap();
 }
