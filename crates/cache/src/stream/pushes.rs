@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use embank_rows::TableId;
 use embank_wire::{
-    Error, Forecast, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush, Time,
-    WriterId,
+    Error, Forecast, Part, Push, Refusal, RequestBody, RequestId, RoundTag, Sequence, Subject, TablePush,
+    Time, WriterId,
 };
 
 use super::backoff::Backoff;
@@ -70,8 +70,10 @@ pub(crate) struct Pushes {
     fates: Vec<(Block, Fate)>,
     /// Why a part of a round was given up, until that is reported. The part may have had no rows.
     pub lost_part: Option<Error>,
-    /// Whether to repeat the open round's first part, which a shard answers with whom it waits for.
-    must_repeat_part: bool,
+    /// Whether to repeat an open round's first part, which a shard answers with whom it waits for.
+    pub asks_who_is_missing: bool,
+    /// Whether that has been done since the parts were last sent.
+    has_repeated_part: bool,
     /// An earlier writer that the shard may still take for open, and whether it has been asked to close it.
     retired: Option<(WriterId, bool)>,
     backoff: Backoff,
@@ -138,11 +140,6 @@ impl Pushes {
         }
     }
 
-    /// Has the shard say whom the open round waits for, if there is one.
-    pub fn ask_who_is_missing(&mut self) {
-        self.must_repeat_part = self.queue.iter().any(|push| push.tag.is_some());
-    }
-
     /// Takes a table's rows out of all pushes.
     pub fn remove_table(&mut self, table: TableId, reason: &Error) {
         for (i, push) in self.queue.iter_mut().enumerate() {
@@ -206,20 +203,20 @@ impl Pushes {
             return Some((RequestBody::Close(*id), false));
         }
         let (may_push, is_retry) = (self.may_push(), self.sent < self.ever_sent);
+        let must_ask = self.asks_who_is_missing && !self.has_repeated_part;
         let request = match &mut self.state {
             WriterState::Absent if !self.queue.is_empty() => {
                 self.state = WriterState::Opening;
                 RequestBody::Open(RequestId(self.ended))
             }
             &mut WriterState::Open(id) if may_push => {
+                self.has_repeated_part = false;
                 self.sent += 1;
                 self.ever_sent = self.ever_sent.max(self.sent);
                 self.request(id, self.sent - 1)
             }
-            &mut WriterState::Open(id)
-                if self.sent > 0 && self.queue[0].tag.is_some() && self.must_repeat_part =>
-            {
-                self.must_repeat_part = false;
+            &mut WriterState::Open(id) if must_ask && self.sent > 0 && self.queue[0].tag.is_some() => {
+                self.has_repeated_part = true;
                 return Some((self.request(id, 0), true));
             }
             WriterState::Closing { id, is_sent: is_sent @ false, .. } => {
@@ -298,7 +295,9 @@ impl Pushes {
                 self.remove_table(*table, &reason);
                 false
             }
-            Refusal::Full(_) => now - *self.full_since.get_or_insert(now) >= full_timeout,
+            Refusal::Full(_) => {
+                now - *self.full_since.get_or_insert(now) >= full_timeout && !self.has_only_empty_parts()
+            }
             Refusal::Invalid(_) => true,
             _ => false,
         };
@@ -353,6 +352,12 @@ impl Pushes {
             let is_like_the_first = next.tag.is_some() == self.queue[0].tag.is_some();
             is_like_the_first && (next.tag.is_some() || self.window.is_none_or(|window| self.sent < window))
         })
+    }
+
+    /// Giving up on those would end a synchronous job, although it has lost nothing.
+    fn has_only_empty_parts(&self) -> bool {
+        let is_in_round = |push: &Outgoing| push.tag.as_ref().is_some_and(|tag| tag.part != Part::Free);
+        !self.queue.is_empty() && self.queue.iter().all(|push| is_in_round(push) && push.blocks.is_empty())
     }
 
     /// Lets the writer go if it has nothing to do, so that the shard need not wait for it to expire.
