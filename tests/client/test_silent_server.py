@@ -1,13 +1,13 @@
-"""A large push may rightly go unanswered for long. That must not hide that the network has been cut."""
+"""A large request may rightly go unanswered for long. That must not hide that its connection is dead."""
 
 import os
 import subprocess
 import sys
 from pathlib import Path
 
-# By its size alone, this push of 26 MB may go unanswered for over 100 s.
-SILENCE = """
+SETUP = """
 import fcntl, socket, struct, subprocess, sys, time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 import numpy as np
 import embank
@@ -25,13 +25,17 @@ def nft(rules):
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 # The coordinator is patient, so that the worker has only the silence to go by.
-cluster = Cluster(Path(sys.argv[1]), servers=1, shards=1, coordinator_flags=["--failure-timeout", 30])
+cluster = Cluster(Path(sys.argv[1]), servers=1, shards=shards, coordinator_flags=["--failure-timeout", 30])
 with cluster, embank.connect(cluster.address, timeout=120, cache=NO_CACHE) as client:
     server, port = cluster.servers[0], int(cluster.servers[0].address.rpartition(":")[2])
     table = client.table("t", dim=64, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
     table.update(ids, -ones)
     table.flush()
     [connection] = connections_to(port)
+"""
+
+# By its size alone, this push of 26 MB may go unanswered for over 100 s.
+LARGE_PUSH = """
     if sys.argv[2] == "cut":
         nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp dport {port} drop; }}; }}")
     else:
@@ -47,9 +51,40 @@ with cluster, embank.connect(cluster.address, timeout=120, cache=NO_CACHE) as cl
     assert (table.read(ids)[0] == 2).all()
 """
 
+# The server's kernel acknowledges the whole request, so the worker has nothing left to send. Then the reply
+# resets the server's end alone. Every timeout that would otherwise end the wait is four seconds or longer.
+LOST_REPLY = """
+    server.pause()
+    reading = ThreadPoolExecutor().submit(table.read, ids[:10_000])
+    time.sleep(0.5)
+    rule = f"tcp sport {port} tcp flags & psh == psh reject with tcp reset"
+    nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
+    server.resume()
+    while f":{port:04X} {connection} {ESTABLISHED}" in Path("/proc/net/tcp").read_text():
+        time.sleep(0.01)
+"""
 
-def fate_of_connection(folder, fault):
-    command = ["unshare", "--map-root-user", "--net", sys.executable, "-c", SILENCE, folder, fault]
+# The first shards' replies arrive whole, and then the network is cut for 7.5 s. The server tries the rest again
+# after about 6.5 s and 13 s.
+CUT_AMID_REPLIES = """
+    rule = f"tcp sport {port} quota over 20 mbytes drop"
+    nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
+    reading = ThreadPoolExecutor().submit(table.read, ids)
+    time.sleep(7.5)
+"""
+
+HEALING = """
+    assert not reading.done()
+    nft("flush ruleset")
+    healed = time.monotonic()
+    assert (reading.result()[0] == 1).all()
+    print(time.monotonic() - healed)
+"""
+
+
+def run_alone(scene, *arguments, shards=1):
+    script = f"shards = {shards}{SETUP}{scene}"
+    command = ["unshare", "--map-root-user", "--net", sys.executable, "-c", script, *arguments]
     path = os.pathsep.join([str(Path(__file__).parents[1]), *sys.path])
     environment = os.environ | {"PYTHONPATH": path}
     return subprocess.check_output(command, env=environment, text=True).strip()
@@ -58,8 +93,16 @@ def fate_of_connection(folder, fault):
 def test_a_connection_that_is_cut_under_a_large_push_is_given_up_so_that_no_backed_off_timer_decides(
     tmp_path,
 ):
-    assert fate_of_connection(tmp_path, "cut") == "given up"
+    assert run_alone(LARGE_PUSH, tmp_path, "cut") == "given up"
 
 
 def test_a_server_that_can_be_reached_is_given_time_to_take_a_large_push(tmp_path):
-    assert fate_of_connection(tmp_path, "busy") == "kept"
+    assert run_alone(LARGE_PUSH, tmp_path, "busy") == "kept"
+
+
+def test_a_worker_that_only_listens_finds_that_the_servers_end_is_gone(tmp_path):
+    assert float(run_alone(LOST_REPLY + HEALING, tmp_path)) < 2.5
+
+
+def test_a_cut_between_two_replies_is_not_left_to_the_servers_backed_off_timer(tmp_path):
+    assert float(run_alone(CUT_AMID_REPLIES + HEALING, tmp_path, shards=8)) < 2.5

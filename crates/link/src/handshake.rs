@@ -23,6 +23,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const NETWORK_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// An idle connection is probed after this long, so that a machine that vanished holds nothing open.
 const KEEPALIVE: Duration = Duration::from_secs(60);
+/// The same for a caller that waits for bytes. It sends nothing meanwhile, so only a probe can find that the
+/// node's end is gone. The node's kernel answers probes however busy its process is.
+const WAITING_KEEPALIVE: Duration = Duration::from_secs(1);
+/// A connection breaks when so many probes in a row go unanswered. The peer's retries of what it was sending are
+/// by then seconds apart, so a new connection is the quicker way back.
+const PROBES: u32 = 3;
 /// A node's link breaks once bytes go unacknowledged for this long. TCP's own retries get minutes
 /// apart during a partition, so a new link is the quicker way back after it.
 const NODE_ACK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -46,9 +52,8 @@ pub(crate) async fn accept(stream: TcpStream, peer: SocketAddr, security: &Secur
 async fn handshake_as_client(address: &str, security: &Security, role: Role) -> Result<Link, Error> {
     let mut stream = dial(address).await?;
     let peer = stream.peer_addr()?;
-    // A caller that awaits the greeting sends nothing, so only a probe can find that the node's end is gone.
     let socket = SockRef::from(&stream).try_clone()?;
-    set_socket_options(&socket, Duration::from_secs(1), Some(NETWORK_TIMEOUT))?;
+    set_socket_options(&socket, WAITING_KEEPALIVE, Some(NETWORK_TIMEOUT))?;
     let (mut sender, mut receiver) = match (read_greeting(&mut stream).await?, &security.tls_client) {
         (false, None) => plain(stream),
         (true, Some(config)) => {
@@ -62,7 +67,11 @@ async fn handshake_as_client(address: &str, security: &Security, role: Role) -> 
     sender.send(&Hello { role, token: security.token.clone().unwrap_or_default() }).await?;
     match receiver.receive_at_most(MAX_HELLO_BYTES).await? {
         Welcome::Accepted => {
-            set_socket_options(&socket, KEEPALIVE, (role == Role::Node).then_some(NODE_ACK_TIMEOUT))?;
+            match role {
+                Role::Worker => set_socket_options(&socket, WAITING_KEEPALIVE, None)?,
+                Role::Node => set_socket_options(&socket, KEEPALIVE, Some(NODE_ACK_TIMEOUT))?,
+                Role::Operator => set_socket_options(&socket, KEEPALIVE, None)?,
+            }
             Ok(Link { sender, receiver, role, peer })
         }
         Welcome::Denied(why) => Err(Error::Denied(why)),
@@ -125,9 +134,8 @@ fn set_socket_options(
     give_up_after: Option<Duration>,
 ) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(probe_after).with_interval(probe_after.min(HANDSHAKE_TIMEOUT)),
-    )?;
+    let probes = TcpKeepalive::new().with_time(probe_after).with_retries(PROBES);
+    socket.set_tcp_keepalive(&probes.with_interval(probe_after.min(HANDSHAKE_TIMEOUT)))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(give_up_after)?;
     Ok(())
