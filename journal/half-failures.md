@@ -56,6 +56,25 @@ left the recovery to TCP, whose timer doubles at every try. Silence cannot tell 
 
 After cuts of 7 to 30 s with 5 or 26 MB on the way, `flush` returned 0.1 to 0.4 s after the healing, in one run of each of four cases.
 
+## A connection that is dead at one end
+
+The audit later found reads of 800 KB stuck for 2.8 to 5.1 s after a fault had healed. That fault resets the server's end of a connection and tells the worker
+nothing. The worker's request had been acknowledged, so it had nothing to send that would draw a reset. It sat out the 4 s and the allowance for what it had sent.
+The probe above did not help, since it asks whether the server can be reached, not whether this connection lives.
+
+Reading the code showed a second hole. Any whole frame clears the deadline, even if more replies are owed. A cut between two replies was thus left to the server's backed-off timer.
+
+A shorter timeout would redial busy servers, and the connection does not know which replies are owed. But the kernel can ask about this very connection. So a worker now keeps the
+handshake's TCP keepalive: a probe after each quiet second, and a new connection after three go unanswered. A paused server's kernel answers them, so it is still waited for.
+
+| The wait after the healing | Before | After |
+|---|---|---|
+| The server's end is reset | 5.5 s in 13 runs of 15, and 1.0 to 1.1 s in two | 1.0 s in 6 runs |
+| A cut of 7.5 s between two replies | 5.6 to 5.8 s in 4 runs | 0.7 to 0.8 s in 6 runs |
+
+The price is one empty packet each way in a second on an idle connection. A link that loses 30% of its packets each way fails three probes in a row about one time in eight,
+and is then dialled again. We have not measured either cost on a large cluster.
+
 ## A full disk
 
 Choosing a shard's next pair ranked a backup with a full disk below one with no room for the rows. So it traded a whole copy for a log, to
