@@ -64,8 +64,8 @@ LOST_REPLY = """
         time.sleep(0.01)
 """
 
-# The first shards' replies arrive whole, and then the network is cut for 7.5 s. The server tries the rest again
-# after about 6.5 s and 13 s.
+# The first shards' replies arrive whole, and then the network is cut for 7.5 s. The server tries the rest
+# again after about 6.5 s and 13 s.
 CUT_AMID_REPLIES = """
     rule = f"tcp sport {port} quota over 20 mbytes drop"
     nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; {rule}; }}; }}")
