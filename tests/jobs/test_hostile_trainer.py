@@ -5,19 +5,18 @@ The vandal has sockets to its agent and memory in common with it, and knows noth
 
 import contextlib
 import ctypes
+import mmap
 import os
 import random
-import re
 import signal
 import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
-from trainers import IDS, agent_of, agent_sockets, step
+from trainers import IDS, agent_of, agent_sockets, shared_pages_in_use, step
 
 import embank
 from harness import wait_until
@@ -35,10 +34,9 @@ def babble(draw: random.Random) -> None:
 
 
 def scribble(draw: random.Random) -> None:
-    ranges = re.findall(r"^(\w+)-(\w+) rw.*memfd:embank", Path("/proc/self/maps").read_text(), re.MULTILINE)
-    start, end = (int(address, 16) for address in draw.choice(ranges))
     junk = draw.choice([draw.randbytes(64), b"\xff" * 64, bytes(64)])
-    ctypes.memmove(draw.randrange(start, min(start + 100_000, end - len(junk))), junk, len(junk))
+    page = draw.choice(shared_pages_in_use())
+    ctypes.memmove(page + draw.randrange(mmap.PAGESIZE - len(junk)), junk, len(junk))
 
 
 def hang_up(draw: random.Random) -> None:

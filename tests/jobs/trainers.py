@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import multiprocessing
+import mmap
 import os
 import re
 import signal
@@ -134,21 +135,42 @@ def shared_memory() -> list[tuple[int, int]]:
     return [(int(start, 16), int(end, 16) - int(start, 16)) for start, end in ranges]
 
 
+def shared_pages_in_use() -> list[int]:
+    """The address of each page of that memory which either side has written. Calls take turns among them."""
+    found = []
+    for address, size in shared_memory():
+        size = min(size, 64 << 20)  # These tests' calls need far less.
+        is_there = ctypes.create_string_buffer(size // mmap.PAGESIZE)
+        if ctypes.CDLL(None).mincore(ctypes.c_void_p(address), ctypes.c_size_t(size), is_there):
+            raise OSError("the shared memory has gone")
+        found += (address + mmap.PAGESIZE * np.flatnonzero(np.frombuffer(is_there, np.uint8) & 1)).tolist()
+    return found
+
+
 def scribble_during_calls(table: embank.Table, calls: int) -> int:
     """Overwrites the shared memory while the agent works on it. Returns how many calls were refused."""
     ids, done, refused = np.arange(10**6, 10**6 + 5000), threading.Event(), 0
     gradients = np.ones_like(table.lookup(ids))
-    [(address, _)] = shared_memory()
+    pages = shared_pages_in_use()
 
     def scribble() -> None:
         random = np.random.default_rng(0)
         while not done.is_set():
             junk = [random.bytes(512), b"\xff" * 512, b"\x01" * 512][random.integers(3)]
-            ctypes.memmove(address + int(random.integers(100_000)), junk, len(junk))
+            page = pages[random.integers(len(pages))]
+            ctypes.memmove(page + int(random.integers(mmap.PAGESIZE - len(junk))), junk, len(junk))
 
     scribbler = threading.Thread(target=scribble)
     scribbler.start()
+    # The steps begin once the scribbler has been seen to spoil a call.
+    for _ in range(100 * calls):
+        try:
+            table.lookup(ids)
+        except ValueError:
+            refused += 1
+            break
     for _ in range(calls):
+        pages = shared_pages_in_use()
         try:
             table.lookup(ids)
             table.job.step([(table, ids, gradients)])
