@@ -58,7 +58,7 @@ pub(crate) struct ShardCache {
     owes_ready: bool,
     /// Whether the latest step has a peek, whose answer shows that every host has taken that step.
     has_peeked: bool,
-    /// Whether the group has been told that the open round waits for other hosts.
+    /// Whether the group has been told that the open round waits, for other hosts or for room.
     has_reported_wait: bool,
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
     flushes: Vec<(Ticket, Option<u64>)>,
@@ -100,7 +100,9 @@ impl ShardCache {
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
-            Order::AskWhoIsMissing => self.state.stream.pushes.ask_who_is_missing(),
+            // The question stands until the host's next step, through new primaries and rounds that have yet to open.
+            Order::AskWhoIsMissing => self.state.stream.pushes.asks_who_is_missing = true,
+            Order::Step(_) => self.state.stream.pushes.asks_who_is_missing = false,
             _ => {}
         }
         self.orders.push_back(order.clone());
@@ -135,6 +137,11 @@ impl ShardCache {
                 self.has_reported_wait = true;
                 state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
             }
+            Some(News::Full(full)) if state.mode == Mode::Synchronous => {
+                self.has_reported_wait = true;
+                state.reports.add(Report::Full(full));
+            }
+            Some(News::Full(_)) => {}
             Some(News::Dropped(id)) => {
                 let dropped = state.tables.values().find(|known| known.table.info.id == id);
                 if let Some(known) = dropped {
