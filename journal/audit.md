@@ -135,7 +135,7 @@ The price is that twins lie on different shards, so one cannot be a witness agai
 
 **A delta is a slow read.** A reader's rows are judged as a `read` that began at `as_of`, so they needed few rules of their own.
 
-These were found at `f33a013`, and were open when this was written:
+These were found at `f33a013`. They were fixed, and [the same seeds were played again](#after-the-fixes):
 
 | | Seed | What the record showed |
 |---|---|---|
