@@ -201,3 +201,24 @@ A fourth auditor, who had not read the implementation either, compared each chan
 | The simulator's watch on retention was rearranged | Yes. It makes the same assertions on the same rows, in the same order | |
 
 Most of the time that judging took went to one line, which searched the whole record once for each call. Without that, the record of seed 4203 gives the same counts for every rule.
+
+## After the fixes
+
+The same auditor played each seed once at `84cd502`, with the rules as tightened above (`ae38b20`). Two runs went side by side, on six cores each.
+Their records were judged by the same rules, four tables at a time.
+
+| Seed | Faults | It had shown | Now | Slowest recovery |
+|---|--:|---|---|--:|
+| 4200, with 4 million rows | 117 | I, J and K | No violation | 9.5 s |
+| 4203, with 4 million rows | 116 | I and K | No violation. The last stuck call on the large table ended 0.6 s after the lost replies did, where it had taken 5.1 s | 10.2 s |
+| 4104 | 118 | I and L | No violation, in 70 timeouts that had to name who was missing | 2.1 s |
+| 4103 | 117 | Lateness, on overloaded cores | No violation, on cores of its own | 2.3 s |
+| 3, the short run under TLS | | H | No violation. The reproduction served none of 50 lookups and acknowledged none of 50 flushes | |
+
+What is still open:
+
+- **Part of I.** With the map lost and the servers down, a running `export --follow` now waits, and `client.table` raises `Unavailable`. But a follower that is started then exits after 10 s.
+  [serving.md](../docs/serving.md) now says so. The audit's exporters start on a calm cluster, so only the reproduction shows it.
+- **J and L need a coincidence,** and a seed fixes the faults but not the timing. These runs may not have met it again, so the evidence for those two fixes is their own tests.
+- **No fresh seed was played,** nor the campaign that a release needs, nor `make chaos-planted`. No job has been audited on separate machines.
+- **The new allowance for a saturated drain** has been checked only by its author.
