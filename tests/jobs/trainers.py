@@ -2,8 +2,8 @@
 
 import contextlib
 import ctypes
-import multiprocessing
 import mmap
+import multiprocessing
 import os
 import re
 import signal
@@ -162,15 +162,14 @@ def scribble_during_calls(table: embank.Table, calls: int) -> int:
 
     scribbler = threading.Thread(target=scribble)
     scribbler.start()
-    # The steps begin once the scribbler has been seen to spoil a call.
-    for _ in range(100 * calls):
-        try:
-            table.lookup(ids)
-        except ValueError:
-            refused += 1
-            break
     for _ in range(calls):
         pages = shared_pages_in_use()
+        # On a busy machine the scribbler seldom runs, so each step waits a while for it to spoil a call.
+        try:
+            for _ in range(100):
+                table.lookup(ids)
+        except ValueError:
+            refused += 1
         try:
             table.lookup(ids)
             table.job.step([(table, ids, gradients)])
