@@ -151,7 +151,7 @@ def scribble_during_calls(table: embank.Table, calls: int) -> int:
     """Overwrites the shared memory while the agent works on it. Returns how many calls were refused."""
     ids, done, refused = np.arange(10**6, 10**6 + 5000), threading.Event(), 0
     gradients = np.ones_like(table.lookup(ids))
-    pages = shared_pages_in_use()
+    agent, pages = agent_of(table), shared_pages_in_use()
 
     def scribble() -> None:
         random = np.random.default_rng(0)
@@ -164,10 +164,11 @@ def scribble_during_calls(table: embank.Table, calls: int) -> int:
     scribbler.start()
     for _ in range(calls):
         pages = shared_pages_in_use()
-        # On a busy machine the scribbler seldom runs, so each step waits a while for it to spoil a call.
+        # On a busy machine the scribbler seldom runs, so before each step one lookup is kept waiting for it.
+        os.kill(agent, signal.SIGSTOP)
+        threading.Timer(0.005, os.kill, (agent, signal.SIGCONT)).start()
         try:
-            for _ in range(100):
-                table.lookup(ids)
+            table.lookup(ids)
         except ValueError:
             refused += 1
         try:
