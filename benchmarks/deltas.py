@@ -1,9 +1,12 @@
 """What deltas for serving cost, and whether a reader of them ends with the cluster's rows."""
 
+import bisect
 import contextlib
 import itertools
 import json
 import multiprocessing
+import os
+import shutil
 import statistics
 import subprocess
 import sys
@@ -22,9 +25,10 @@ from embank.workloads import Stream
 sys.path.append(str(ROOT / "tests"))
 from harness import NO_CACHE, Cluster, embank_command, wait_until
 
-DIM, BATCH, STEPS_AHEAD = 64, 512, 2
+BATCH, STEPS_AHEAD = 512, 2
 DELTAS_A_WINDOW = 3
 MARK = 0.95
+MAX_STEPS = 1 << 20
 
 
 def serving():
@@ -33,18 +37,26 @@ def serving():
     First it times deltas of a few sizes, on that table and on one of a tenth of its rows. Then windows
     without the exporter alternate with windows of three deltas. Last, a primary is killed while a delta
     should be under way, some rows are deleted, and every row of the reader is compared with the cluster's.
-    It needs 16 cores, and for each million rows 1.5 GB of memory and 2.5 GB of disk. The exit status is 1
-    if training keeps under 95% of its speed.
+    The exporter and the reader have cores of their own, in place of other machines, so servers and trainers
+    have the same cores in every window. It needs 8 cores, and for each million rows of 64 floats 2 GB of
+    memory and 1.5 GB of disk. The exit status is 1 if training keeps under 95% of its speed, or if the
+    exporter or the reader cannot keep up.
     """
     parser = Options(serving)
     parser.add("--rows", 20_000_000)
+    parser.add("--dim", 64)
     parser.add("--hosts", 4)
+    parser.add("--cores-apart", 1, "how many cores the exporter has, and the reader too")
     parser.add("--step-ms", 0.0, "how long the model computes; with 0, the rows alone set the pace")
     parser.add("--every", 10.0, "seconds from one delta to the next")
     parser.add("--rounds", 3, "windows with the exporter")
     parser.add("--data", None, "where the servers keep their files")
     parser.add("--exports", None, "where the exporter writes, such as /dev/shm in place of another machine")
     args = parser.parse()
+    cores, apart = sorted(os.sched_getaffinity(0)), args.cores_apart
+    args.training_cores, args.exporter_cores = cores[: -2 * apart], cores[-2 * apart : -apart]
+    args.reader_cores = cores[-apart:]
+    os.sched_setaffinity(0, args.training_cores)
     with (
         tempfile.TemporaryDirectory(dir=args.data) as folder,
         tempfile.TemporaryDirectory(dir=args.exports) as exports,
@@ -52,16 +64,19 @@ def serving():
         embank.connect(cluster.address, cache=NO_CACHE) as client,
     ):
         sizes = {"small": args.rows // 10, "ads": args.rows}
-        print_table([time_deltas(client, name, rows, Path(exports, name)) for name, rows in sizes.items()])
+        print_table(
+            [time_deltas(client, name, rows, args.dim, Path(exports, name)) for name, rows in sizes.items()]
+        )
+        client.drop_table("small")
         row = train_and_serve(args, cluster, client, Path(exports, "ads"))
     save("serving", row)
-    return row["speed_kept"] < MARK
+    return row["speed_kept"] < MARK or max(row["delta_s"], row["refresh_s"]) > args.every
 
 
-def time_deltas(client, name, rows, url):
+def time_deltas(client, name, rows, dim, url):
     """Fills and exports a table, and times deltas of rows at random places while nothing else runs."""
     rng = np.random.default_rng(0)
-    weights = rng.standard_normal((rows, 1), np.float32) * rng.standard_normal(DIM, np.float32)
+    weights = rng.standard_normal((rows, 1), np.float32) * rng.standard_normal(dim, np.float32)
     client.import_table(name, weights, optimizer=embank.RowwiseAdagrad(lr=0.05))
     table = client.table(name)
     times = {"Rows in the table": f"{rows:,}", "Full export": f"{timed(client.export, name, url):.1f} s"}
@@ -78,25 +93,29 @@ def time_deltas(client, name, rows, url):
 
 def train_and_serve(args, cluster, client, url):
     began = time.monotonic()
+    os.sched_setaffinity(0, args.reader_cores)
     reader = embank.serving.Reader(url)
     open_s, deltas, calm, followed = time.monotonic() - began, [], [], []
     with contextlib.ExitStack() as stack:
         served = stack.enter_context(serving_from(reader, args.rows))
-        with training(args, cluster.address) as speed_during:
+        with training(args, cluster.address) as speed_in:
             window_s = DELTAS_A_WINDOW * args.every
-            time.sleep(window_s / 2)
-            calm.append(speed_during(time.sleep, window_s))
+            time.sleep(2 * window_s)  # Training speeds up at first, as leases grow.
+            calm.append(speed_in(span_of(time.sleep, window_s)))
             for _ in range(args.rounds):
-                with following(cluster, url, args.every) as reports:
+                with following(args, cluster, url) as reports:
                     next(reports), next(reports)  # The first catches up, and may delay the second.
-                    followed.append(speed_during(deltas.extend, itertools.islice(reports, DELTAS_A_WINDOW)))
-                calm.append(speed_during(time.sleep, window_s))
+                    window = span_of(deltas.extend, itertools.islice(reports, DELTAS_A_WINDOW))
+                followed.append(speed_in(window))
+                calm.append(speed_in(span_of(time.sleep, window_s)))
+            lost_s = [time_lost(delta, speed_in) for delta in deltas]
 
-            primary, reports = cluster.holders()[0], stack.enter_context(following(cluster, url, args.every))
+            primary, reports = cluster.holders()[0], stack.enter_context(following(args, cluster, url))
             next(reports)
             took = next(reports)["seconds"]
             time.sleep(max(0, args.every - took) + took / 3)
             primary.kill()
+            shutil.rmtree(primary.data)
             next(reports), next(reports)
         client.table("ads").delete(np.arange(0, args.rows, 1000))
         ended = time.time()
@@ -107,20 +126,35 @@ def train_and_serve(args, cluster, client, url):
         assert reader.lookup(ids).tobytes() == client.table("ads").read(ids)[0].tobytes()
     print("k samples/s without:", *(f"{it / 1e3:.1f}" for it in calm), end="; ")
     print("with:", *(f"{it / 1e3:.1f}" for it in followed))
+    print("seconds of training that each delta cost:", *(f"{it:.2f}" for it in lost_s))
     return {
         "rows": args.rows,
+        "dim": args.dim,
         "hosts": args.hosts,
+        "cores": len(args.training_cores),
+        "cores_apart": args.cores_apart,
         "step_ms": args.step_ms,
         "exports": args.exports,
         "every_s": args.every,
         "k_samples_per_s": round(statistics.mean(calm) / 1e3, 1),
         "speed_kept": round(statistics.mean(followed) / statistics.mean(calm), 3),
+        "lost_s": round(statistics.mean(lost_s), 2),
         "delta_rows": statistics.median_low(it["rows"] for it in deltas),
         "delta_s": round(statistics.median(it["seconds"] for it in deltas), 2),
         "open_s": round(open_s, 1),
         "refresh_s": round(statistics.median(served["refresh"]), 2),
         **{f"lookup_p{p}_ms": round(np.percentile(served["lookup"], p) * 1e3, 1) for p in (50, 99, 100)},
     }
+
+
+def time_lost(delta, speed_in):
+    """Compares training during a delta with as long before and after it, so slow changes in speed cancel.
+
+    That means little unless deltas take under half of the time.
+    """
+    seconds, ended = delta["seconds"], delta["ended"]
+    before, during, after = (speed_in((ended + (i - 1) * seconds, ended + i * seconds)) for i in (-1, 0, 1))
+    return seconds * (1 - 2 * during / (before + after))
 
 
 def batches(rows, worker):
@@ -131,30 +165,32 @@ def batches(rows, worker):
 
 @contextlib.contextmanager
 def training(args, address):
-    """Gives a function that makes a call, and returns the samples a second meanwhile."""
+    """Gives a function that returns the samples a second between two past times."""
     context = multiprocessing.get_context("spawn")
-    steps, last_step = context.RawValue("q"), context.RawValue("q", 2**62)
-    jobs = [(args, address, host, steps, last_step) for host in range(args.hosts)]
+    steps, last_step = context.RawValue("q"), context.RawValue("q", MAX_STEPS)
+    step_times = context.RawArray("d", MAX_STEPS)
+    jobs = [(args, address, host, steps, step_times, last_step) for host in range(args.hosts)]
     hosts = [context.Process(target=train, args=job, daemon=True) for job in jobs]
     for host in hosts:
         host.start()
     wait_until(lambda: steps.value, "training has begun")
 
-    def speed_during(call, argument):
-        before, seconds = steps.value, timed(call, argument)
-        return (steps.value - before) * args.hosts * BATCH / seconds
+    def speed_in(span):
+        first, last = (bisect.bisect(step_times, it, hi=steps.value) for it in span)
+        return (last - first) * args.hosts * BATCH / (span[1] - span[0])
 
-    yield speed_during
+    yield speed_in
     last_step.value = steps.value + 100  # No host is that far ahead.
     for host in hosts:
         host.join()
         assert host.exitcode == 0
 
 
-def train(args, address, host, steps, last_step):
+def train(args, address, host, steps, step_times, last_step):
+    os.sched_setaffinity(0, args.training_cores)
     stream = batches(args.rows, host)
     ahead = list(itertools.islice(stream, STEPS_AHEAD))
-    gradients = np.random.default_rng(host).standard_normal((*ahead[0].shape, DIM), np.float32)
+    gradients = np.random.default_rng(host).standard_normal((*ahead[0].shape, args.dim), np.float32)
     with embank.connect(address) as client:
         table = client.table("ads")
         with client.job("serving", [table], host=host, hosts=args.hosts) as job:
@@ -166,18 +202,19 @@ def train(args, address, host, steps, last_step):
                 table.update(ids, gradients)
                 job.step()
                 if host == 0:
-                    steps.value = step
+                    step_times[step], steps.value = time.monotonic(), step
             job.drain()
 
 
 @contextlib.contextmanager
-def following(cluster, url, every):
+def following(args, cluster, url):
     """Runs the exporter, and gives what it reports of each delta."""
-    flags = ["--follow", "--every", str(every), "--json"]
+    flags = ["--follow", "--every", str(args.every), "--json"]
+    cores = ",".join(map(str, args.exporter_cores))
     command = [*embank_command(), "export", cluster.address, "ads", url, *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as exporter:
+    with subprocess.Popen(["taskset", "--cpu-list", cores, *command], stdout=subprocess.PIPE) as exporter:
         try:
-            yield map(json.loads, exporter.stdout)
+            yield (json.loads(line) | {"ended": time.monotonic()} for line in exporter.stdout)
         finally:
             exporter.terminate()
 
@@ -197,6 +234,10 @@ def serving_from(reader, rows):
             began = time.monotonic()
             if deltas := reader.refresh():
                 seconds["refresh"].append((time.monotonic() - began) / deltas)
+                latest = Path(reader.cursor)
+                for parts in latest.parent.glob("delta-*/"):
+                    if parts.is_dir() and parts.name <= latest.stem:
+                        shutil.rmtree(parts)
             time.sleep(0.2)
 
     with ThreadPoolExecutor() as pool:
@@ -209,7 +250,12 @@ def serving_from(reader, rows):
                 thread.result()
 
 
-def timed(call, *arguments, **keywords):
+def span_of(call, *arguments, **keywords):
     began = time.monotonic()
     call(*arguments, **keywords)
-    return time.monotonic() - began
+    return began, time.monotonic()
+
+
+def timed(call, *arguments, **keywords):
+    began, ended = span_of(call, *arguments, **keywords)
+    return ended - began

@@ -10,12 +10,14 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [passing-the-gate](passing-the-gate.md): three causes of loss and their cures, fewer urgent rows, and three ways to fewer bytes that did not pay.
 - [planned-host](planned-host.md): a group that orders calls, partitions that plan each step, and what was left out of the first design.
 - [shorter-rounds](shorter-rounds.md): where a round's time went, and forecasts, by which only rows in two consecutive steps are peeked at.
+- [arenas](arenas.md): rows and gradients pass without a copy in the agent, batches are joined ahead, and bulk work gives way.
 - [host-step-measured](host-step-measured.md): rounds and the planned host against the design before them, and the aims that they missed.
 - [local-steps](local-steps.md): running the real optimizer in the cache, and copies that follow their row's budget.
 - [cache-policy](cache-policy.md): which rows the cache keeps.
 - [max-age](max-age.md): how long a gradient may wait.
 - [compact-wire](compact-wire.md): half of `int8`'s bytes, and the rows whose gradients must not be skipped.
 - [predicted-rows](predicted-rows.md): an account of every byte, and the codec that replaced the rotation because gradients are not noise.
+- [faster-codec](faster-codec.md): why the codec now takes 32 rows at a time through stages, and what that saved a server.
 - [compact-suspected](compact-suspected.md): two bad runs on that wire, and why timing is the likelier cause.
 - [short-ids](short-ids.md): why a connection, and not a shard, remembers the ids that it has seen.
 
@@ -50,7 +52,7 @@ Figures and commands are of the commits that they name; today's are in [performa
 - [ending-a-job](ending-a-job.md): who decides how long a leaving trainer waits, updates that were never stepped, and what `bytes` counts.
 - [convert](convert.md): moving a model's tables in one line, and finding its ids in a batch.
 - [defaults](defaults.md): first values and a rate that train, one local cluster for a job, and clients that nobody closes.
-- [deltas](deltas.md): changed rows for serving, finding them without a sweep, and the follower that a new server killed.
+- [deltas](deltas.md): changed rows for serving, finding them without a sweep, the follower that a new server killed, and why a delta does not rest.
 - [security](security.md): TLS, tokens and strangers.
 - [protobuf](protobuf.md): a format that can gain a field, and what an older process must not ignore.
 - [operations](operations.md): workers' metrics, manifests, the build, and following the runbook.

@@ -7,13 +7,13 @@ of the cluster's failure timeout.
 
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 
 from testing.audit import workers
-from testing.audit.cluster import Cluster
+from testing.audit.cluster import SHARDS, Cluster
 from testing.audit.faults import Faults
 from testing.audit.hosts import Process
 from testing.audit.liveness import SLACK_S
@@ -21,6 +21,8 @@ from testing.audit.operations import CommandFailed
 
 _LONG_S = 3.0
 """Long enough for a failover to finish."""
+_SPARE_BYTES = 48 << 20
+_TRIMMED_LOG_BYTES = 128 << 20
 
 
 class Episode:
@@ -133,24 +135,38 @@ class Episode:
         self._hold(self._faults.lose_replies(self._cluster.servers, self._cluster.servers))
 
     def lose_packets(self) -> None:
-        self._hold(self._faults.lose_packets(self._server, self._draw.choice([2, 10, 30])))
+        self._hold(self._faults.lose_packets([self._server], self._draw.choice([2, 10, 30])))
 
-    # Disks.
+    def congest_links(self) -> None:
+        """The servers' queues are full and drop packets, but nothing has failed."""
+        with self._congestion():
+            self._cluster.operator.watch_for_alarms(_LONG_S + 2)
+
+    def fail_over_on_congested_links(self) -> None:
+        with self._congestion():
+            self._wait(1.0)
+            self._hold_long(self._harmless_fault(self._server))
+
+    def fail_over_on_lossy_links(self) -> None:
+        with self._faults.lose_packets(self._cluster.servers, self._draw.choice([1, 5])):
+            self._hold_long(self._harmless_fault(self._server))
+
+    # Disks and memory.
 
     def wipe_disk(self) -> None:
         self._hold(self._faults.wipe(self._server))
 
     def roll_back_disk(self) -> None:
-        copy = self._faults.copy_disk(self._server)
+        self._faults.copy_disks(self._server)
         self._wait(2.0)
-        self._hold(self._faults.roll_back(self._server, copy))
+        self._hold(self._faults.roll_back(self._server))
 
     def roll_back_disk_while_all_are_down(self) -> None:
         """The server with the old disk comes back first, and must not pass it off as current."""
-        copy = self._faults.copy_disk(self._server)
+        self._faults.copy_disks(self._server)
         self._wait(2.0)
         with self._faults.kill(*(s for s in self._cluster.servers if s is not self._server)):
-            self._hold(self._faults.roll_back(self._server, copy), 0.0)
+            self._hold(self._faults.roll_back(self._server), 0.0)
             self._wait()
 
     def corrupt_disk(self) -> None:
@@ -159,6 +175,14 @@ class Episode:
     def fill_disk(self) -> None:
         self._may_exit = self._server
         self._hold(self._faults.fill_disk(self._server))
+
+    def fill_memory(self) -> None:
+        """All servers are nearly full and one refuses writes, so a failed server's copies fit nowhere."""
+        operator = self._cluster.operator
+        with self._faults.limit_memory(self._cluster.servers, operator.most_memory_used() + _SPARE_BYTES):
+            with operator.filled_memory():
+                self._hold_long(self._harmless_fault(self._server))
+            self._wait()
 
     # Coordinators and etcd.
 
@@ -181,11 +205,20 @@ class Episode:
             time.sleep(SLACK_S + 2)
 
     def lose_etcd_data(self) -> None:
-        """The one scenario in which the operator helps, as the runbook says."""
+        """Here and in the next three the operator helps, as the runbook says."""
         self._hold(self._faults.wipe(*self._cluster.etcd), 1.0)
         time.sleep(_LONG_S)
         self._cluster.operator.command("rewrite-map")
         self._hold_long(self._harmless_fault(self._server))
+
+    def roll_back_map(self) -> None:
+        self._mend_map(self._old_map(), [self._server])
+
+    def roll_back_map_in_power_cut(self) -> None:
+        self._mend_map(self._old_map(), self._cluster.servers)
+
+    def lose_map_in_power_cut(self) -> None:
+        self._mend_map(self._faults.wipe(*self._cluster.etcd), self._cluster.servers)
 
     def outage(self) -> None:
         """With no coordinator nothing fails over, so some shards stay down and the rest serve."""
@@ -228,6 +261,11 @@ class Episode:
             self._hold(self._harmless_fault(self._server))
             saving.result()
 
+    def power_cut_after_logs_were_trimmed(self) -> None:
+        """Small tables would otherwise never be saved in extents, and every restart would replay all."""
+        self._cluster.operator.lengthen_logs(SHARDS * _TRIMMED_LOG_BYTES * self._draw.uniform(1.0, 1.6))
+        self._hold(self._faults.kill(*self._cluster.servers), 1.0)
+
     def fault_during_shard_moves(self) -> None:
         """A server is drained; then it returns to service, and shards move back."""
         operator, drained = self._cluster.operator, self._cluster.server_id(self._server)
@@ -238,6 +276,31 @@ class Episode:
                 draining.result()
             operator.command("drain", drained, "--undo")
             self._strike_while_copying(self._server, self._second)
+
+    def _old_map(self) -> AbstractContextManager[None]:
+        """Backs the map up and lets a server fail. The fault that it returns restores that backup."""
+        cluster = self._cluster
+        self._faults.copy_disks(*cluster.etcd)
+        self._hold_long(self._harmless_fault(self._second))
+        cluster.operator.await_redundancy(cluster.supervise)
+        return self._faults.roll_back(*cluster.etcd)
+
+    def _mend_map(self, fault: AbstractContextManager[object], servers: Sequence[Process]) -> None:
+        """The coordinators return first, when they can least know what their map lacks."""
+        operator = self._cluster.operator
+        operator.add_marker()
+        with self._faults.kill(*servers):
+            with self._faults.kill(*self._cluster.coordinators):
+                self._hold(fault, 1.0)
+            operator.ask_for_next_marker(_LONG_S)
+        operator.ask_for_next_marker(1.0)
+        operator.rewrite_map()
+        operator.add_marker()
+        self._hold_long(self._harmless_fault(self._server))
+        operator.read_markers()
+
+    def _congestion(self) -> AbstractContextManager[None]:
+        return self._faults.congest(self._cluster.servers, self._draw.choice([2, 5]) * self._cluster.scale)
 
     def _strike_while_copying(self, *candidates: Process, keep_running: Process | None = None) -> None:
         self._cluster.operator.await_copying()
@@ -250,7 +313,7 @@ class Episode:
         """At full speed a copy would be over before any fault could hit it."""
         with ExitStack() as throttles:
             for server in self._cluster.servers:
-                throttles.enter_context(server.host.throttled(mbit_s=30))
+                throttles.enter_context(server.host.throttled(mbit_s=30 * self._cluster.scale))
             yield
 
     @contextmanager

@@ -3,8 +3,8 @@
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -18,6 +18,8 @@ EMBANK = [sys.executable, "-m", "embank"]
 _RECOVERY_S = 60.0
 _PROBE_S = 10.0
 _COMMAND_S = 120.0
+_BURIED = 512
+_NO_CACHE = embank.CacheConfig(bytes=0)
 _PROBE_IDS = np.arange(256, dtype=np.uint64)  # Enough to fall on every shard.
 
 
@@ -37,6 +39,7 @@ class Operator:
         self._servers, self._checkpoints = servers, checkpoints
         self.saved: list[int] = []
         """The checkpoints that were taken."""
+        self._batches_born = self._markers = 0
 
     def status(self) -> dict[str, Any]:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
@@ -70,6 +73,108 @@ class Operator:
                 if copying := states & {"rebuilding", "moving"}:
                     return self.recorder.note("copying", name=min(copying))
                 time.sleep(0.02)
+
+    def watch_for_alarms(self, seconds: float) -> None:
+        """Records each server that is taken for dead meanwhile, and each shard that loses its backup."""
+        deadline = time.monotonic() + seconds
+        with (
+            embank.connect(self.address, timeout=_PROBE_S) as client,
+            self.recorder.call("congestion") as got,
+        ):
+            up = {server["id"] for server in client.status()["servers"] if server["state"] == "up"}
+            got["alarms"] = alarms = set()
+            while time.monotonic() < deadline:
+                status = client.status()
+                alarms |= {
+                    f"server {s['id']}" for s in status["servers"] if s["id"] in up and s["state"] != "up"
+                }
+                alarms |= {f"shard {s['id']}" for s in status["shards"] if s["state"] == "rebuilding"}
+                time.sleep(0.1)
+
+    def most_memory_used(self) -> int:
+        return max(int(it["usage"]["memory_bytes"]) for it in self.status()["servers"] if it["state"] == "up")
+
+    @contextmanager
+    def filled_memory(self) -> Iterator[None]:
+        """Grows a table until a server refuses it for lack of memory, and drops it after the block."""
+        ids, gradients = np.arange(1024), np.ones((1024, 256), np.float32)
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+            client.table("filler", dim=256, optimizer=embank.Sgd(lr=1.0))
+        with self.recorder.call("fill") as got:
+            deadline = time.monotonic() + _RECOVERY_S
+            while "name" not in got:
+                if time.monotonic() > deadline:
+                    raise RuntimeError("no server has refused a write for lack of memory")
+                try:
+                    with embank.connect(self.address, timeout=2.0, cache=_NO_CACHE) as client:
+                        for _ in range(16):
+                            ids += len(ids)
+                            client.table("filler").update(ids, gradients)
+                except embank.UpdatesLost as lost:
+                    if isinstance(lost.reason, embank.Full):
+                        got["name"] = f"until {lost.reason}"
+                except embank.Unavailable:
+                    continue
+        yield
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+            client.drop_table("filler")
+
+    def lengthen_logs(self, size: float) -> None:
+        """Pushes about `size` bytes of gradients to a few wide rows."""
+        gradients = np.ones((len(_PROBE_IDS), 4096), np.float32)
+        with embank.connect(self.address, timeout=_RECOVERY_S, cache=_NO_CACHE) as client:
+            table = client.table("wide", dim=4096, optimizer=embank.Sgd(lr=1.0))
+            for _ in range(int(size / gradients.nbytes)):
+                table.update(_PROBE_IDS, gradients)
+                table.flush()
+
+    def add_marker(self) -> None:
+        """Creates a table whose rows hold its number, which would show in another table that got its id."""
+        number = self._markers = self._markers + 1
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client:
+            table = _open_narrow(client, f"marker-{number}")
+            table.update(_PROBE_IDS, np.full((len(_PROBE_IDS), 1), -number, np.float32))
+            table.flush()
+
+    def ask_for_next_marker(self, timeout: float) -> None:
+        """While the map is in doubt this should be refused. If it is not, the marker will show any harm."""
+        with suppress(embank.Unavailable), embank.connect(self.address, timeout=timeout) as client:
+            _open_narrow(client, f"marker-{self._markers + 1}")
+
+    def read_markers(self) -> None:
+        with (
+            embank.connect(self.address, timeout=_RECOVERY_S) as client,
+            self.recorder.call("markers") as got,
+        ):
+            tables = {
+                number: _open_narrow(client, f"marker-{number}") for number in range(1, self._markers + 1)
+            }
+            got["found"] = {number: set(table.read(_PROBE_IDS)[0].flat) for number, table in tables.items()}
+
+    def bury_and_dig(self) -> None:
+        """Writes a batch of rows, deletes half of each of two older ones, and reads all batches so far.
+
+        A row so lives long enough to be saved in an extent, and nothing but a deletion may remove it.
+        """
+        born = self._batches_born = self._batches_born + 1
+        rows = np.arange(born * _BURIED)
+        ids, age, lifetime = oracle.ids(rows), born - 1 - rows // _BURIED, np.where(rows % 2, 2, 5)
+        with embank.connect(self.address, timeout=_RECOVERY_S) as client, self.recorder.call("dig") as got:
+            table = _open_narrow(client, "buried")
+            table.update(ids[age == 0], np.full((_BURIED, 1), -1, np.float32))
+            table.delete(ids[age == lifetime])
+            values = table.read(ids)[0][:, 0]
+            got["returned"] = np.flatnonzero((age >= lifetime) & (values != 0))
+            got["vanished"] = np.flatnonzero((age < lifetime) & (values != 1))
+
+    def rewrite_map(self) -> None:
+        """The command is refused until every server has started."""
+        deadline = time.monotonic() + _RECOVERY_S
+        while time.monotonic() < deadline:
+            with suppress(CommandFailed):
+                return self.command("rewrite-map")
+            time.sleep(1.0)
+        self.command("rewrite-map")
 
     def command(self, verb: str, *arguments: object) -> None:
         words = [str(argument) for argument in arguments]
@@ -105,7 +210,7 @@ class Operator:
 
     def _probe(self) -> bool:
         with embank.connect(self.address, timeout=_PROBE_S) as client:
-            table = client.table("probe", dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+            table = _open_narrow(client, "probe")
             table.update(_PROBE_IDS, np.ones((len(_PROBE_IDS), 1), np.float32))
             table.flush()
         return True
@@ -121,3 +226,7 @@ class Operator:
             if shard["state"] != "healthy" or len(up & {shard["primary"], *shard["in_sync"]}) < 2
         ]
         return f"shards without two copies: {short}" if short else ""
+
+
+def _open_narrow(client: embank.Client, name: str) -> embank.Table:
+    return client.table(name, dim=1, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())

@@ -165,6 +165,7 @@ impl Group {
             Report::HistoryOver(history) if history == self.tables.history => self.end_history(),
             Report::HistoryOver(_) => {}
             Report::Waiting(round) => self.steps.handle_waiting(shard, round),
+            Report::Full(full) => self.steps.handle_full(shard, full),
             Report::Broken(why) => self.end_job(now, why),
         }
     }
@@ -318,7 +319,7 @@ impl Group {
             }
         }
         let rows = ready!(self.fetches.take_all(fetches));
-        if self.fetches.is_empty() && self.config.job.is_some() && self.config.mode() == Mode::Solo {
+        if self.fetches.is_empty() && self.config.job.is_some() {
             self.out.send(Order::RowsTaken);
         }
         batches.iter().for_each(|(table, batch)| self.tables.count_lookup(*table, batch, now - began));

@@ -5,6 +5,7 @@
 //! trainers wait for. The second is done while they compute.
 
 mod asking;
+mod batches;
 mod buffers;
 mod copies;
 mod execute;
@@ -37,7 +38,7 @@ use crate::command::{Event, JointStep, Order, Report, Ticket};
 use crate::config::{Handle, HostConfig, Mode};
 use crate::stream::{Destination, News, Stream};
 
-/// How long a solo host's second half of a step waits for the trainers to take their next rows. If it began at once, it
+/// How long after its beginning the second half of a step waits for the trainers to take their next rows. If it began at once, it
 /// would keep the cores on which they are about to wake.
 const RIGHT_OF_WAY: Duration = Duration::from_millis(4);
 
@@ -57,7 +58,7 @@ pub(crate) struct ShardCache {
     owes_ready: bool,
     /// Whether the latest step has a peek, whose answer shows that every host has taken that step.
     has_peeked: bool,
-    /// Whether the group has been told that the open round waits for other hosts.
+    /// Whether the group has been told that the open round waits, for other hosts or for room.
     has_reported_wait: bool,
     /// Tickets that are done once so many pushes have met their fate, or else once the writer is closed.
     flushes: Vec<(Ticket, Option<u64>)>,
@@ -99,7 +100,9 @@ impl ShardCache {
         match **order {
             Order::Leave => _ = self.leaves_at.get_or_insert(now + self.state.config.leave_timeout),
             Order::LeaveNow | Order::EndHistory | Order::Stop { .. } => self.leaves_at = Some(now),
-            Order::AskWhoIsMissing => self.state.stream.pushes.ask_who_is_missing(),
+            // The question stands until the host's next step, through new primaries and rounds that have yet to open.
+            Order::AskWhoIsMissing => self.state.stream.pushes.asks_who_is_missing = true,
+            Order::Step(_) => self.state.stream.pushes.asks_who_is_missing = false,
             _ => {}
         }
         self.orders.push_back(order.clone());
@@ -125,12 +128,20 @@ impl ShardCache {
                 ) {
                     self.expected.peeked = answer.peeked;
                 }
+                for section in question.sections.iter().filter(|_| answer.has_forgotten_forecast) {
+                    state.count_unrepeatable(section.table.handle);
+                }
                 self.reader.handle_answer(question, &answer.tables, as_of, state)
             }
             Some(News::Waiting(hosts)) => {
                 self.has_reported_wait = true;
                 state.reports.add(Report::Waiting(Some((state.step.saturating_sub(1), hosts))));
             }
+            Some(News::Full(full)) if state.mode == Mode::Synchronous => {
+                self.has_reported_wait = true;
+                state.reports.add(Report::Full(full));
+            }
+            Some(News::Full(_)) => {}
             Some(News::Dropped(id)) => {
                 let dropped = state.tables.values().find(|known| known.table.info.id == id);
                 if let Some(known) = dropped {
@@ -172,8 +183,8 @@ impl ShardCache {
         }
         self.reader.serve(self.plan.is_none(), &mut self.state);
         self.state.recall_overtaken_rows();
-        self.gives_way_until
-            .take_if(|until| *until <= now || !self.orders.is_empty() || self.reader.has_lookups());
+        let is_needed = self.reader.has_lookups() && !self.reader.is_peeking(&self.state);
+        self.gives_way_until.take_if(|until| *until <= now || !self.orders.is_empty() || is_needed);
         if self.flush_deadline().is_some_and(|deadline| deadline <= now) {
             self.push_old_gradients();
         }
@@ -250,7 +261,7 @@ impl ShardCache {
             }
         }
         std::mem::take(&mut self.expected).settle(state);
-        let mut plan = Plan::new(step, state, &mut self.reader, &mut self.calendar);
+        let mut plan = Plan::new(step, state, &mut self.reader.batches, &mut self.calendar);
         state.step += 1;
         match state.mode {
             Mode::Solo => execute::hold(&mut plan, state),
@@ -259,12 +270,11 @@ impl ShardCache {
             Mode::FreeRunning => writing::push_rest(&plan, state),
         }
         self.has_peeked = self.reader.begin_step(state);
-        self.gives_way_until =
-            (state.mode == Mode::Solo && !plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
+        self.gives_way_until = (!plan.step.next.is_empty()).then(|| state.now + RIGHT_OF_WAY);
         (self.plan, self.owes_ready) = (Some(plan), true);
     }
 
-    /// The second half: the other rows' gradients, and the reads for later steps.
+    /// The second half: the other rows' gradients, the reads for later steps, and joining the next step's batches.
     fn finish_step(&mut self) {
         let (Some(mut plan), state) = (self.plan.take(), &mut self.state) else { return };
         plan.add_cold_rows(state);
@@ -278,9 +288,9 @@ impl ShardCache {
             let due = self.calendar.get(&state.step).map(Vec::as_slice);
             self.expected = ExpectedPushes::announce(batches.chain(due), state);
         }
-        self.reader.release(&plan.step.finished, state);
+        self.reader.batches.release(&plan.step.finished, state);
         plan.pinned.iter().for_each(|slots| state.copies.unpin_all(slots));
-        self.reader.join_ahead(&plan.step.next, state);
+        self.reader.batches.join_ahead(&plan.step.next, state);
 
         if self.flush_deadline().is_some() {
             self.push_old_gradients();
@@ -330,13 +340,15 @@ impl ShardCache {
                     .prefetch(&Vec::from_iter(batches.iter().map(|it| (state.step, it.clone()))), state);
             }
             Order::Release(batches) => {
-                self.reader.release(batches, state);
+                self.reader.batches.release(batches, state);
                 self.reader.cancel_unwanted_reads(state);
             }
             Order::Lookup { ticket, rows, horizon } => {
-                self.reader.begin_lookup(*ticket, rows, *horizon, state)
+                rows.upgrade().inspect(|rows| self.reader.begin_lookup(*ticket, rows, *horizon, state));
             }
-            Order::Read { ticket, rows } => asking::ask_exactly(*ticket, rows, state),
+            Order::Read { ticket, rows } => {
+                rows.upgrade().inspect(|rows| asking::ask_exactly(*ticket, rows, state));
+            }
             Order::Cancel(ticket) => {
                 self.reader.cancel(*ticket, state);
                 self.flushes.retain(|flush| flush.0 != *ticket);
@@ -344,7 +356,7 @@ impl ShardCache {
             Order::Step(step) if state.config.job.is_some() || step.touches(state.shard) => {
                 self.begin_step(step.clone())
             }
-            Order::Step(step) => self.reader.release(&step.finished, state),
+            Order::Step(step) => self.reader.batches.release(&step.finished, state),
             Order::Flush { ticket, tables } => self.flush(*ticket, tables),
             Order::Overwrite { ticket, batch, values } => {
                 writing::overwrite(batch, values.get(), state);
@@ -431,7 +443,7 @@ impl ShardCache {
         }
         state.stream.pushes.leave_rounds();
         state.mode = Mode::Solo;
-        self.reader.join_ahead(&[], state);
+        self.reader.batches.join_ahead(&[], state);
         self.reader.begin_step(state);
         for question in state.stream.reads.cancel(|question| question.kind != ReadKind::Plain) {
             self.reader.handle_answer(question, &[], state.now, state);
