@@ -2,8 +2,8 @@
 
 import contextlib
 import ctypes
-import multiprocessing
 import mmap
+import multiprocessing
 import os
 import re
 import signal
@@ -151,7 +151,7 @@ def scribble_during_calls(table: embank.Table, calls: int) -> int:
     """Overwrites the shared memory while the agent works on it. Returns how many calls were refused."""
     ids, done, refused = np.arange(10**6, 10**6 + 5000), threading.Event(), 0
     gradients = np.ones_like(table.lookup(ids))
-    pages = shared_pages_in_use()
+    agent, pages = agent_of(table), shared_pages_in_use()
 
     def scribble() -> None:
         random = np.random.default_rng(0)
@@ -162,15 +162,15 @@ def scribble_during_calls(table: embank.Table, calls: int) -> int:
 
     scribbler = threading.Thread(target=scribble)
     scribbler.start()
-    # The steps begin once the scribbler has been seen to spoil a call.
-    for _ in range(100 * calls):
+    for _ in range(calls):
+        pages = shared_pages_in_use()
+        # On a busy machine the scribbler seldom runs, so before each step one lookup is kept waiting for it.
+        os.kill(agent, signal.SIGSTOP)
+        threading.Timer(0.005, os.kill, (agent, signal.SIGCONT)).start()
         try:
             table.lookup(ids)
         except ValueError:
             refused += 1
-            break
-    for _ in range(calls):
-        pages = shared_pages_in_use()
         try:
             table.lookup(ids)
             table.job.step([(table, ids, gradients)])
