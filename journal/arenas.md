@@ -9,7 +9,7 @@ This page follows one job: a host of four workers on `standin`, with 8 shards an
 
     embank bench --workload standin --hosts 1 --workers 4 --barrier --wire compact --threads 2 --shards 8 --steps 200 --warmup 50% --step-ms 15
 
-All figures here are from 8 cores of a busy machine, and are single runs unless a range is given. [host-step-measured](host-step-measured.md) has the runs on a quiet one.
+All figures here are from 8 cores of a busy machine, and are single runs unless a range is given. [host-step-measured](host-step-measured.md) has the runs on a quiet one, **where the same job waits twice as long.**
 
 ## What was changed
 

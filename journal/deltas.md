@@ -96,6 +96,16 @@ killed during a delta, and the reader ended with the cluster's rows to the bit.
 Other work on the machine moved a window by more than deltas do, so "kept" cannot tell 95% from 100%, nor the new code from the old. We trust the next column more. It compares each of nine deltas with the
 moments just before and after it, though it would miss a cost that lingers. By that measure training keeps 98% with deltas to memory, and 95.5% with deltas to the servers' own disk.
 
+The full size, 20 million rows of 64 floats, ran later on a quiet 32-core machine (`84cd502`, `--cores-apart 3`), once for each destination. Both readers ended with exactly the cluster's rows.
+
+| Deltas go to | Thousands of samples a second without | With | Kept | Training lost to a delta |
+|---|--:|--:|--:|--:|
+| Memory | 108, 92, 88, 98 | 85, 99, 87 | 94% | 0.33 s (0.15 to 0.64) |
+| The servers' disk | 78, 102, 104, 107 | 67, 97, 95 | 89% | 1.65 s (0.34 to 3.45) |
+
+So with deltas to memory the aim of 95% lies between the two measures, 94% and 97%. **With deltas on the servers' own disk it is missed.** Four of those nine deltas cost 2 to 3.5 s each. Only the destination differs,
+so we take it that the log's syncs wait behind a delta's 1.3 GB.
+
 ## A reader with a lock for each shard
 
 With one lock, the reader changed 512 rows and then waited for a whole lookup. Busy lookups therefore starved it. Now each shard has a lock, a lookup visits the shards in turn, and half of the cores check and apply

@@ -20,7 +20,8 @@ The old runs' range is up to a third wide. The old and new ranges overlap only f
 | Servers' CPU for a row, in pushes of 70 rows | 0.7 | 0.84 | 0.74 | missed |
 | The same in pushes of 860 | 0.8 | 0.82 | 0.63 | met |
 
-The prototype's wait was about a tenth of the old one. The first case now waits 5.4 ms, where [arenas](arenas.md) found 2.3 to 3.0 in shorter runs on 8 cores of another machine. We have not found out why they differ.
+The prototype's wait was about a tenth of the old one. The first case now waits 5.4 ms, where [arenas](arenas.md) found 2.3 to 3.0 in shorter runs on 8 cores of another machine. It is the machine and not the run: that very command gave 5.0 ms here. This one has an AMD EPYC, and the other
+an Intel Xeon. Floats that pass between cores may cost more here, but we have no timestamps from this machine yet.
 
 The jobs that push have several hosts of one worker. With 4 hosts at batch 512, the wait fell to 0.33 of the old one, but the hosts' CPU rose to 1.19 times. With 64 at batch 32, the wait is 0.94 and the CPU 2.14 times, up from 1.83 the first time.
 That and the lone worker suggest a fixed cost for each step and shard. It was not profiled here.

@@ -77,6 +77,7 @@ An exact read ends this at once, because it may show a trainer that a row has go
 Old and new in turn, three times each, with the servers' files in memory, gave 0.75 to 0.84 and 0.95 to 0.96. The p99 of a step's wait was 17 to 20 ms and 12 ms, against 10 ms without a limit.
 With files on a disk that others were using, four pairs gave 0.96, 0.96, 0.99 and 1.38. The runs with a failover and a restore gave 0.98 and 1.00, but also 0.72 and 0.68.
 We put those down to the machine's load, which moved the same run between 177,000 and 235,000 samples a second. In five more, no step took longer than 0.2 s. Three pairs with their files in memory gave 0.97, 0.90 and 0.92.
+On a quiet machine with the files on disk (`84cd502`), three pairs gave 0.94, 0.97 and 0.95, and one with a failover and a restore 1.04. The servers' processes took 868 MB at its middle and 891 at its end.
 A removal in each of several steps in a row still makes lookups wait, and so does any removal with `max_read_delay=0`. A solo job always checks its copies at once.
 
 ## The servers' memory
