@@ -225,13 +225,13 @@ impl Reader {
             && let Some((piece, read_at)) =
                 gather(&pinned.slots, &lookup.rows, lookup.step, oldest_clock, state)
         {
-            if let Some(known) = state.tables.get_mut(&table) {
-                let current_at = read_at.saturating_add(known.own_clock);
-                known.oldest_gathered =
-                    Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
-            }
+            state.note_gathered(table, read_at);
             state.reports.add(Report::Rows { ticket: lookup.ticket, piece, as_of });
             return true;
+        }
+        // It keeps its bound while it waits. If no trainer has asked for it yet, later news must recall it.
+        if lookup.bound.is_some() {
+            state.note_gathered(table, oldest_clock);
         }
         if let Some(wanted) = wanted {
             wanted.add_lacking(table, &pinned.slots, oldest_clock, state);

@@ -45,8 +45,8 @@ pub(super) struct TableState {
     pub before_removal: Option<(u64, Time, u64)>,
     /// The latest read that asked for the clock alone.
     pub clock_read: ReadNumber,
-    /// The shard's clock at which the oldest copy that was gathered in this step was current. The group may be keeping
-    /// it for a lookup that has not begun.
+    /// The shard's clock at which the oldest copy that was gathered in this step, or may yet be, was current. The group
+    /// may be keeping it for a lookup that has not begun.
     pub oldest_gathered: Option<u64>,
     /// Answers to reads up to this one are for copies that have since been dropped.
     pub void_reads: ReadNumber,
@@ -81,6 +81,14 @@ impl State {
     pub fn count_unrepeatable(&mut self, table: Handle) {
         if self.mode == Mode::Synchronous {
             self.reports.counts(table).unrepeatable_events += 1;
+        }
+    }
+
+    /// Notes that a lookup has been given copies that were read at this `clock`, or may yet be.
+    pub fn note_gathered(&mut self, table: Handle, clock: u64) {
+        if let Some(known) = self.tables.get_mut(&table) {
+            let current_at = clock.saturating_add(known.own_clock);
+            known.oldest_gathered = Some(known.oldest_gathered.map_or(current_at, |it| it.min(current_at)));
         }
     }
 

@@ -3,6 +3,7 @@
 //! Jobs of several hosts need a primary's rounds, so the simulator tests those. `rounds` has only one host's side.
 
 mod copies;
+mod early_rows;
 mod exactness;
 mod hostile_network;
 mod memory;
