@@ -112,7 +112,7 @@ impl Transfers {
         check_vacant(location, &index)?;
 
         let folder = index.since.as_ref().map(|_| index.name().replace(".json", "/")).unwrap_or_default();
-        let prefix = format!("{folder}part-{:08x}-", rand::random::<u32>());
+        let prefix = format!("{folder}part-{:08x}-", embank_link::random::<u32>());
         let export = Export { location, index: &index, prefix: &prefix, if_too_old };
         let shards = self.for_each_shard("export", MAX_RELAYED_SHARDS, |shard, on_progress| {
             export.write_shard(self, shard, on_progress)

@@ -46,7 +46,7 @@ impl Transfers {
         let mut catalog = self.catalog()?;
         catalog.tables.retain(|table| !table.loading);
         let base = self.find_base(location, &catalog)?.filter(|_| !full);
-        let prefix = format!("{ROWS}/{created}-{:08x}-", rand::random::<u32>());
+        let prefix = format!("{ROWS}/{created}-{:08x}-", embank_link::random::<u32>());
         let save = Save { transfers: self, location, catalog, base, prefix, is_direct };
 
         let written = save.write_rows(created);

@@ -38,7 +38,7 @@ impl Transfers {
         swap: SwapOptions,
         fill: impl FnOnce(&[TableId]) -> Result<T>,
     ) -> Result<T> {
-        let token = format!("{LOADING}{:016x})", rand::random::<u64>());
+        let token = format!("{LOADING}{:016x})", embank_link::random::<u64>());
         let is_ours = |table: &TableInfo| table.loading && table.name.ends_with(&token);
         let outcome =
             self.change_catalog(|catalog| stage(catalog, tables, &token, swap)).and_then(|staged| {

@@ -141,7 +141,7 @@ impl Transfers {
     }
 
     pub(crate) fn job(&self, shard: ShardId) -> RemoteJob<'_> {
-        RemoteJob { transfers: self, shard, id: JobId(rand::random()), calls: 0, is_begun: false }
+        RemoteJob { transfers: self, shard, id: JobId(embank_link::random()), calls: 0, is_begun: false }
     }
 
     /// Sets rows of a table that is being loaded, and waits until they are committed.

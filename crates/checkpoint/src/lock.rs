@@ -91,7 +91,7 @@ impl<'a> WriteLock<'a> {
             if interrupted() {
                 return Err(Error::Interrupted);
             }
-            std::thread::sleep(RENEWAL_INTERVAL.mul_f64(rand::random_range(0.05..0.4)));
+            std::thread::sleep(RENEWAL_INTERVAL.mul_f64(embank_link::random_range(0.05..0.4)));
         }
     }
 
@@ -113,7 +113,7 @@ impl Drop for WriteLock<'_> {
 fn new_holder() -> String {
     let host =
         rustix::system::uname().nodename().to_string_lossy().replace(|c: char| !c.is_alphanumeric(), "-");
-    format!("{host}-{}-{:08x}", std::process::id(), rand::random::<u32>())
+    format!("{host}-{}-{:08x}", std::process::id(), embank_link::random::<u32>())
 }
 
 /// Each holder's files, by count.

@@ -39,7 +39,7 @@ impl Default for Options {
 pub(crate) fn coordinators(address: &str) -> Result<Vec<String>> {
     let parse = |one| embank_link::parse_address(one).map_err(|error| link_error(one, error));
     let mut all = address.split(',').map(parse).collect::<Result<Vec<_>>>()?;
-    let first = rand::random_range(0..all.len());
+    let first = embank_link::random_range(0..all.len());
     all.rotate_left(first);
     Ok(all)
 }
@@ -48,5 +48,5 @@ pub(crate) fn coordinators(address: &str) -> Result<Vec<String>> {
 /// and it stays short, because a failover waits on it.
 pub(crate) fn backoff(failures: u32) -> Duration {
     let ceiling = (Duration::from_millis(10) * 2u32.pow(failures.min(6))).min(Duration::from_millis(500));
-    if failures == 0 { Duration::ZERO } else { ceiling.mul_f64(rand::random_range(0.5..1.0)) }
+    if failures == 0 { Duration::ZERO } else { ceiling.mul_f64(embank_link::random_range(0.5..1.0)) }
 }

@@ -11,6 +11,7 @@
 //! The node speaks first so that a caller with the wrong version or without TLS learns why it is
 //! refused, and learns it before it has sent its token.
 
+mod entropy;
 mod framed;
 mod handshake;
 mod listener;
@@ -21,6 +22,7 @@ use std::net::SocketAddr;
 
 use embank_wire::{Malformed, Role};
 
+pub use entropy::{random, random_range};
 pub use framed::{Receiver, Sender};
 pub use handshake::connect;
 pub use listener::Listener;

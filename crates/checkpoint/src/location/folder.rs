@@ -21,7 +21,8 @@ impl Backend for Folder {
 
     fn publish(&self, name: &str, contents: Bytes) -> io::Result<()> {
         let path = self.0.join(name);
-        let mut draft = NewFile::create(self.0.join(format!("{name}.{:016x}.draft", rand::random::<u64>())))?;
+        let mut draft =
+            NewFile::create(self.0.join(format!("{name}.{:016x}.draft", embank_link::random::<u64>())))?;
         draft.write(contents)?;
         draft.file.sync_all()?;
         // A link, unlike a rename, refuses to replace a file. Not every file system has them.

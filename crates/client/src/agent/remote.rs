@@ -61,7 +61,7 @@ pub(crate) fn join(
         credentials: agent.credentials.clone(),
         timeout: options.timeout,
         cache_threads: options.cache_threads,
-        secret: rand::random(),
+        secret: embank_link::random(),
     };
     let (interrupted, mut attempts) = (options.interrupted, 0);
     loop {

@@ -55,7 +55,7 @@ impl HostedReplica {
         found: Recovered,
         disk: DiskQueue,
     ) -> Arc<HostedReplica> {
-        let settings = embank_shard::ShardConfig::new(shard, server.shards, rand::random());
+        let settings = embank_shard::ShardConfig::new(shard, server.shards, embank_link::random());
         let replica = Replica::new(settings, server.member, server.config.clone(), found, host::now());
         let summary = Mutex::new(Summary { memory_bytes: 0, ..Summary::of(&replica) });
         let mut maps = server.map.subscribe();

@@ -134,7 +134,7 @@ pub async fn run(
     ready(&listeners.address);
 
     // The folder stays as it is until a coordinator has agreed that it is this cluster's.
-    let incarnation = Incarnation(rand::random());
+    let incarnation = Incarnation(embank_link::random());
     let saved_map = data_dir.saved_map().map(Arc::new);
     let join = Join { identity: data_dir.identity(), incarnation, newest_map: saved_map.clone() };
     let Joined { identity, shards } = tokio::select! {

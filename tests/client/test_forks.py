@@ -1,0 +1,69 @@
+"""Children of a process that has connected draw random numbers of their own, and close their clients."""
+
+import subprocess
+import sys
+import textwrap
+
+import numpy as np
+
+import embank.serving
+from harness.process import PATIENCE_S
+
+
+def run_script(folder, code, *arguments):
+    """From a file, since the children of `multiprocessing` import it."""
+    script = folder / "script.py"
+    script.write_text("import embank, multiprocessing, os, sys\n" + textwrap.dedent(code))
+    command = [sys.executable, "-W", "ignore::DeprecationWarning", script, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+
+
+def in_forked_children(folder, client, work, children=2):
+    """Have each child run one line, with its own `client` and `number`. Return the values or errors."""
+    done = run_script(
+        folder,
+        f"""
+        import numpy as np
+
+        def child(number):
+            with embank.connect({client.address!r}) as client:
+                barrier.wait()
+                try:
+                    outcome = {work}
+                except (embank.Error, ValueError) as error:
+                    outcome = type(error).__name__
+                os.write(1, f"{{outcome}}\\n".encode())
+                barrier.wait()
+
+        parent, context = embank.connect({client.address!r}), multiprocessing.get_context("fork")
+        barrier = context.Barrier({children})
+        for number in range({children}):
+            context.Process(target=child, args=(number,)).start()
+        """,
+    )
+    assert (done.returncode, done.stderr) == (0, "")
+    return sorted(done.stdout.split())
+
+
+def test_forked_children_import_their_own_tables(tmp_path, client, name):
+    weights = "np.full((50_000, 4), number, np.float32)"
+    work = f"client.import_table({name!r} + str(number), {weights}, optimizer=embank.Sgd(1), progress=False)"
+    assert in_forked_children(tmp_path, client, work, 3) == ["50000"] * 3
+    for number in range(3):
+        assert (client.table(f"{name}{number}").read(np.arange(50_000))[0] == number).all()
+
+
+def test_forked_children_give_the_parts_of_their_exports_different_names(tmp_path, client, new_table, name):
+    """If they export to one folder, the one that fails deletes the parts that have its prefix."""
+    new_table().overwrite([1], [[1, 1]])
+    work = f"client.export({name!r}, {str(tmp_path)!r} + f'/{{number}}', progress=False)"
+    assert in_forked_children(tmp_path, client, work) == ["1", "1"]
+    first, second = ({part.name for part in (tmp_path / it).rglob("part-*")} for it in "01")
+    assert first and second and not first & second
+    assert embank.serving.Reader(tmp_path / "0").rows == 1
+
+
+def test_the_later_of_two_forked_trainers_with_one_number_is_refused(tmp_path, client, new_table, name):
+    new_table()
+    work = f"client.job({name!r}, [client.table({name!r})], trainer=0, trainers=2).trainer"
+    assert in_forked_children(tmp_path, client, work) == ["0", "ValueError"]
