@@ -61,7 +61,10 @@ impl Transfers {
             |ids| {
                 let threads = if is_direct { MAX_DIRECT_SHARDS } else { MAX_RELAYED_SHARDS };
                 self.for_each_shard("restore", threads, |shard, on_progress| {
-                    self.request(shard, TransferRequest::Resume(resumed(&checkpoint, ids, shard)))?;
+                    self.request(
+                        shard,
+                        TransferRequest::Resume(resumed(&checkpoint, ids, shard, self.shards)),
+                    )?;
                     let plan = plan(&checkpoint, ids, shard, self.shards);
                     if is_direct {
                         // A new primary starts over when it is asked, and rows loaded twice do no harm.
@@ -105,11 +108,12 @@ impl Transfers {
 }
 
 /// A row does not know how many updates it has had, so the first shard takes over each table's whole counts.
-fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId) -> Vec<ResumedTable> {
+fn resumed(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -> Vec<ResumedTable> {
+    let same = checkpoint.shards.get(shard.0 as usize).filter(|_| checkpoint.shards.len() == shards as usize);
     let tables = checkpoint.tables.iter().zip(ids).map(|(saved, &table)| ResumedTable {
         table,
         updates: if shard == ShardId(0) { saved.updates } else { 0 },
-        history: saved.round_history.clone(),
+        history: same.map_or_else(|| saved.round_history.clone(), |it| it.round_history(saved)),
         retention: if shard == ShardId(0) { saved.retention_counts } else { Default::default() },
         time_ms: saved.time_ms,
     });
@@ -124,7 +128,11 @@ fn plan(checkpoint: &Checkpoint, ids: &[TableId], shard: ShardId, shards: u32) -
         let candidates = RestoredTable { from: from.candidates(), to: to.candidates(), salt, floats: 0 };
         [rows].into_iter().chain(table.retention.has_admission().then_some(candidates))
     });
+    let lags = sources.iter().flat_map(|source| {
+        source.files.iter().filter_map(|file| Some((file.name.clone(), source.lags_ms.clone()?)))
+    });
     RestorePlan {
+        lags: lags.collect(),
         files: sources.iter().flat_map(|source| source.files.iter().cloned()).collect(),
         tables: tables.collect(),
         shards,

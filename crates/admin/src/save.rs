@@ -6,7 +6,7 @@ use embank_checkpoint::manifest::{self, Checkpoint, ROWS, SavedShard, SavedTable
 use embank_checkpoint::row_file::{self, OnProgress};
 use embank_checkpoint::{Location, WriteLock};
 use embank_rows::ShardId;
-use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TransferReply, TransferRequest};
+use embank_wire::transfer::{Pace, SnapshotInfo, TableStats, TimeLags, TransferReply, TransferRequest};
 use embank_wire::{Catalog, LogIndex, TableInfo};
 
 use crate::Result;
@@ -14,6 +14,8 @@ use crate::transfers::{MAX_DIRECT_SHARDS, MAX_RELAYED_SHARDS, Transfers, total, 
 
 /// A shard starts afresh after this many files, however small they are.
 const MAX_FILES: usize = 32;
+/// Shards' own histories of rounds are kept for so many pairs of a shard and a table, which is up to half a manifest.
+const MAX_OWN_HISTORIES: usize = 1 << 19;
 
 /// How to take a checkpoint.
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,6 +79,7 @@ impl Transfers {
             (base.cluster, base.history, base.shards.len())
                 == (self.id, catalog.history, self.shards as usize)
                 && base.tables.iter().all(has_same_candidates)
+                && base.shards.iter().all(|shard| shard.lags_ms.is_some())
                 && base.check_present(location).is_ok()
         }))
     }
@@ -98,14 +101,14 @@ impl Save<'_> {
         let saved = self.transfers.for_each_shard("checkpoint", threads, |shard, on_progress| {
             self.write_shard(shard, on_progress)
         })?;
-        let (shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
+        let (mut shards, snapshots): (Vec<SavedShard>, Vec<SnapshotInfo>) = saved.into_iter().unzip();
         let tables = self.catalog.tables.iter().enumerate().map(|(i, table)| {
             let TableStats { rows, versions, updates, retention: retention_counts, .. } =
                 total(snapshots.iter().map(|snapshot_info| &snapshot_info.tables[i]));
             let TableInfo { id, name, spec, staleness, retention, .. } = table.clone();
             let histories = snapshots.iter().map(|snapshot_info| &snapshot_info.histories[i]);
             let round_history = histories.max_by_key(|it| it.rounds).cloned().unwrap_or_default();
-            let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).min().unwrap_or(0);
+            let time_ms = snapshots.iter().filter_map(|it| it.times_ms.get(i).copied()).max().unwrap_or(0);
             SavedTable {
                 id,
                 name,
@@ -120,13 +123,20 @@ impl Save<'_> {
                 time_ms,
             }
         });
+        let tables = Vec::from_iter(tables);
+        for (shard, SnapshotInfo { times_ms, histories, .. }) in shards.iter_mut().zip(&snapshots) {
+            let lags_ms = tables.iter().zip(times_ms).map(|(table, own)| (table.id, table.time_ms - own));
+            shard.lags_ms = Some(TimeLags::new(lags_ms.collect()));
+            let histories = tables.iter().zip(histories).take(MAX_OWN_HISTORIES / snapshots.len());
+            histories.for_each(|(table, own)| shard.set_round_history(table, own));
+        }
         let checkpoint = Checkpoint {
             id: 0,
             created,
             cluster: self.transfers.id,
             history: self.catalog.history,
             bytes_written: shards.iter().filter_map(|shard| shard.files.last()).map(|file| file.bytes).sum(),
-            tables: tables.collect(),
+            tables,
             shards,
         };
         checkpoint.check_present(self.location).map_err(|error| match self.is_direct {
@@ -166,7 +176,11 @@ impl Save<'_> {
             let base = base.filter(|_| !snapshot_info.is_whole);
             let inherited = base.into_iter().flat_map(|(_, saved)| saved.files.iter().cloned());
             Ok((
-                SavedShard { position: snapshot_info.position, files: inherited.chain([file]).collect() },
+                SavedShard {
+                    position: snapshot_info.position,
+                    files: inherited.chain([file]).collect(),
+                    ..Default::default()
+                },
                 snapshot_info,
             ))
         })

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embank_rows::{TableId, TableSpec};
-use embank_wire::transfer::{RoundHistory, RowFile};
+use embank_wire::transfer::{RoundHistory, RowFile, TimeLags};
 use embank_wire::{Cause, ClusterId, History, LogIndex, Retention, RetentionCounts, Staleness, frame};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -55,7 +55,7 @@ pub struct SavedTable {
     pub versions: u64,
     /// How many updates it had taken.
     pub updates: u64,
-    /// Its recent learning rates, and what else its leases follow from. A synchronous job leaves all shards the same.
+    /// Its recent learning rates, and what else its leases follow from. See also [`SavedShard::rounds`].
     pub round_history: RoundHistory,
     /// Which rows it keeps. With a `min_count`, the files also hold its [candidates](TableId::candidates).
     #[serde(default)]
@@ -64,18 +64,47 @@ pub struct SavedTable {
     #[serde(default)]
     pub retention_counts: RetentionCounts,
     /// The time against which the ages of its rows are measured. Shards differ by the time that each was out of
-    /// service. This is the earliest, so that a restore makes no row older.
+    /// service. This is the latest: see [`SavedShard::lags_ms`].
     #[serde(default)]
     pub time_ms: u64,
 }
 
 /// A shard in a checkpoint.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedShard {
     /// The last log entry that its rows contain.
     pub position: LogIndex,
     /// All its rows as of some earlier position, and then the rows that changed or went, oldest first.
     pub files: Vec<RowFile>,
+    /// How far its times are behind [`SavedTable::time_ms`]. Earlier releases saved none, and left most rows undated.
+    #[serde(default)]
+    pub lags_ms: Option<TimeLags>,
+    /// By table id, its [`RoundHistory::rounds`] where that differs from the table's. Synchronous jobs leave all shards
+    /// the same, but a free-running one or an accepted loss does not.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub rounds: BTreeMap<u32, u64>,
+    /// The same for [`RoundHistory::peak_rate`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peak_rates: BTreeMap<u32, f32>,
+}
+
+impl SavedShard {
+    /// Notes what of its `own` history of a table's rounds the `table` does not have.
+    pub fn set_round_history(&mut self, table: &SavedTable, own: &RoundHistory) {
+        let (id, common) = (table.id.0, &table.round_history);
+        self.rounds.extend((own.rounds != common.rounds).then_some((id, own.rounds)));
+        self.peak_rates.extend((own.peak_rate != common.peak_rate).then_some((id, own.peak_rate)));
+    }
+
+    /// What its leases of a table's rows followed from.
+    pub fn round_history(&self, table: &SavedTable) -> RoundHistory {
+        let (id, common) = (table.id.0, &table.round_history);
+        RoundHistory {
+            rounds: self.rounds.get(&id).copied().unwrap_or(common.rounds),
+            peak_rate: self.peak_rates.get(&id).copied().unwrap_or(common.peak_rate),
+            ..common.clone()
+        }
+    }
 }
 
 /// A [`Checkpoint`] without its list of files, as commands print it and Python gets it.

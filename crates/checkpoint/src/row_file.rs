@@ -124,12 +124,14 @@ pub fn restore(
             let id = row.header.id;
             id.shard(table.salt, plan.shards) == shard && !removed.contains(&(table.from, id))
         });
+        let lag_ms = plan.lags.get(&file.name).map_or(0, |lags| lags.of(table.from));
         let block = match ours.clone().count() * RowBlock::row_bytes(table.floats as usize) {
             0 => return Ok(()),
-            bytes if bytes == block.bytes() => block.clone(),
+            bytes if bytes == block.bytes() && lag_ms == 0 => block.clone(),
             bytes => {
                 let mut part = RowBlockBuilder::new(bytes);
                 ours.for_each(|row| part.add(row.header, row.floats));
+                part.advance_stamps(table.floats as usize, lag_ms);
                 part.finish()
             }
         };

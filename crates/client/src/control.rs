@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use embank_link::Link;
-use embank_rows::{RowId, ShardId, TableSpec};
-use embank_wire::control::{Answer, Call, ServerAnswer, ServerCall};
+use embank_rows::{RowId, ShardId, TableId, TableSpec};
+use embank_wire::control::{Answer, Call, DeletionId, ServerAnswer, ServerCall};
 use embank_wire::status::Status;
-use embank_wire::{Cause, Outage, Retention, Role, Routes, Staleness, TableInfo};
+use embank_wire::{Cause, ClusterId, Outage, Retention, Role, Routes, Staleness, TableInfo};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -37,6 +37,8 @@ pub struct ControlClient {
     known_routes: Mutex<Option<Routes>>,
     /// Connections to servers, by address, between calls.
     idle: Mutex<HashMap<String, Vec<Link>>>,
+    /// Deletions that ended without an answer, oldest first. A copy of one may still be on its way.
+    abandoned: Mutex<HashMap<(ShardId, TableId), Vec<DeletionId>>>,
     runtime: Runtime,
 }
 
@@ -49,6 +51,7 @@ impl ControlClient {
             options,
             known_routes: Mutex::default(),
             idle: Mutex::default(),
+            abandoned: Mutex::default(),
             runtime: new_runtime()?,
         })
     }
@@ -126,12 +129,31 @@ impl ControlClient {
         ids.iter().for_each(|&id| by_shard[id.shard(salt, shards as u32).0 as usize].push(id));
         for (shard, ids) in (0..).map(ShardId).zip(by_shard) {
             for ids in ids.chunks(ServerCall::MAX_DELETED_IDS) {
-                let call =
-                    ServerCall::Delete { cluster: routes.cluster, shard, table: table.id, ids: ids.into() };
-                self.call_primary(shard, call)?;
+                self.delete_once(routes.cluster, shard, table.id, ids)?;
             }
         }
         Ok(())
+    }
+
+    /// Whoever is told of an error calls again. The first call must not then be applied after the second has returned.
+    fn delete_once(&self, cluster: ClusterId, shard: ShardId, table: TableId, ids: &[RowId]) -> Result<()> {
+        let ticket = match self.call_primary(shard, ServerCall::BeginDelete { cluster, shard })? {
+            ServerAnswer::Ticket(ticket) => ticket,
+            other => return Err(unexpected(other)),
+        };
+        let named = self.abandoned.lock().get(&(shard, table)).cloned().unwrap_or_default();
+        let (ids, abandoned) = (ids.into(), named.clone());
+        let outcome =
+            self.call_primary(shard, ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned });
+        let mut all = self.abandoned.lock();
+        let abandoned = all.entry((shard, table)).or_default();
+        match outcome {
+            Ok(_) => abandoned.retain(|id| !named.contains(id)),
+            Err(_) => abandoned.push(ticket.id),
+        }
+        abandoned.drain(..abandoned.len().saturating_sub(ServerCall::MAX_ABANDONED));
+        all.retain(|_, abandoned| !abandoned.is_empty());
+        outcome.map(drop)
     }
 
     /// All the coordinators, from the one that last answered.

@@ -30,6 +30,7 @@ mod rounds;
 mod saving;
 mod scrubbing;
 mod service;
+mod service_time;
 mod short_ids;
 mod state;
 mod sweeper;

@@ -80,6 +80,7 @@ impl WorkerService {
 
     /// Answers what has been applied, and takes up what was held.
     pub fn advance(&mut self, primary: &mut Primary, reserve_reply: ReserveReply<'_>, core: &mut Core) {
+        self.writes.time.observe(primary, core);
         self.writes.answer_applied(primary, core);
         if let Some(shard) = core.state.shard().filter(|_| primary.is_open(core)) {
             if shard.catalog().revision >= self.catalog.revision {
@@ -91,6 +92,8 @@ impl WorkerService {
             } else if self.catalog_logged < self.catalog.revision {
                 // Nothing is logged behind it until it is applied, so all is checked against the right tables.
                 self.catalog_logged = self.catalog.revision;
+                // A table that has been loaded starts to age here, and not at the last tick.
+                self.writes.time.tick(primary, core);
                 primary.log(&LogEntry::Catalog(self.catalog.clone()), core);
             }
         }

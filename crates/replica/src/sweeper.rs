@@ -1,4 +1,4 @@
-//! When a primary looks for rows to remove, and how it gives the log a sense of time.
+//! When a primary looks for rows to remove.
 //!
 //! One table is swept at a time: at once if it is over its limit, and otherwise several times in each `ttl`.
 //! A new primary simply starts again, since all that a sweep has done is in the log.
@@ -12,6 +12,7 @@ use embank_wire::{LogIndex, Time};
 
 use crate::Core;
 use crate::primary::Primary;
+use crate::service_time::ServiceTime;
 
 /// A row outlives its table's `ttl` by up to one part in this many.
 const SWEEPS_A_TTL: u32 = 8;
@@ -19,16 +20,11 @@ const SWEEPS_A_TTL: u32 = 8;
 const SLICE_PAUSE: Duration = Duration::from_millis(2);
 /// A busy shard compares its tables with their limits this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// The time is logged this often while the log moves, and this often while it does not.
-const BUSY_TICK: Duration = Duration::from_secs(1);
-const IDLE_TICK: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Sweeper {
     stage: Stage,
     next_step: Time,
-    /// The latest [`LogEntry::Tick`], and the time that it stands for.
-    last_tick: Option<(LogIndex, Time)>,
     /// When each table's latest sweep began.
     swept: BTreeMap<TableId, Time>,
 }
@@ -51,12 +47,17 @@ impl Sweeper {
     }
 
     /// Returns the entries that remove rows, which must be logged before any other write.
-    pub fn advance(&mut self, primary: &mut Primary, core: &mut Core) -> Vec<LogEntry> {
+    pub fn advance(
+        &mut self,
+        time: &mut ServiceTime,
+        primary: &mut Primary,
+        core: &mut Core,
+    ) -> Vec<LogEntry> {
         let Some(shard) = core.state.shard() else { return Vec::new() };
         let mut removals = Vec::new();
         let (is_quiet, is_due) = (shard.applied() == core.log.tip(), core.now >= self.next_step);
         self.stage = match std::mem::take(&mut self.stage) {
-            Stage::Idle if is_due => self.plan(primary, core),
+            Stage::Idle if is_due && !time.is_pending(core) => self.plan(time, primary, core),
             Stage::Dating(table, tick) if tick <= shard.applied() => {
                 match shard.swept_tables().any(|it| it == table) {
                     true => Stage::Walking(shard.begin_sweep(table)),
@@ -85,47 +86,28 @@ impl Sweeper {
             _ => core.wake_by(core.now + SLICE_PAUSE),
         }
         // A long sweep must not leave a long stretch of the log undated.
-        if !self.needs_quiet_log() && self.is_tick_due(core) {
-            self.tick(primary, core);
+        if !self.needs_quiet_log() && time.is_tick_due(core) {
+            time.tick(primary, core);
         }
         removals
     }
 
     /// Chooses the table that has waited longest, of those that need a sweep.
-    fn plan(&mut self, primary: &mut Primary, core: &mut Core) -> Stage {
+    fn plan(&mut self, time: &mut ServiceTime, primary: &mut Primary, core: &mut Core) -> Stage {
         let Some(shard) = core.state.shard() else { return Stage::Idle };
         self.next_step = core.now + CHECK_INTERVAL;
         self.swept.retain(|table, _| shard.catalog().table(table.owner()).is_some());
-        if shard.swept_tables().next().is_none() {
-            self.last_tick = None;
-            return Stage::Idle;
-        }
         let due = shard.swept_tables().filter(|&table| self.needs_sweep(shard, table, core.now));
-        let table = due.min_by_key(|table| self.swept.get(table));
-        if table.is_some() || self.last_tick.is_none() {
-            self.tick(primary, core);
-        }
-        let Some(table) = table else { return Stage::Idle };
+        let Some(table) = due.min_by_key(|table| self.swept.get(table)) else { return Stage::Idle };
+        time.tick(primary, core);
         self.swept.insert(table, core.now);
         Stage::Dating(table, core.log.tip())
     }
 
     fn needs_sweep(&self, shard: &Shard, table: TableId, now: Time) -> bool {
-        let ttl = shard.catalog().table(table.owner()).and_then(|it| it.retention.time_to_live());
+        let ttl = shard.time_to_live(table);
         let is_time = |ttl: Duration| self.swept.get(&table).is_none_or(|&at| now - at >= ttl / SWEEPS_A_TTL);
         let has_rows = || shard.table_stats(table).is_some_and(|stats| stats.rows > 0);
         shard.is_over_limit(table) || (ttl.is_some_and(is_time) && has_rows())
-    }
-
-    fn is_tick_due(&self, core: &Core) -> bool {
-        let interval = |index| if index < core.log.tip() { BUSY_TICK } else { IDLE_TICK };
-        self.last_tick.is_some_and(|(index, at)| core.now - at >= interval(index))
-    }
-
-    fn tick(&mut self, primary: &mut Primary, core: &mut Core) {
-        let since = self.last_tick.map_or(core.now, |(_, at)| at);
-        let elapsed_ms = (core.now - since).as_millis().try_into().unwrap_or(u32::MAX);
-        let index = primary.log(&LogEntry::Tick { elapsed_ms }, core);
-        self.last_tick = Some((index, since + Duration::from_millis(elapsed_ms.into())));
     }
 }

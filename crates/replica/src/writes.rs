@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embank_planted::planted;
-use embank_rows::{RowId, TableId};
 use embank_shard::{Admission, LogEntry, Shard, WriterState, is_repeated_push};
 use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, Time, WriterId};
 
@@ -21,6 +20,7 @@ use crate::interface::{ConnectionId, Outbox, Output};
 use crate::primary::Primary;
 use crate::queue::{Write, WriteQueue};
 use crate::rounds::Rounds;
+use crate::service_time::ServiceTime;
 use crate::sweeper::Sweeper;
 use crate::timing::CommitTimer;
 
@@ -39,6 +39,7 @@ pub(crate) struct Writes {
     arrived_bytes: usize,
     pub rounds: Rounds,
     admission: Admission,
+    pub time: ServiceTime,
     sweeper: Sweeper,
     commit_timer: CommitTimer,
     /// Callers that are answered once the log is applied up to an index.
@@ -100,6 +101,7 @@ impl Writes {
     pub fn end_history(&mut self, out: &mut Outbox) {
         // After an accepted loss, the log that these knew may be gone.
         (self.admission, self.sweeper) = Default::default();
+        self.time.end_history();
         std::mem::take(&mut self.rounds)
             .callers()
             .for_each(|caller| caller.refuse(Refusal::HistoryChanged, out));
@@ -123,7 +125,8 @@ impl Writes {
 
     /// Goes on with the search for rows that have expired, or are too many.
     pub fn sweep(&mut self, primary: &mut Primary, core: &mut Core) {
-        self.sweeper.advance(primary, core).into_iter().for_each(|entry| self.log(entry, primary, core));
+        let removals = self.sweeper.advance(&mut self.time, primary, core);
+        removals.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     /// Stages the parts that have come, and logs the rounds that are due.
@@ -186,7 +189,7 @@ impl Writes {
 
     fn may_log(&self, primary: &Primary, core: &Core) -> bool {
         // Which rows a removal takes is worked out from the applied state, so that must first catch up with the log.
-        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Remove { .. }));
+        let is_deleting = self.held.peek().is_some_and(|next| matches!(next.entry, LogEntry::Delete(_)));
         let is_quiet = core.state.shard().is_some_and(|shard| shard.applied() == core.log.tip());
         self.waiting_bytes < core.queue_limit(core.config.uncommitted_bytes)
             && !primary.is_throttled(core)
@@ -210,10 +213,11 @@ impl Writes {
                     write.caller.refuse(Refusal::Full(Full::Memory(fullest)), &mut core.out);
                 }
                 Ok(Decision::Log) => {
-                    match &write.entry {
-                        LogEntry::Remove { table, ids, .. } => self.delete(*table, ids, primary, core),
-                        _ => self.log(write.entry, primary, core),
+                    // A checkpoint begins with this entry, and must find the rows' ages up to date.
+                    if write.entry == LogEntry::Epoch {
+                        self.time.tick(primary, core);
                     }
+                    self.log(write.entry, primary, core);
                     self.growth.add(core.log.tip(), growth);
                     self.wait(write.caller, write.bytes, core.log.tip());
                 }
@@ -254,6 +258,7 @@ impl Writes {
             LogEntry::Load { .. } | LogEntry::Open => {
                 shard.check(&write.entry).and_then(|()| primary.check_headroom(core))?
             }
+            LogEntry::Delete(deletion) if shard.has_settled(deletion) => return Ok(Decision::Reply),
             other => shard.check(other)?,
         }
         Ok(Decision::Log)
@@ -293,6 +298,9 @@ impl Writes {
 
     fn log(&mut self, mut entry: LogEntry, primary: &mut Primary, core: &mut Core) {
         let shard = core.state.shard().expect("the entry was checked against it");
+        if let LogEntry::Delete(deletion) = &mut entry {
+            shard.find_deleted(deletion);
+        }
         let decided = self.admission.decide(shard, core.log.tip().next(), &mut entry);
         core.out.stats.retention = core.out.stats.retention.plus(decided);
         primary.log(&entry, core);
@@ -305,22 +313,13 @@ impl Writes {
             // A host that leaves its job sends its parts again as plain pushes, and is no longer in the round.
             self.rounds.unstage(push.writer);
         }
-        if let LogEntry::Remove { table, ids, cause } = &entry
-            && !table.is_candidates()
-        {
-            core.out.stats.retention.add_removed(*cause, ids.len());
+        for (_, ids, cause) in entry.removals().filter(|(table, ..)| !table.is_candidates()) {
+            core.out.stats.retention.add_removed(cause, ids.len());
         }
         if let LogEntry::Close { writer } = entry {
             self.writers.entry(writer).and_modify(|writer| writer.is_closing = true);
             self.rounds.forget(writer);
         }
-    }
-
-    fn delete(&mut self, table: TableId, ids: &[RowId], primary: &mut Primary, core: &mut Core) {
-        let mut entries = core.state.shard().map(|shard| shard.deletion(table, ids)).unwrap_or_default();
-        // Even if there is nothing to remove, only a commit proves that this is still the primary.
-        entries.extend(entries.is_empty().then_some(LogEntry::Epoch));
-        entries.into_iter().for_each(|entry| self.log(entry, primary, core));
     }
 
     fn wait(&mut self, caller: Caller, bytes: usize, index: LogIndex) {
@@ -418,7 +417,7 @@ fn shard_for(caller: Caller, core: &Core) -> Result<&Shard, Refusal> {
 
 /// Whether a checkpoint needs a moment to catch up. That is no reason to have rows sent twice.
 fn awaits_checkpoint(write: &Write, core: &Core) -> bool {
-    matches!(write.entry, LogEntry::Push(_) | LogEntry::Remove { .. })
+    matches!(write.entry, LogEntry::Push(_) | LogEntry::Delete(_))
         && core.state.shard().is_some_and(Shard::is_throttled)
 }
 

@@ -24,7 +24,7 @@ struct Pair {
     now: Time,
     answers: Vec<ReplyBody>,
     is_cut: bool,
-    /// When the primary sent rows or entries, whether or not they arrived.
+    /// When the primary sent rows, or more of the log than a mark of the time, whether or not they arrived.
     sendings: Vec<Time>,
     backup_bug: Option<Bug>,
     /// The replica whose disk takes the log but is slow to take rows, and the rows that wait.
@@ -119,8 +119,9 @@ impl Pair {
         self.replicas[at].0.check_invariants();
         let outputs: Vec<Output> = std::iter::from_fn(|| self.replicas[at].0.poll_output()).collect();
         let was_busy = !outputs.is_empty();
+        let tick_bytes = embank_shard::LogEntry::Tick { elapsed_ms: 1000 }.encode().len();
         for output in outputs {
-            if matches!(&output, Output::Peer(_, message) if message.bytes() > 0) {
+            if matches!(&output, Output::Peer(_, message) if message.bytes() > tick_bytes) {
                 self.sendings.push(self.now);
             }
             match output {
@@ -260,8 +261,10 @@ fn a_backup_whose_arithmetic_drifts_notices_and_takes_a_new_copy() {
     let mut pair = Pair::new();
     pair.make_backup_drift();
     pair.wait(Duration::from_secs(3));
+    assert_eq!(pair.replicas[1].0.report().rows, RowsHeld::Ready);
+    // The time has just been logged, and the backup hears of that commit with the next heartbeat.
+    pair.wait(Duration::from_millis(200));
     let [(primary, _), (backup, _)] = &pair.replicas;
-    assert_eq!(backup.report().rows, RowsHeld::Ready);
     assert_eq!(backup.shard().unwrap().digest(), primary.shard().unwrap().digest());
 }
 

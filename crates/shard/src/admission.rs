@@ -62,12 +62,13 @@ impl Admission {
             }
         }
         // It does no harm if a candidate that is being swept away counts once more, but a deleted one's gradients must go.
-        if let LogEntry::Remove { table, ids, cause } = entry
-            && (!table.is_candidates() || *cause == RemovalCause::Deleted)
-            && shard.catalog.table(table.owner()).is_some_and(|it| it.retention.has_admission())
-        {
-            ids.iter().for_each(|&id| self.set((table.owner(), id), Candidate::default(), index));
-            self.last_removal = index;
+        for (table, ids, cause) in entry.removals() {
+            if (!table.is_candidates() || cause == RemovalCause::Deleted)
+                && shard.catalog.table(table.owner()).is_some_and(|it| it.retention.has_admission())
+            {
+                ids.iter().for_each(|&id| self.set((table.owner(), id), Candidate::default(), index));
+                self.last_removal = index;
+            }
         }
         let mut blocks = BTreeMap::<_, Vec<_>>::new();
         for TablePush { table, rows } in entry.pushes_mut().iter_mut().flat_map(|push| &mut push.tables) {

@@ -1,8 +1,8 @@
 //! How long ago each row was last updated, at no cost in memory for a row.
 //!
-//! A row already names the log entry that last changed it. While any table has a retention, the primary logs how much
-//! time has passed, about once a second. The [`Timeline`] remembers those entries, and so dates every other.
-//! A shard's time passes only while it has a primary: an outage makes no row older.
+//! A row already names the log entry that last changed it. The primary logs how much time has passed, about once a
+//! second. The [`Timeline`] remembers those entries, and so dates every other. A shard's time passes only while it is in
+//! service, and a table's only once it is loaded: neither an outage nor a restore makes a row older.
 //!
 //! Log positions mean nothing after a restore. So a checkpoint replaces each row's position with a *stamp* of its time,
 //! and a restored row keeps that until its next update.
@@ -28,6 +28,13 @@ pub(crate) fn stamp_of(header: &RowHeader) -> Option<u64> {
     (header.changed_at.0 & STAMP != 0).then_some(header.changed_at.0 & !STAMP)
 }
 
+/// Makes a row's stamp later, if it has one.
+pub(crate) fn advance_stamp(header: &mut RowHeader, by_ms: u64) {
+    if let Some(stamp) = stamp_of(header) {
+        header.changed_at = LogIndex(STAMP | stamp.saturating_add(by_ms));
+    }
+}
+
 /// Some entries of the log, oldest first, each with the shard's time in milliseconds when it was logged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline(Vec<(LogIndex, u64)>);
@@ -35,6 +42,13 @@ pub(crate) struct Timeline(Vec<(LogIndex, u64)>);
 impl Timeline {
     pub fn now_ms(&self) -> u64 {
         self.0.last().map_or(0, |&(_, time)| time)
+    }
+
+    /// About when the entry `index` was logged: no sooner than the first time, and no later than the second.
+    pub fn span_ms(&self, index: LogIndex) -> (u64, u64) {
+        let place = self.0.partition_point(|&(marked, _)| marked < index);
+        let earliest = place.checked_sub(1).map_or(0, |it| self.0[it].1);
+        (earliest, self.0.get(place).map_or(earliest, |&(_, time)| time))
     }
 
     /// Marks the entry `index`. The older a stretch of the log is, the fewer marks it keeps.
@@ -58,6 +72,8 @@ pub(crate) struct Ages<'a> {
     pub timeline: &'a Timeline,
     /// The table's time, less the shard's.
     pub offset_ms: i64,
+    /// The entry that ended the table's load. A row that came without a stamp counts as changed by it.
+    pub loaded_at: LogIndex,
 }
 
 impl Ages<'_> {
@@ -72,7 +88,7 @@ impl Ages<'_> {
             let idle = self.now_ms().saturating_sub(stamp);
             return (idle, idle as f64);
         }
-        let (marks, index) = (&self.timeline.0, header.changed_at);
+        let (marks, index) = (&self.timeline.0, self.loaded_at.max(header.changed_at));
         let place = marks.partition_point(|&(marked, _)| marked < index);
         let Some(&(next, latest)) = marks.get(place) else { return (0, 0.0) };
         let (previous, earliest) = place.checked_sub(1).map_or((LogIndex(0), latest), |it| marks[it]);
@@ -98,7 +114,8 @@ mod tests {
         assert_eq!(timeline.0.len(), MAX_MARKS);
         for second in 1..=seconds {
             let header = RowHeader { changed_at: LogIndex(2 * second - 1), ..RowHeader::default() };
-            let (least, _) = Ages { timeline: &timeline, offset_ms: 0 }.idle_ms(&header);
+            let (least, _) =
+                Ages { timeline: &timeline, offset_ms: 0, loaded_at: LogIndex(0) }.idle_ms(&header);
             let age = (seconds - second) * 1000;
             assert!(least <= age && least >= age / 100 * 97, "{least} ms for {age}");
         }

@@ -9,6 +9,8 @@ use embank_wire::Malformed;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::ages;
+
 /// Rows of one table, with their optimizer state and counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowBlock {
@@ -87,6 +89,11 @@ impl RowBlockBuilder {
         for row in self.rows.chunks_exact_mut(RowBlock::row_bytes(floats)) {
             change(RowHeader::mut_from_prefix(row).expect("a row is longer than its header").0);
         }
+    }
+
+    /// Moves the time of each row from a checkpoint on by `lag_ms`, by which its shard was behind the latest.
+    pub fn advance_stamps(&mut self, floats: usize, lag_ms: u64) {
+        self.change_headers(floats, |header| ages::advance_stamp(header, lag_ms));
     }
 
     /// The size so far.

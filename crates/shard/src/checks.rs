@@ -36,6 +36,7 @@ impl Shard {
             LogEntry::Resume(tables) => tables.iter().try_for_each(|it| self.check_resumed(it)),
             LogEntry::Load { table, rows } => self.check_load(*table, rows),
             LogEntry::Remove { table, .. } => self.check_removal(*table),
+            LogEntry::Delete(deletion) => self.check_deletion(deletion),
         }
     }
 

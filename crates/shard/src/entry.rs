@@ -9,6 +9,7 @@ use embank_wire::{Catalog, Malformed, Push, PushedRows, RemovalCause, TablePush,
 use serde::{Deserialize, Serialize};
 
 use crate::block::RowBlock;
+use crate::deletion::Deletion;
 use crate::round::Round;
 
 /// Room for what surrounds an entry, a push, or one table's rows in a push.
@@ -38,8 +39,10 @@ pub enum LogEntry {
     Round(Round),
     /// What restored tables had besides their rows. It may be repeated.
     Resume(Vec<ResumedTable>),
-    /// So much time has passed since the last such entry, not counting any without a primary.
+    /// So much time has passed since the last such entry, not counting any out of service.
     Tick { elapsed_ms: u32 },
+    /// Removes rows that a caller has named. Its primary has made sure that it is no repeat.
+    Delete(Deletion),
 }
 
 impl LogEntry {
@@ -50,6 +53,16 @@ impl LogEntry {
             Self::Round(round) => &round.pushes,
             _ => &[],
         }
+    }
+
+    /// The rows or candidates that it removes, by table.
+    pub fn removals(&self) -> impl Iterator<Item = (TableId, &[RowId], RemovalCause)> {
+        let (swept, deletion) = match self {
+            Self::Remove { table, ids, cause } => (Some((*table, &ids[..], *cause)), None),
+            Self::Delete(deletion) => (None, Some(deletion)),
+            _ => (None, None),
+        };
+        swept.into_iter().chain(deletion.into_iter().flat_map(Deletion::removals))
     }
 
     pub(crate) fn pushes_mut(&mut self) -> &mut [Push] {
@@ -65,6 +78,9 @@ impl LogEntry {
         let own = match self {
             Self::Load { rows, .. } => rows.bytes(),
             Self::Remove { ids, .. } => size_of_val(&ids[..]),
+            Self::Delete(it) => {
+                ENVELOPE_BYTES + 8 * (it.ids.len() + it.candidates.len() + it.abandoned.len())
+            }
             Self::Round(round) => round.overlaps.bytes(),
             _ => 0,
         };

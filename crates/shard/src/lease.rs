@@ -8,7 +8,7 @@
 //! period = the largest power of two up to (batch - hosts) / max(pace, past / rounds), from 1 to twice the old period
 //! ```
 //!
-//! `past` counts all of the row's occurrences, and `rounds` all of the table's rounds. So a row that has fallen quiet
+//! `past` counts all of the row's occurrences, and `rounds` the steps that have trained the table. So a row that has fallen quiet
 //! earns no longer a lease than it has had on average, because it may come back. No period is longer than
 //! [`Staleness::longest_lease`]. The row is due when `(step + hash(id)) % period == 0`. All of this follows from the
 //! log and the step's number: a read changes nothing, so a failover loses nothing.
@@ -17,7 +17,7 @@ use embank_planted::planted;
 use embank_rows::{KeptGradient, RowId, TableSpec};
 use embank_store::RowHeader;
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{RowLease, Staleness, Step};
+use embank_wire::{Retention, RowLease, Staleness, Step};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 /// A table whose first steps are shorter than this gets no longer leases for it. On data whose best rate is low,
@@ -107,6 +107,8 @@ pub(crate) struct Calendar {
     /// 0 if training is exact.
     longest: u32,
     is_adaptive: bool,
+    /// Whether rows are evicted, by a rule which relies on no host holding more steps than a row has had occurrences.
+    is_limited: bool,
     hosts: f32,
     rounds: f32,
     urgent_share: f32,
@@ -117,13 +119,19 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
-    pub fn new(spec: &TableSpec, staleness: &Staleness, history: &RoundHistory) -> Self {
+    pub fn new(
+        spec: &TableSpec,
+        staleness: &Staleness,
+        retention: &Retention,
+        history: &RoundHistory,
+    ) -> Self {
         let (hosts, root_of_dim) = (history.hosts.max(1) as f32, (spec.dim as f32).sqrt());
         let first_step = (history.peak_rate * root_of_dim).max(LEAST_STEP);
         let is_damped = staleness.adaptive && spec.optimizer.is_adagrad();
         Self {
             longest: staleness.longest_lease(&spec.optimizer),
             is_adaptive: staleness.adaptive,
+            is_limited: retention.max_rows.is_some(),
             hosts,
             rounds: history.rounds.max(1) as f32,
             urgent_share: URGENT_SHARE / hosts.sqrt(),
@@ -195,9 +203,20 @@ impl Calendar {
         usage.pace * steps / self.hosts
     }
 
+    /// Whether a host may be holding a row's gradients. Its present period does not tell: that shrinks when one host
+    /// pushes early, while the others keep the leases that they have.
+    #[inline]
+    pub fn may_be_held(&self, usage: RowUsage) -> bool {
+        !self.is_adaptive || self.period(usage) > 1 || self.batch(usage.past) > self.hosts
+    }
+
     #[inline]
     fn period(&self, usage: RowUsage) -> u32 {
-        let earned = if self.is_adaptive { 1 << usage.period_log2() } else { u32::MAX };
+        let earned = match (self.is_adaptive, self.is_limited) {
+            (true, _) => 1 << usage.period_log2(),
+            (false, true) => 1 << (usage.past as u32).max(1).ilog2(),
+            (false, false) => u32::MAX,
+        };
         earned.min(self.longest.max(1))
     }
 

@@ -7,7 +7,7 @@ use embank_store::Row;
 use embank_wire::{LogIndex, Push, Step, TablePush};
 
 use crate::lease::RowUsage;
-use crate::round::{Mean, RoundTerms, Stepper};
+use crate::round::{Mean, Round, RoundTerms, Stepper};
 use crate::shard::Shard;
 use crate::sums::Sums;
 
@@ -71,10 +71,8 @@ impl Preview {
             preview.stepped =
                 SteppedRows { applied, numbers: vec![None; preview.sums.len()], ..Default::default() };
         }
-        Some((
-            RoundTerms { step: self.step, hosts: self.hosts, rate: preview.rate.get(), is_exact: false },
-            preview,
-        ))
+        let (step, hosts, rate) = (self.step, self.hosts, preview.rate.get());
+        Some((RoundTerms { step, hosts, rate, is_exact: false, rules: Round::RULES }, preview))
     }
 
     fn change<'a>(&mut self, shard: &'a Shard, id: TableId) -> Option<(&mut TablePreview, &'a TableSpec)> {

@@ -22,7 +22,6 @@ pub(crate) fn record(history: &mut RoundHistory, step: Step, hosts: u32, rate: O
         rates.drain(..outdated.saturating_sub(1));
         history.peak_rate = history.peak_rate.max(rate);
     }
-    history.rounds = history.rounds.saturating_add(1);
     (history.next_step, history.hosts) = (Step(step.0.wrapping_add(1)), hosts);
 }
 

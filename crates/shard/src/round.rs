@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use embank_planted::planted;
 use embank_rows::{Optimizer, TableId, TableSpec};
 use embank_wire::transfer::RoundHistory;
-use embank_wire::{Forecast, Push, Staleness, Step};
+use embank_wire::{Forecast, Push, Retention, Staleness, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::blocks_by_table;
@@ -34,9 +34,15 @@ pub struct Round {
     pub is_exact: bool,
     /// What the hosts' forecasts have in common.
     pub overlaps: JobOverlaps,
+    /// The rules by which it is applied, so that an earlier release's log is replayed to the bits that it gave.
+    /// Under 0 it counts as one of a table's rounds even with no rate for it, and a `max_rows` shortens no lease.
+    pub rules: u32,
 }
 
 impl Round {
+    /// The [`Self::rules`] of this release.
+    pub const RULES: u32 = 1;
+
     /// The round of these tagged `pushes`, at the mean of the rates that they name.
     pub fn new(step: Option<Step>, hosts: u32, mut pushes: Vec<Push>) -> Self {
         let is_exact = pushes.iter().all(|push| push.tag.as_ref().is_some_and(|tag| tag.is_exact));
@@ -45,7 +51,7 @@ impl Round {
             rates.entry(table).or_default().add(rate);
         }
         let rates = rates.into_iter().filter_map(|(table, rate)| Some((table, rate.get()?))).collect();
-        Self { step, hosts, rates, pushes, is_exact, overlaps }
+        Self { step, hosts, rates, pushes, is_exact, overlaps, rules: Self::RULES }
     }
 }
 
@@ -74,7 +80,12 @@ impl Shard {
                 hosts: round.hosts,
                 rate: rates.get(&id).copied(),
                 is_exact: round.is_exact,
+                rules: round.rules,
             };
+            let longest_lease = table.staleness.longest_lease(&table.spec.optimizer);
+            if let Some(step) = round.step.filter(|_| longest_lease > 1) {
+                table.push_stats.holds.record(round.overlaps.job, step, at.index, longest_lease);
+            }
             self.snapshots.guard(id, |guard| {
                 table.take_round(at, terms, &self.sums, |slot, row| guard.before_change(slot, row))
             });
@@ -90,6 +101,8 @@ pub(crate) struct RoundTerms {
     pub hosts: u32,
     pub rate: Option<f32>,
     pub is_exact: bool,
+    /// See [`Round::rules`].
+    pub rules: u32,
 }
 
 /// Takes one round's steps on one table's rows, or on copies of them.
@@ -108,6 +121,7 @@ impl Stepper {
     pub fn begin(
         spec: &TableSpec,
         staleness: &Staleness,
+        retention: &Retention,
         history: &mut RoundHistory,
         terms: RoundTerms,
     ) -> Self {
@@ -115,13 +129,16 @@ impl Stepper {
         let longest_lease = staleness.longest_lease(&optimizer);
         let rate = terms.rate.or(history.rates.is_empty().then_some(optimizer.lr()));
         rates::record(history, step, terms.hosts, rate, longest_lease);
+        // Every shard hears of a step that has a rate for the table. Of another, only those with a row that is due.
+        history.rounds = history.rounds.saturating_add((terms.rate.is_some() || terms.rules == 0).into());
+        let retention = if terms.rules == 0 { &Retention::default() } else { retention };
         let rates = MeanRates::new(history, step, longest_lease);
         Self {
             optimizer,
             step,
             rates,
             is_exact: terms.is_exact,
-            calendar: Calendar::new(spec, staleness, history),
+            calendar: Calendar::new(spec, staleness, retention, history),
             scratch: Vec::new(),
         }
     }

@@ -4,8 +4,8 @@ use embank_rows::{RowId, TableId, mix};
 use embank_wire::transfer::{ResumedTable, RoundHistory, TableStats};
 use embank_wire::{
     Catalog, History, InForecast, LogIndex, MAX_ROWS_BYTES, Marks, Push, Read, ReadKind, Refusal,
-    RemovalCause, ReplyBody, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows, WriterId,
-    frame,
+    RemovalCause, ReplyBody, Retention, Rows, Sequence, Subject, TableInfo, TablePush, TableRead, TableRows,
+    WriterId, frame,
 };
 
 use crate::admission::CANDIDATES;
@@ -148,7 +148,8 @@ impl Shard {
             LogEntry::Resume(tables) => tables.iter().for_each(|table| self.resume(table)),
             LogEntry::Load { table, rows } => self.load(at, *table, rows),
             LogEntry::Remove { table, ids, cause } => self.remove(at, *table, ids, *cause),
-            LogEntry::Tick { elapsed_ms } => self.timeline.tick(index, *elapsed_ms),
+            LogEntry::Tick { elapsed_ms } => self.tick(index, *elapsed_ms),
+            LogEntry::Delete(deletion) => self.delete(at, deletion),
         }
         let is_sampled = !at.is_replay && mix(index.0).is_multiple_of(DIGEST_ONE_IN);
         (is_sampled && !entry.pushes().is_empty()).then(|| self.digest_of(entry.pushes()))
@@ -259,7 +260,15 @@ impl Shard {
 
     fn change_settings(&mut self, listed: &TableInfo) {
         let was_in_use = self.listed(listed.id, false).is_ok();
+        let was_loading = self.listed(listed.id, true).is_ok();
         let table = self.tables.get_mut(&listed.id).expect("a listed table exists");
+        if was_loading {
+            table.push_stats.loaded_at = self.applied;
+        }
+        let ttl = |retention: Retention| retention.ttl.unwrap_or(f64::INFINITY);
+        if was_in_use && ttl(listed.retention) < ttl(table.retention) {
+            table.push_stats.ttl_shortened_ms = Some(self.timeline.now_ms());
+        }
         if listed.retention.has_admission() {
             if was_in_use && !table.retention.has_admission() {
                 // Solo hosts may have stepped their copies of rows that will now not be admitted.
@@ -284,8 +293,18 @@ impl Shard {
     }
 
     pub(crate) fn ages(&self, table: TableId) -> Ages<'_> {
-        let offset_ms = self.tables.get(&table.owner()).map_or(0, |it| it.push_stats.time_offset_ms);
-        Ages { timeline: &self.timeline, offset_ms }
+        let stats = self.tables.get(&table.owner()).map(|it| &it.push_stats);
+        let (offset_ms, loaded_at) = stats.map(|it| (it.time_offset_ms, it.loaded_at)).unwrap_or_default();
+        Ages { timeline: &self.timeline, offset_ms, loaded_at }
+    }
+
+    /// The time of a table that is being loaded stands still.
+    fn tick(&mut self, index: LogIndex, elapsed_ms: u32) {
+        self.timeline.tick(index, elapsed_ms);
+        for listed in self.catalog.tables.iter().filter(|listed| listed.loading) {
+            let stats = &mut self.tables.get_mut(&listed.id).expect("a listed table exists").push_stats;
+            stats.time_offset_ms = stats.time_offset_ms.saturating_sub(elapsed_ms.into());
+        }
     }
 
     fn push(&mut self, at: ApplyContext, push: &Push) {
@@ -321,7 +340,7 @@ impl Shard {
         }
     }
 
-    fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
+    pub(crate) fn remove(&mut self, at: ApplyContext, id: TableId, ids: &[RowId], cause: RemovalCause) {
         // Forgetting candidates changes no row, but it does change how the table trains. So hosts hear of it too.
         let Some(owner) = self.tables.get_mut(&id.owner()) else { return };
         let Some(()) = owner.begin_generation() else { return };

@@ -133,9 +133,9 @@ impl Shard {
         Ok(Some((id, self.stamped(id, block))))
     }
 
-    /// Rows whose ages matter take them along.
+    /// Rows take their ages along, since any table may yet get a retention.
     fn stamped(&self, id: TableId, mut block: RowBlockBuilder) -> RowBlock {
-        if let Some(table) = self.tables.get(&id).filter(|table| !table.retention.keeps_all()) {
+        if let Some(table) = self.tables.get(&id) {
             let ages = self.ages(id);
             block.change_headers(table.spec.row_floats(), |header| ages.stamp(header));
         }

@@ -3,13 +3,15 @@
 //! A primary walks over the table a slice at a time, and logs the ids that it has chosen as a [`LogEntry::Remove`].
 //! So the choice need not be the same on every replica, and nothing here is on the path of a push.
 
-use embank_rows::{RowId, TableId};
+use std::time::Duration;
+
+use embank_rows::{RowId, TableId, mix};
 use embank_store::{RowCursor, RowHeader};
-use embank_wire::{LogIndex, RemovalCause};
+use embank_wire::{LogIndex, RemovalCause, Retention, Staleness};
 
 use crate::ages::{Ages, changed_at};
 use crate::entry::LogEntry;
-use crate::lease::RowUsage;
+use crate::lease::{Calendar, RowUsage};
 use crate::shard::Shard;
 use crate::table::ShardTable;
 
@@ -25,10 +27,17 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// A table keeps count of so many candidates for each of its rows, and of [`MIN_CANDIDATES`] on each shard in any case.
 const CANDIDATES_A_ROW: u64 = 4;
 const MIN_CANDIDATES: u64 = 1 << 16;
+/// A new or shorter `ttl` comes into force after one part in this many of it, within these limits. By default a worker
+/// that trains hears from a shard within a second, and any worker sends what it holds within 30.
+const NOTICE_PART: u32 = 4;
+const MIN_NOTICE: Duration = Duration::from_secs(2);
+const MAX_NOTICE: Duration = Duration::from_secs(30);
 
 /// One walk over one table. No row of that table moves in memory until it is dropped.
 pub struct Sweep {
     table: TableId,
+    /// It ends if the table's change.
+    settings: (Retention, Staleness),
     cursor: RowCursor,
     /// A row that has changed after this entry stays.
     began: LogIndex,
@@ -39,8 +48,9 @@ pub struct Sweep {
     evicted: Vec<RowId>,
 }
 
-/// The higher, the sooner a row goes. The second part breaks ties: it is how many entries ago the row changed.
-type Uselessness = (f64, u64);
+/// The higher, the sooner a row goes. The second part breaks ties: it is how many entries ago the row changed. The third is
+/// a hash, or else a line drawn through many equal rows would take all of them, in place of those that are above it.
+type Uselessness = (f64, u64, u64);
 
 /// What a [`Sweep`] needs next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,32 +81,41 @@ impl Shard {
         let (table, ages, began) = (&self.tables[&id], self.ages(id), self.applied);
         let rows = u64::from(table.rows.count());
         let exceeded = self.limit(id).filter(|&limit| rows > limit);
-        let to_evict = exceeded.map_or(0, |limit| rows - limit + limit / EVICTED_PART);
+        let to_evict = exceeded.map_or(0, |_| self.excess(id, rows));
         let sample = table.rows.sample(SAMPLED_ROWS, began.0).take_while(|_| to_evict > 0);
         // All are read before any is dated, so that the waits for memory overlap.
         let headers = Vec::from_iter(sample.map(|row| *row.header));
         let mut sample = Vec::from_iter(headers.iter().map(|row| uselessness(table, ages, began, row)));
-        sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
-        let last = to_evict * sample.len() as u64 / rows.max(1);
-        let threshold = exceeded.map(|_| sample.get(last as usize).copied().unwrap_or_default());
+        sample.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then((b.1, b.2).cmp(&(a.1, a.2))));
+        let last = (to_evict * sample.len() as u64).div_ceil(rows.max(1)).saturating_sub(1);
+        let threshold = exceeded
+            .map(|_| sample.get(last as usize).copied().filter(|_| to_evict < rows).unwrap_or_default());
         let (cursor, expired, evicted) = (table.rows.scan(), Vec::new(), Vec::new());
-        Sweep { table: id, cursor, began, threshold, to_evict, expired, evicted }
+        let settings = (table.retention, table.staleness);
+        Sweep { table: id, settings, cursor, began, threshold, to_evict, expired, evicted }
     }
 
     /// Looks at the next slice of the rows.
     pub fn advance_sweep(&self, sweep: &mut Sweep) -> SweepState {
-        let table = self.tables.get(&sweep.table).filter(|table| table.rows.has_made(&sweep.cursor));
-        let Some(table) = table else { return SweepState::Done };
-        let (ages, ttl) = (self.ages(sweep.table), table.retention.time_to_live());
+        let Some(table) = self.swept_table(sweep) else { return SweepState::Done };
+        let (ages, ttl) = (self.ages(sweep.table), self.time_to_live(sweep.table));
         let Sweep { began, threshold, .. } = *sweep;
-        let has_expired =
-            |row: &RowHeader| ttl.is_some_and(|ttl| u128::from(ages.idle_ms(row).0) > ttl.as_millis());
+        let ttl_ms = ttl.and_then(|ttl| ttl.as_millis().try_into().ok()).unwrap_or(u64::MAX);
+        let ShardTable { spec, staleness, retention, push_stats, .. } = table;
+        let calendar = Calendar::new(spec, staleness, retention, &push_stats.history);
+        let held_ms = push_stats.holds.longest_ms(&self.timeline, ttl_ms);
+        let is_idle = |row: &RowHeader| ages.idle_ms(row).0 > ttl_ms;
+        let has_expired = |row: &RowHeader| {
+            let held_ms = if calendar.may_be_held(RowUsage::of(row)) { held_ms } else { 0 };
+            ttl.is_some() && ages.idle_ms(row).0 > ttl_ms.saturating_add(held_ms)
+        };
         let is_useless =
             |row: &RowHeader| threshold.is_some_and(|it| uselessness(table, ages, began, row) >= it);
         // Dating a row takes several times as long as reading it. Most are so recent that even a rare one would stay.
         let latest = latest_entry(began, |changed_at| {
             let rarest = RowHeader { changed_at, ..RowHeader::default() };
-            has_expired(&rarest) || is_useless(&rarest)
+            let (idle, entries, _) = uselessness(table, ages, began, &rarest);
+            is_idle(&rarest) || threshold.is_some_and(|it| (idle, entries, u64::MAX) >= it)
         });
         let batch_rows = BATCH_BYTES.div_ceil(table.row_bytes()) as usize;
         for row in table.rows.resume_headers(&mut sweep.cursor).take(SLICE_ROWS) {
@@ -126,37 +145,51 @@ impl Shard {
     /// No write may be logged and not yet applied, so that each of their ids has a row, and the counts are exact.
     pub fn take_victims(&self, sweep: &mut Sweep) -> Vec<LogEntry> {
         let (expired, evicted) = (std::mem::take(&mut sweep.expired), std::mem::take(&mut sweep.evicted));
-        let batches = [(RemovalCause::Expired, expired), (RemovalCause::Evicted, evicted)].into_iter();
-        batches.filter_map(|(cause, ids)| self.removal(sweep.table, ids, cause, sweep.began)).collect()
-    }
-
-    /// The entries that delete whichever of these ids are rows or candidates. The same holds for them.
-    pub fn deletion(&self, table: TableId, ids: &[RowId]) -> Vec<LogEntry> {
-        let mut ids = ids.to_vec();
-        ids.sort_unstable();
-        ids.dedup();
-        let from = |table| self.removal(table, ids.clone(), RemovalCause::Deleted, self.applied);
-        [table, table.candidates()].into_iter().filter_map(from).collect()
-    }
-
-    fn removal(
-        &self,
-        table: TableId,
-        ids: Vec<RowId>,
-        cause: RemovalCause,
-        unchanged_after: LogIndex,
-    ) -> Option<LogEntry> {
-        let rows = &self.tables.get(&table)?.rows;
-        let probe = rows.probe(ids.iter().copied());
-        let is_victim = |&(i, id): &(usize, RowId)| {
-            rows.find(&probe, i, id).is_some_and(|slot| changed_at(rows.row(slot).header) <= unchanged_after)
+        let (table, began) = (sweep.table, sweep.began);
+        let Some(ShardTable { rows, .. }) =
+            self.swept_table(sweep).filter(|_| self.check_removal(table).is_ok())
+        else {
+            return Vec::new();
         };
-        let ids = Vec::from_iter(ids.into_iter().enumerate().filter(is_victim).map(|(_, id)| id));
-        (!ids.is_empty() && self.check_removal(table).is_ok()).then_some(LogEntry::Remove {
-            table,
-            ids,
-            cause,
-        })
+        let [expired, mut evicted] = [expired, evicted].map(|ids| self.unchanged_rows(table, &ids, began));
+        // Deletions may have made room since the sweep began.
+        let excess = self.excess(table, u64::from(rows.count()) - expired.len() as u64);
+        evicted.truncate(excess as usize);
+        let batches = [(RemovalCause::Expired, expired), (RemovalCause::Evicted, evicted)].into_iter();
+        let batches = batches.filter(|(_, ids)| !ids.is_empty());
+        batches.map(|(cause, ids)| LogEntry::Remove { table, ids, cause }).collect()
+    }
+
+    /// The `ttl` that a table's rows are held to now.
+    ///
+    /// Workers have to hear of a new one first, and send what they hold. Until then rows in use may look idle.
+    pub fn time_to_live(&self, id: TableId) -> Option<Duration> {
+        let ShardTable { retention, push_stats, .. } = self.tables.get(&id.owner())?;
+        let since = |at| Duration::from_millis(self.timeline.now_ms().saturating_sub(at));
+        let notice = |ttl: Duration| (ttl / NOTICE_PART).clamp(MIN_NOTICE, MAX_NOTICE);
+        let is_known = |ttl| push_stats.ttl_shortened_ms.is_none_or(|at| since(at) >= notice(ttl));
+        retention.time_to_live().filter(|&ttl| is_known(ttl))
+    }
+
+    /// Those of `ids` that have a row which has not changed after some entry.
+    pub(crate) fn unchanged_rows(&self, table: TableId, ids: &[RowId], after: LogIndex) -> Vec<RowId> {
+        let Some(ShardTable { rows, .. }) = self.tables.get(&table) else { return Vec::new() };
+        let probe = rows.probe(ids.iter().copied());
+        let is_unchanged = |&(i, id): &(usize, RowId)| {
+            rows.find(&probe, i, id).is_some_and(|slot| changed_at(rows.row(slot).header) <= after)
+        };
+        ids.iter().copied().enumerate().filter(is_unchanged).map(|(_, id)| id).collect()
+    }
+
+    /// The table of a sweep, unless it is gone or has other settings than those that the sweep has gone by.
+    fn swept_table(&self, sweep: &Sweep) -> Option<&ShardTable> {
+        let table = self.tables.get(&sweep.table).filter(|table| table.rows.has_made(&sweep.cursor))?;
+        (sweep.settings == (table.retention, table.staleness)).then_some(table)
+    }
+
+    /// How many of so many `rows` an eviction should take.
+    fn excess(&self, id: TableId, rows: u64) -> u64 {
+        self.limit(id).map_or(0, |limit| rows.saturating_sub(limit - limit / EVICTED_PART))
     }
 
     /// The most rows that a table may keep on this shard.
@@ -186,5 +219,9 @@ fn latest_entry(last: LogIndex, is_old: impl Fn(LogIndex) -> bool) -> LogIndex {
 fn uselessness(table: &ShardTable, ages: Ages<'_>, now: LogIndex, header: &RowHeader) -> Uselessness {
     let held = RowUsage::of(header).occurrences().min(table.staleness.write_bound as f32).max(1.0);
     // The added millisecond tells apart rows whose ages are not known yet.
-    ((ages.idle_ms(header).1 + 1.0) / f64::from(held), now.0.saturating_sub(changed_at(header).0))
+    (
+        (ages.idle_ms(header).1 + 1.0) / f64::from(held),
+        now.0.saturating_sub(changed_at(header).0),
+        mix(header.id.0),
+    )
 }

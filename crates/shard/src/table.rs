@@ -16,6 +16,7 @@ use zerocopy::IntoBytes;
 pub(crate) use self::stored::Tombstone;
 use crate::ages::changed_at;
 use crate::config::ShardConfig;
+use crate::holds::Holds;
 use crate::lease::RowUsage;
 use crate::removed::RemovedIds;
 use crate::round::{RoundTerms, Stepper};
@@ -40,6 +41,11 @@ pub(crate) struct PushStats {
     pub retention: RetentionCounts,
     /// See [`crate::ages::Ages::offset_ms`].
     pub time_offset_ms: i64,
+    /// See [`crate::ages::Ages::loaded_at`].
+    pub loaded_at: LogIndex,
+    /// The shard's time when the table last got a `ttl`, or a shorter one, while it was in use.
+    pub ttl_shortened_ms: Option<u64>,
+    pub holds: Holds,
 }
 
 impl PushStats {
@@ -152,7 +158,8 @@ impl ShardTable {
         mut before_change: impl FnMut(Slot, Row<'_>),
     ) {
         planted!(Bug::AcknowledgedButDropped if at.index.0.is_multiple_of(64), return);
-        let mut stepper = Stepper::begin(&self.spec, &self.staleness, &mut self.push_stats.history, terms);
+        let history = &mut self.push_stats.history;
+        let mut stepper = Stepper::begin(&self.spec, &self.staleness, &self.retention, history, terms);
         if sums.is_empty() {
             return;
         }

@@ -10,6 +10,8 @@ use embank_planted::planted;
 use embank_wire::{Full, LogIndex, Push, Refusal, Sequence, WriterId};
 use serde::{Deserialize, Serialize};
 
+use crate::deletion::SettledDeletions;
+
 /// Far more than any job has. All of them still fit in the one frame that begins a copy.
 const MAX_OPEN_WRITERS: usize = 1 << 20;
 
@@ -45,6 +47,8 @@ pub(crate) struct Writers {
     closing_order: VecDeque<WriterId>,
     /// Writers opened before this entry belong to an older history.
     history_began: LogIndex,
+    /// Deletions count once too, within a history.
+    pub deletions: SettledDeletions,
 }
 
 impl Writers {

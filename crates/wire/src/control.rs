@@ -2,7 +2,7 @@
 //!
 //! Each call gets one answer, in order, and is safe to repeat.
 
-use embank_rows::{RowId, ShardId, TableId, TableSpec};
+use embank_rows::{RowId, ShardId, TableId, TableSpec, number};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::retention::Retention;
 use crate::staleness::Staleness;
 
 use crate::activity::WorkerReport;
-use crate::cluster::{Catalog, ClusterId, LogIndex, Routes, ServerId, TableInfo};
+use crate::cluster::{Catalog, ClusterId, History, LogIndex, Routes, ServerId, TableInfo};
 use crate::error::{Cause, Error};
 use crate::status::Status;
 pub use crate::transfer::TableStats;
@@ -115,15 +115,43 @@ pub enum ServerCall {
     TableStats { cluster: ClusterId, shard: ShardId, table: TableId },
     /// Moves rows out of one shard or into it: [`ServerAnswer::Transfer`].
     Transfer { cluster: ClusterId, shard: ShardId, transfer: TransferRequest },
-    /// Removes whichever of these rows one shard has: [`ServerAnswer::Deleted`].
-    Delete { cluster: ClusterId, shard: ShardId, table: TableId, ids: Vec<RowId> },
+    /// Removes whichever of these rows one shard has, once for each `ticket`: [`ServerAnswer::Deleted`].
+    /// The `abandoned` deletions are never applied after it.
+    Delete {
+        cluster: ClusterId,
+        shard: ShardId,
+        table: TableId,
+        ids: Vec<RowId>,
+        ticket: DeletionTicket,
+        abandoned: Vec<DeletionId>,
+    },
     /// Is unavailable until one shard has committed this revision of the catalog: [`ServerAnswer::HasCatalog`].
     AwaitCatalog { cluster: ClusterId, shard: ShardId, revision: u64 },
+    /// Comes before each [`Self::Delete`], and changes nothing: [`ServerAnswer::Ticket`].
+    BeginDelete { cluster: ClusterId, shard: ShardId },
 }
 
 impl ServerCall {
     /// The most ids in one [`Self::Delete`], during which the shard does nothing else: a few milliseconds' worth.
     pub const MAX_DELETED_IDS: usize = 1 << 14;
+    /// The most abandoned deletions that one names.
+    pub const MAX_ABANDONED: usize = 256;
+}
+
+number! {
+    /// Drawn at random by a server.
+    DeletionId(u64)
+}
+
+/// What lets a shard tell a deletion from a late copy of an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletionTicket {
+    /// Names the deletion.
+    pub id: DeletionId,
+    /// The history in which it may be applied.
+    pub history: History,
+    /// No entry up to this one has applied it.
+    pub position: LogIndex,
 }
 
 /// From a server to an operator.
@@ -141,6 +169,8 @@ pub enum ServerAnswer {
     Deleted,
     /// The shard serves nobody by an older catalog any more.
     HasCatalog,
+    /// For one deletion.
+    Ticket(DeletionTicket),
 }
 
 impl From<Error> for Answer {

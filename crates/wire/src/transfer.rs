@@ -3,6 +3,8 @@
 //!
 //! Each is safe to repeat. Work that outlasts a call is a *job*, which ends soon after its caller falls silent.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use embank_rows::{RowId, ShardSalt, TableId, number};
 use serde::{Deserialize, Serialize};
@@ -131,6 +133,27 @@ pub struct RestorePlan {
     pub tables: Vec<RestoredTable>,
     /// How many shards the cluster has.
     pub shards: u32,
+    /// By the name of a file, how far the times in it are behind those of its tables.
+    pub lags: BTreeMap<String, TimeLags>,
+}
+
+/// By how many milliseconds one shard's times were behind the latest shard's, as after an outage.
+///
+/// Each lag holds from its table on, since all tables that were made or restored together have the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeLags(Vec<(TableId, u64)>);
+
+impl TimeLags {
+    /// From each table's lag, in the order of their ids.
+    pub fn new(mut lags_ms: Vec<(TableId, u64)>) -> Self {
+        lags_ms.dedup_by_key(|(_, lag_ms)| *lag_ms);
+        Self(lags_ms)
+    }
+
+    /// The lag of a table, or of its candidates.
+    pub fn of(&self, table: TableId) -> u64 {
+        self.0.iter().rfind(|(from, _)| *from <= table.owner()).map_or(0, |&(_, lag_ms)| lag_ms)
+    }
 }
 
 /// Where one table's rows go in a restore.

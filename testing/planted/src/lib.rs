@@ -50,6 +50,8 @@ macro_rules! bugs {
 bugs! {
     /// A shard acknowledges some pushes without applying them.
     AcknowledgedButDropped = "acknowledged-but-dropped",
+    /// A shard does not remember its deletions, so a late copy of one removes the rows again.
+    BlindDeletion = "blind-deletion",
     /// A checkpoint of changes names no removed rows, so a restore brings them back and does not notice.
     CheckpointKeepsRemovedRows = "checkpoint-keeps-removed-rows",
     /// A checkpoint leaves some rows out, and a restore does not notice.
@@ -94,6 +96,8 @@ bugs! {
     ObeysUnsavedCatalog = "obeys-unsaved-catalog",
     /// A solo cache applies a gradient twice to its copy of a row that has a push in flight.
     OwnGradientTwice = "own-gradient-twice",
+    /// A primary counts the time for which its shard was out of service towards the ages of its rows.
+    OutageAgesRows = "outage-ages-rows",
     /// A peek sees the last parts that happen to have come already.
     PeekSeesLastParts = "peek-sees-last-parts",
     /// A part that has come again as a plain push stays in its open round.

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use embank_checkpoint::PrimaryReplica;
 use embank_link::{Error, Link};
-use embank_rows::{RowId, ShardId, TableId};
-use embank_shard::{LogEntry, Shard};
-use embank_wire::control::{ServerAnswer, ServerCall};
+use embank_rows::{ShardId, TableId};
+use embank_shard::{Deletion, LogEntry, Shard};
+use embank_wire::control::{DeletionId, ServerAnswer, ServerCall};
 use embank_wire::frame::{MAX_BODY_BYTES, read_message};
 use embank_wire::transfer::TransferRequest;
-use embank_wire::{ClusterId, Refusal, RemovalCause};
+use embank_wire::{ClusterId, Refusal};
 use tokio::runtime::Handle;
 
 use super::Server;
@@ -28,9 +28,11 @@ pub(super) async fn serve_connection(server: &Server, mut link: Link) -> Result<
             ServerCall::Transfer { cluster, shard, transfer: call } => {
                 transfer(server, cluster, shard, call).await
             }
-            ServerCall::Delete { cluster, shard, table, ids } => {
-                delete(server, cluster, shard, table, ids).await
+            ServerCall::Delete { cluster, shard, table, ids, ticket, abandoned } => {
+                let deletion = Deletion { table, ids, candidates: Vec::new(), ticket, abandoned };
+                delete(server, cluster, shard, deletion).await
             }
+            ServerCall::BeginDelete { cluster, shard } => begin_delete(server, cluster, shard).await,
             ServerCall::AwaitCatalog { cluster, shard, revision } => {
                 has_catalog(server, cluster, shard, revision).await
             }
@@ -68,18 +70,19 @@ async fn has_catalog(
     (own.flatten() >= Some(revision)).then_some(ServerAnswer::HasCatalog).ok_or(Refusal::Busy)
 }
 
+async fn begin_delete(server: &Server, cluster: ClusterId, shard: ShardId) -> Result<ServerAnswer, Refusal> {
+    let (hosted, id) = (proven_primary(server, cluster, shard).await?, DeletionId(embank_link::random()));
+    let ticket = hosted.drive(|replica, _| replica.shard().map(|shard| shard.deletion_ticket(id)));
+    ticket.flatten().map(ServerAnswer::Ticket).ok_or(Refusal::NotPrimary)
+}
+
 async fn delete(
     server: &Server,
     cluster: ClusterId,
     shard: ShardId,
-    table: TableId,
-    ids: Vec<RowId>,
+    deletion: Deletion,
 ) -> Result<ServerAnswer, Refusal> {
-    if ids.len() > ServerCall::MAX_DELETED_IDS {
-        return Err(Refusal::Invalid("too many ids for one call".into()));
-    }
-    let entry = LogEntry::Remove { table, ids, cause: RemovalCause::Deleted };
-    replica(server, cluster, shard)?.submit(entry).await.map(|()| ServerAnswer::Deleted)
+    replica(server, cluster, shard)?.submit(LogEntry::Delete(deletion)).await.map(|()| ServerAnswer::Deleted)
 }
 
 async fn transfer(

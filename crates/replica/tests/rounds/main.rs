@@ -2,6 +2,7 @@
 
 mod faults;
 mod free;
+mod retention;
 mod synchronous;
 
 use std::time::Duration;
@@ -10,7 +11,7 @@ use embank_placement::{ClusterMap, ClusterSettings, Contact, Incarnation, Member
 use embank_replica::{ConnectionId, Output, PeerExpander, PeerShortener, Replica, ReplicaConfig};
 use embank_rows::{Format, Init, Optimizer, RowId, ShardId, TableId, TableSpec};
 use embank_shard::{Shard, ShardConfig};
-use embank_store::{Disk, DiskConfig, SimFs};
+use embank_store::{Command, Disk, DiskConfig, SimFs};
 use embank_wire::{
     Catalog, ClusterId, Found, History, JobId, Part, Push, PushedRow, PushedRowsBuilder, Read, ReadKind,
     Refusal, ReplyBody, Request, RequestBody, RequestId, RoundTag, Sequence, ServerId, Staleness, Step,
@@ -30,8 +31,12 @@ struct Cluster {
     primary: usize,
     now: Time,
     replies: Vec<(ConnectionId, ReplyBody)>,
+    /// What operators have been told.
+    submitted: Vec<Result<(), Refusal>>,
     /// Whether the two cannot reach each other.
     is_cut: bool,
+    /// While the disks do nothing, what waits for each.
+    stalled_disk: Option<Vec<(usize, Command)>>,
 }
 
 fn member(server: usize) -> Member {
@@ -69,8 +74,18 @@ impl Cluster {
             let (state, drained, forgotten) = (ServerState::Up, false, false);
             map.servers.insert(server, ServerEntry { incarnation, contact, state, drained, forgotten });
         }
-        let (links, now, replies, is_cut) = Default::default();
-        let mut cluster = Self { replicas: [0, 1].map(open), links, map, primary: 1, now, replies, is_cut };
+        let (links, now, replies, submitted, is_cut, stalled_disk) = Default::default();
+        let mut cluster = Self {
+            replicas: [0, 1].map(open),
+            links,
+            map,
+            primary: 1,
+            now,
+            replies,
+            submitted,
+            is_cut,
+            stalled_disk,
+        };
         cluster.fail_over();
         cluster.change_catalog(|catalog| catalog.tables.push(table(TABLE, spec, staleness)));
         cluster
@@ -122,6 +137,7 @@ impl Cluster {
         for output in outputs {
             match output {
                 Output::Reply(to, reply) => self.replies.push((to, reply.body)),
+                Output::Submitted(_, outcome) => self.submitted.push(outcome),
                 Output::Peer(..) if self.is_cut => {}
                 Output::Peer(_, mut message) => {
                     self.links[at].0.shorten(&mut message);
@@ -129,17 +145,19 @@ impl Cluster {
                     self.links[at].1.expand(&mut message).unwrap();
                     self.replicas[1 - at].0.handle_peer(self.now, member(at).server, message)
                 }
-                Output::Disk(command) => {
-                    let (replica, disk) = &mut self.replicas[at];
-                    disk.run(command)
-                        .unwrap()
-                        .into_iter()
-                        .for_each(|done| replica.handle_disk(self.now, done));
-                }
+                Output::Disk(command) => match &mut self.stalled_disk {
+                    Some(waiting) => waiting.push((at, command)),
+                    None => self.run_on_disk(at, command),
+                },
                 other => panic!("{other:?}"),
             }
         }
         was_busy
+    }
+
+    fn run_on_disk(&mut self, at: usize, command: Command) {
+        let (replica, disk) = &mut self.replicas[at];
+        disk.run(command).unwrap().into_iter().for_each(|done| replica.handle_disk(self.now, done));
     }
 
     /// Lets time pass, and wakes the replicas only when they have asked for it.

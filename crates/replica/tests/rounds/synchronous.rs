@@ -386,6 +386,8 @@ fn the_largest_round_reaches_the_backup_and_one_that_would_not_is_refused() {
     }
     cluster.wait(SECOND);
     assert_eq!(cluster.told(hosts[0]), [hosts[0].acknowledged(2)]);
+    // The time has just been logged, and the backup hears of that commit with the next heartbeat.
+    cluster.wait(SECOND / 2);
     assert_eq!(cluster.replicas[1].0.shard().unwrap().digest(), cluster.shard().digest());
 
     let told = greedy.map(|host| refusals(cluster.push(host, large(first(host), 15 << 20))));

@@ -24,13 +24,13 @@ impl ShardTable {
         has_pushed: bool,
         may_be_pushed: impl Fn(usize) -> bool,
     ) -> FoundRows {
-        let Self { spec, staleness, push_stats, .. } = self;
+        let Self { spec, staleness, retention, push_stats, .. } = self;
         let mut open = open.map(|(terms, preview)| {
-            (Stepper::begin(spec, staleness, &mut push_stats.history.clone(), terms), preview)
+            (Stepper::begin(spec, staleness, retention, &mut push_stats.history.clone(), terms), preview)
         });
         let calendar = match &open {
             Some((stepper, _)) => stepper.calendar,
-            None => Calendar::new(spec, staleness, &push_stats.history),
+            None => Calendar::new(spec, staleness, retention, &push_stats.history),
         };
         let first_version = push_stats.first_version;
         planted!(Bug::RemovedRowLosesVersion, let first_version = embank_rows::Version(0));
@@ -83,7 +83,9 @@ impl ShardTable {
                         ReadKind::Plain => precision.serving(1.0),
                         _ => precision.serving(calendar.samples_served(usage, lease)),
                     };
-                    let (state, noise) = (if with_state { state } else { &[] }, mix(id.0 ^ mix(version.0)));
+                    let state = if with_state { state } else { &[] };
+                    // Not the whole version: a restore does not keep the generation in which new rows begin.
+                    let noise = mix(id.0 ^ mix(version.age()));
                     found.row((id, version), lease, values, state, precision, noise);
                 }
             }

@@ -68,7 +68,7 @@ fn entries() -> Vec<LogEntry> {
         LogEntry::Close { writer: WriterId(31) },
         LogEntry::Load { table: TableId(32), rows: block.finish() },
         LogEntry::Remove { table: TableId(33), ids: vec![RowId(34), RowId(35)], cause: Default::default() },
-        LogEntry::Round(Round::new(Some(Step(20)), 22, vec![part])),
+        LogEntry::Round(Round { rules: 0, ..Round::new(Some(Step(20)), 22, vec![part]) }),
         LogEntry::Resume(vec![ResumedTable {
             table: TableId(36),
             updates: 37,
@@ -108,7 +108,7 @@ fn entries_of_forecasts() -> Vec<LogEntry> {
     // Among so many the filter makes a few mistakes, and those pin its hash.
     let many = Vec::from_iter((0..128).map(|id| (57, id)));
     let round = Round::new(Some(Step(53)), 2, vec![first.clone(), part(1, &[(60, 62)], &many)]);
-    vec![LogEntry::Push(first), LogEntry::Round(round)]
+    vec![LogEntry::Push(first), LogEntry::Round(Round { rules: 0, ..round })]
 }
 
 fn entries_of_retention() -> Vec<LogEntry> {

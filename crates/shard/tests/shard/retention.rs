@@ -2,10 +2,15 @@
 
 use std::cmp::Ordering::{Greater, Less};
 
-use embank_rows::{RowId, TableId};
-use embank_shard::{Admission, LogEntry, Preview, Round, Shard, SweepState};
+use embank_rows::{Format, RowId, TableId, Version};
+use embank_shard::{
+    Admission, Deletion, LogEntry, Preview, Round, RowBlockBuilder, RowHeader, Shard, SweepState,
+};
+use embank_wire::control::DeletionId;
 use embank_wire::transfer::{ResumedTable, TableStats};
-use embank_wire::{LogIndex, Push, ReadKind, Retention, Staleness, Step, WriterId};
+use embank_wire::{
+    Found, LogIndex, Push, ReadKind, Retention, Staleness, Step, TableRows, WantedRowsBuilder, WriterId,
+};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -57,6 +62,15 @@ impl Logged {
         }
     }
 
+    /// The entry that a primary makes of a new call to delete `ids`.
+    fn deletion(&self, ids: &[u64]) -> LogEntry {
+        let ticket = self.shard.deletion_ticket(DeletionId(self.shard.applied().0));
+        let ids = ids.iter().copied().map(RowId).collect();
+        let mut deletion = Deletion { table: TABLE, ids, ticket, ..Default::default() };
+        self.shard.find_deleted(&mut deletion);
+        LogEntry::Delete(deletion)
+    }
+
     fn stored(&self, ids: impl IntoIterator<Item = u64>) -> Vec<u64> {
         ids.into_iter().filter(|&id| self.row(id).0 > 0).collect()
     }
@@ -68,6 +82,11 @@ impl Logged {
 
     /// What a restore of a checkpoint makes of it, on a shard whose own time is another.
     fn restored(&mut self) -> Self {
+        self.restored_in(0)
+    }
+
+    /// The same, if loading takes so many `seconds`.
+    fn restored_in(&mut self, seconds: u32) -> Self {
         let mut restored = Self { shard: Shard::new(config()), log: Vec::new() };
         restored.apply(LogEntry::Tick { elapsed_ms: 123_456_789 });
         restored.change_catalog(|catalog| {
@@ -76,13 +95,16 @@ impl Logged {
         });
         let time_ms = self.shard.time_ms(TABLE);
         restored.apply(LogEntry::Resume(vec![ResumedTable { table: TABLE, time_ms, ..Default::default() }]));
-        let tables = Vec::from_iter(self.shard.swept_tables().map(|table: TableId| (table, LogIndex(0))));
+        let tables =
+            [TABLE, TABLE.candidates()].into_iter().filter(|&it| self.shard.table_stats(it).is_some());
+        let tables = Vec::from_iter(tables.map(|table: TableId| (table, LogIndex(0))));
         let snapshot = self.shard.snapshot(&tables).unwrap();
         while let Some((table, rows)) = self.shard.next_rows(&snapshot).unwrap() {
             let load = LogEntry::Load { table, rows };
             assert_eq!(restored.shard.check(&load), Ok(()));
             restored.apply(load);
         }
+        restored.apply(LogEntry::Tick { elapsed_ms: seconds * 1000 });
         restored.change_catalog(|catalog| catalog.tables[0].loading = false);
         restored
     }
@@ -161,7 +183,7 @@ fn a_candidate_keeps_its_gradient_through_entries_that_are_not_yet_applied_unles
     for is_deleted in [false, true] {
         let (mut logged, writer) = with_a_candidate();
         logged.set_retention(Retention { min_count: Some(3), ..TWICE });
-        let mut entries = logged.shard.deletion(TABLE, &[RowId(if is_deleted { 1 } else { 9 })]);
+        let mut entries = vec![logged.deletion(&[if is_deleted { 1 } else { 9 }])];
         entries.extend(
             [(2, 0.0), (3, -1.0), (4, 0.0)].map(|(sequence, it)| push(TABLE, writer, sequence, &[(1, it)])),
         );
@@ -194,9 +216,9 @@ fn candidates_are_bounded_and_go_when_the_table_no_longer_counts() {
 fn a_deletion_counts_each_row_once_and_forgets_candidates_too() {
     let (mut logged, writer) = Logged::with_retention(TWICE);
     logged.touch(writer, 1, [1, 1, 2]);
-    logged.shard.deletion(TABLE, &[1, 1, 2, 9].map(RowId)).into_iter().for_each(|entry| logged.apply(entry));
+    logged.apply(logged.deletion(&[1, 1, 2, 9]));
     assert_eq!((logged.stats().retention.rows_deleted, logged.stats().candidates), (1, 0));
-    assert_eq!(logged.shard.deletion(TABLE, &[RowId(1)]), []);
+    assert_eq!(logged.deletion(&[1]).removals().count(), 0);
 }
 
 #[test]
@@ -262,4 +284,161 @@ fn ages_and_counts_survive_two_restores() {
     assert_eq!(restored.stored(1..=3), [2, 3]);
     restored.sweep_after(40);
     assert_eq!(restored.stored(1..=3), [3]);
+}
+
+#[test]
+fn a_slow_restore_keeps_the_ages_of_rows_even_if_their_table_has_no_retention_yet() {
+    for retention in [A_MINUTE, Retention::default()] {
+        let (mut logged, writer) = Logged::with_retention(retention);
+        logged.touch(writer, 1, [1]);
+        [0, 20].into_iter().for_each(|seconds| logged.sweep_after(seconds));
+        let mut restored = logged.restored_in(1000);
+        restored.set_retention(A_MINUTE);
+        restored.sweep_after(40);
+        assert_eq!(restored.stored([1]), [1]);
+        restored.sweep_after(1);
+        assert_eq!(restored.stored([1]), []);
+    }
+}
+
+#[test]
+fn imported_rows_begin_to_age_when_their_table_is_put_in_place() {
+    let (mut logged, _) = Logged::with_retention(A_MINUTE);
+    logged.change_catalog(|catalog| catalog.tables[0].loading = true);
+    let mut rows = RowBlockBuilder::default();
+    rows.add(&RowHeader { id: RowId(1), version: Version(1), ..Default::default() }, &[0; 8]);
+    logged.apply(LogEntry::Load { table: TABLE, rows: rows.finish() });
+    [0, 1000].into_iter().for_each(|seconds| logged.sweep_after(seconds));
+    logged.change_catalog(|catalog| catalog.tables[0].loading = false);
+    [0, 60].into_iter().for_each(|seconds| logged.sweep_after(seconds));
+    assert_eq!(logged.stored([1]), [1]);
+    logged.sweep_after(1);
+    assert_eq!(logged.stored([1]), []);
+}
+
+#[test]
+fn a_sweep_ends_when_its_retention_is_raised_or_lifted() {
+    let limit = |rows| Retention { max_rows: Some(rows), ..Retention::default() };
+    let an_hour = Retention { ttl: Some(3600.0), ..A_MINUTE };
+    let changes = [(limit(10), limit(19_999)), (limit(10), Retention::default()), (A_MINUTE, an_hour)];
+    for ((before, after), slices) in changes.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        let (mut logged, writer) = Logged::with_retention(before);
+        logged.touch(writer, 1, 0..20_000);
+        [0, 61_000].into_iter().for_each(|elapsed_ms| logged.apply(LogEntry::Tick { elapsed_ms }));
+        let mut sweep = logged.shard.begin_sweep(TABLE);
+        (0..slices).for_each(|_| assert_ne!(logged.shard.advance_sweep(&mut sweep), SweepState::Done));
+        logged.set_retention(after);
+        assert!(logged.shard.take_victims(&mut sweep).is_empty());
+        assert_eq!(logged.shard.advance_sweep(&mut sweep), SweepState::Done);
+    }
+}
+
+#[test]
+fn an_eviction_takes_no_rows_for_which_a_deletion_has_made_room() {
+    let (mut logged, writer) =
+        Logged::with_retention(Retention { max_rows: Some(100), ..Retention::default() });
+    logged.touch(writer, 1, 0..100);
+    logged.touch(writer, 1, 100..200);
+    let mut sweep = logged.shard.begin_sweep(TABLE);
+    assert_eq!(logged.shard.advance_sweep(&mut sweep), SweepState::HasVictims);
+    logged.apply(logged.deletion(&Vec::from_iter(100..200)));
+    logged.shard.take_victims(&mut sweep).into_iter().for_each(|entry| logged.apply(entry));
+    assert_eq!(logged.stats().rows, 100 - 100 / 16);
+}
+
+/// Plays a synchronous job of two hosts with one step a second, which uses row 1 in some steps. Row 2 is used
+/// once, at the start. Returns the step at which each row first went.
+fn steps_until_expiry(logged: &mut Logged, ttl: u32, is_used: impl Fn(u64) -> bool) -> [Option<u64>; 2] {
+    let writer = logged.open();
+    logged.touch(writer, 1_000_000, [1]);
+    // The row earns the longest lease.
+    (0..10).for_each(|step| logged.round(writer, (step * 64, 2), Some(0.1), block(TABLE, 1, &[(1, 1.0)])));
+    logged.set_retention(Retention { ttl: Some(ttl.into()), ..A_MINUTE });
+    logged.touch(writer, 1, [2]);
+    let (mut held, mut went) = (0, [None; 2]);
+    for step in 0..600 {
+        held += u32::from(is_used(step));
+        let kind = ReadKind::Current { step: Step(1000 + step) };
+        let is_due = logged.ask(kind, 1, None, None).lease().due_in == 0 && held > 0;
+        let rows =
+            if is_due { block(TABLE, std::mem::take(&mut held), &[(1, 1.0)]) } else { block(TABLE, 1, &[]) };
+        logged.round(writer, (1000 + step, 2), Some(0.1), rows);
+        logged.sweep_after(1);
+        (0..2)
+            .filter(|&i| logged.stored([i as u64 + 1]).is_empty())
+            .for_each(|i| _ = went[i].get_or_insert(step));
+    }
+    went
+}
+
+#[test]
+fn a_row_that_a_synchronous_job_updates_within_every_ttl_stays_though_its_lease_is_longer() {
+    for (ttl, interval) in [(10, 1), (10, 9), (80, 75)] {
+        let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+        let went = steps_until_expiry(&mut logged, ttl, |step| step % interval == 0);
+        assert_eq!(went, [None, Some(u64::from(ttl) + 1)], "a row that has no lease goes on time");
+        logged.sweep_after(ttl + 1);
+        assert_eq!(logged.stats().rows, 0, "a pause empties the table");
+    }
+}
+
+#[test]
+fn a_leased_row_that_falls_out_of_use_expires_while_its_job_goes_on() {
+    let mut logged = Logged::new(config(), ADAGRAD, Staleness::default());
+    let [went, _] = steps_until_expiry(&mut logged, 10, |step| step < 100);
+    assert!(went.is_some_and(|step| (110..100 + 62 + 10 + 75).contains(&step)), "{went:?}");
+}
+
+#[test]
+fn under_a_limit_no_fixed_lease_covers_more_steps_than_its_row_has_had_occurrences() {
+    let fixed = Staleness { slack: Some(1.0), adaptive: false, ..Staleness::default() };
+    for (max_rows, expected) in [(None, [62; 4]), (Some(100), [1, 1, 4, 62])] {
+        let mut logged = Logged::new(config(), SGD, fixed);
+        logged.set_retention(Retention { max_rows, ..Retention::default() });
+        let writer = logged.open();
+        [1, 7, 1000].into_iter().for_each(|it| logged.touch(writer, it, [it.into()]));
+        let due_in =
+            |id, step| logged.ask(ReadKind::Current { step: Step(step) }, id, None, None).lease().due_in;
+        assert_eq!(
+            [0, 1, 7, 1000].map(|id| (0..200).map(|step| due_in(id, step) + 1).max().unwrap()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_row_is_rounded_alike_in_whichever_generation_it_began() {
+    let served = |is_turned_on_late: bool| {
+        let mut logged = Logged::new(config(), SGD, Staleness::default());
+        if is_turned_on_late {
+            logged.set_retention(TWICE);
+        }
+        let writer = logged.open();
+        let rows = Vec::from_iter((0..200).map(|id| (id, 0.123 + id as f32 / 300.0)));
+        logged.round(writer, (0, 2), Some(1.0), block(TABLE, 2, &rows));
+        let mut wanted = WantedRowsBuilder::default();
+        (0..200).for_each(|id| wanted.add_id(RowId(id)));
+        let read = crate::read(ReadKind::Plain, wanted, Format::Compact);
+        let (answer, spec) = (logged.shard.read(&read, None).unwrap(), logged.shard.catalog().tables[0].spec);
+        let [TableRows::Found { rows, .. }] = &answer.tables[..] else { panic!("{answer:?}") };
+        let mut reader = rows.reader(Format::Compact, &spec);
+        Vec::from_iter(rows.iter(Format::Compact, &spec).zip(0..).map(|(found, id)| {
+            let (Found::Row { values, .. }, mut floats) = (found, [0.0; 2]) else { panic!("no row {id}") };
+            reader.decode(values, RowId(id), &mut floats);
+            floats
+        }))
+    };
+    assert_eq!(served(true), served(false));
+}
+
+#[test]
+fn an_eviction_that_needs_a_few_of_many_equal_rows_still_takes_the_older_ones() {
+    let (mut logged, writer) = Logged::with_retention(Retention::default());
+    logged.touch(writer, 1, 0..2000);
+    logged.touch(writer, 1, 2000..3000);
+    [0, 20].into_iter().for_each(|seconds| logged.sweep_after(seconds));
+    logged.touch(writer, 1, 0..2000);
+    logged.set_retention(Retention { max_rows: Some(1920), ..Retention::default() });
+    logged.sweep_after(0);
+    assert_eq!((logged.stored(0..2000).len(), logged.stored(2000..3000).len()), (1800, 0));
 }

@@ -115,7 +115,22 @@ fn a_row_steps_at_the_mean_rate_of_the_steps_that_it_was_held_for() {
     assert_eq!(moved(109, None, true), 1.0);
     assert_eq!(moved(0, Some(0.5), true), 0.5, "a new job owes nothing to the old one's rates");
     let history = logged.shard.round_history(TABLE).unwrap();
-    assert_eq!((history.peak_rate, history.rounds), (64.0, 11));
+    assert_eq!((history.peak_rate, history.rounds), (64.0, 8));
+}
+
+#[test]
+fn a_drain_leaves_shards_the_same_count_of_rounds_whether_or_not_a_row_is_due_on_them() {
+    let rounds = |rules, tables: fn() -> Vec<embank_wire::TablePush>| {
+        let mut logged = Logged::new(config(), SGD, EVERY_FOURTH);
+        let writer = logged.open();
+        logged.round(writer, (0, 2), Some(1.0), block(TABLE, 1, &[(7, 1.0)]));
+        let round = Round::new(Some(Step(1)), 2, vec![logged.part(writer, None, tables())]);
+        logged.apply(LogEntry::Round(Round { rules, ..round }));
+        logged.shard.round_history(TABLE).unwrap().rounds
+    };
+    let due = || vec![block(TABLE, 1, &[(7, 1.0)])];
+    assert_eq!((rounds(Round::RULES, due), rounds(Round::RULES, Vec::new)), (1, 1));
+    assert_eq!(rounds(0, due), 2, "the log of an earlier release is replayed as it was applied");
 }
 
 #[test]

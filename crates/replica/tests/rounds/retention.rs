@@ -1,0 +1,207 @@
+//! The time that a primary logs, the rows that it removes by it, and deletions that come late.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use embank_rows::{Format, RowId};
+use embank_shard::{Deletion, Loader, LogEntry, SaveConfig, ShardConfig, WriterState};
+use embank_wire::control::DeletionId;
+use embank_wire::{JobId, Push, PushedRow, PushedRowsBuilder, Refusal, Retention, Sequence, TablePush};
+
+use crate::{Cluster, TABLE};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    fn update(&mut self, ids: Range<u64>, occurrences: u32) {
+        let (host, mut rows) = (self.open(JobId(0), 0, 1), PushedRowsBuilder::new(Format::F32, 1, 1.0, 0));
+        ids.for_each(|id| rows.add(PushedRow { id: RowId(id), updates: 1, occurrences }, &[1.0], 0));
+        let tables = vec![TablePush { table: TABLE, rows: rows.finish() }];
+        self.push(host, Push { writer: host.writer, sequence: Sequence(1), tag: None, tables });
+        assert_eq!(self.shard().writer(host.writer), WriterState::Open { applied: Sequence(1) });
+    }
+
+    fn set_retention(&mut self, ttl: Option<f64>, max_rows: Option<u64>) {
+        self.change_catalog(|catalog| {
+            catalog.tables[0].retention = Retention { min_count: None, ttl, max_rows }
+        });
+    }
+
+    fn rows(&self) -> u64 {
+        self.shard().table_stats(TABLE).unwrap().rows
+    }
+
+    fn submit(&mut self, entry: LogEntry) -> Option<Result<(), Refusal>> {
+        let now = self.now;
+        self.replica().submit(now, 0, entry);
+        self.settle();
+        self.submitted.pop()
+    }
+
+    /// A new call to delete row 7.
+    fn deletion(&self, id: u64) -> Deletion {
+        let ticket = self.shard().deletion_ticket(DeletionId(id));
+        Deletion { table: TABLE, ids: vec![RowId(7)], ticket, ..Default::default() }
+    }
+
+    fn delete(&mut self, deletion: &Deletion) -> Option<Result<(), Refusal>> {
+        self.submit(LogEntry::Delete(deletion.clone()))
+    }
+}
+
+#[test]
+fn a_first_ttl_goes_by_the_ages_that_the_rows_have_even_after_a_failover() {
+    let mut cluster = Cluster::new();
+    cluster.update(0..100, 1);
+    cluster.wait(50 * SECOND);
+    cluster.fail_over();
+    cluster.update(100..110, 1);
+    cluster.set_retention(Some(40.0), None);
+    cluster.wait(15 * SECOND);
+    assert_eq!(cluster.rows(), 10);
+}
+
+#[test]
+fn workers_have_time_to_hear_of_a_new_ttl_and_to_send_what_they_hold() {
+    let mut cluster = Cluster::new();
+    cluster.update(0..100, 1);
+    cluster.wait(20 * SECOND);
+    cluster.set_retention(Some(4.0), None);
+    cluster.wait(3 * SECOND / 2);
+    cluster.update(0..10, 1);
+    cluster.wait(2 * SECOND);
+    assert_eq!((cluster.rows(), cluster.row().1), (10, -2.0));
+}
+
+#[test]
+fn a_first_limit_evicts_rows_that_are_long_unused_before_rarer_ones_that_are_in_use() {
+    let mut cluster = Cluster::new();
+    cluster.update(0..1000, 8);
+    cluster.wait(20 * SECOND);
+    cluster.update(1000..2000, 4);
+    cluster.set_retention(None, Some(1200));
+    cluster.wait(SECOND);
+    let kept = cluster.rows();
+    cluster.update(1000..2000, 1);
+    assert_eq!((kept, cluster.rows()), (1125, 1125));
+}
+
+#[test]
+fn a_checkpoint_of_an_idle_shard_finds_its_time_up_to_date() {
+    let mut cluster = Cluster::new();
+    cluster.update(0..10, 1);
+    cluster.wait(300 * SECOND);
+    cluster.submit(LogEntry::Epoch);
+    assert_eq!(cluster.shard().time_ms(TABLE), 300_000);
+}
+
+#[test]
+fn no_kind_of_outage_ages_rows() {
+    let outages: [fn(&mut Cluster); 3] = [
+        |cluster| {
+            cluster.is_cut = true;
+            cluster.wait(60 * SECOND);
+            cluster.is_cut = false;
+        },
+        |cluster| {
+            cluster.form_epoch();
+            cluster.wait(60 * SECOND);
+            cluster.activate();
+        },
+        // Both processes are stopped.
+        |cluster| cluster.now = cluster.now + 60 * SECOND,
+    ];
+    for (number, outage) in outages.into_iter().enumerate() {
+        let mut cluster = Cluster::new();
+        cluster.set_retention(Some(10.0), None);
+        cluster.update(0..100, 1);
+        cluster.wait(4 * SECOND);
+        outage(&mut cluster);
+        cluster.wait(4 * SECOND);
+        assert_eq!(cluster.rows(), 100, "outage {number}");
+        cluster.wait(6 * SECOND);
+        assert_eq!(cluster.rows(), 0, "outage {number}");
+    }
+}
+
+#[test]
+fn the_time_in_which_a_disk_saves_nothing_does_not_age_rows() {
+    let mut cluster = Cluster::new();
+    cluster.set_retention(Some(10.0), None);
+    cluster.update(0..100, 1);
+    cluster.stalled_disk = Some(Vec::new());
+    cluster.wait(60 * SECOND);
+    assert!(cluster.replica().is_serving(), "it keeps its lease");
+    for (at, command) in cluster.stalled_disk.take().unwrap() {
+        cluster.run_on_disk(at, command);
+    }
+    cluster.wait(6 * SECOND);
+    assert_eq!(cluster.rows(), 100);
+}
+
+#[test]
+fn a_late_copy_of_a_deletion_removes_nothing_even_at_another_primary() {
+    let mut cluster = Cluster::new();
+    let of_nothing = cluster.deletion(1);
+    assert_eq!(cluster.delete(&of_nothing), Some(Ok(())));
+    cluster.update(7..8, 1);
+    let deletion = cluster.deletion(2);
+    assert_eq!((cluster.delete(&deletion), cluster.rows()), (Some(Ok(())), 0));
+    for updates in 1..=2 {
+        cluster.update(7..8, 1);
+        cluster.wait(200 * SECOND);
+        assert_eq!([&of_nothing, &deletion].map(|it| cluster.delete(it)), [Some(Ok(())), Some(Ok(()))]);
+        assert_eq!(cluster.row().1, -updates as f32);
+        cluster.fail_over();
+    }
+}
+
+#[test]
+fn a_restart_or_a_copy_remembers_deletions() {
+    let mut cluster = Cluster::new();
+    let deletion = cluster.deletion(1);
+    cluster.delete(&deletion);
+    let shard = cluster.shard();
+    let header = shard.next_block(&mut shard.scan(), 1024).unwrap();
+    let loader = Loader::new(ShardConfig::new(Default::default(), 1, 0), SaveConfig::default(), header);
+    assert!(loader.unwrap().finish(shard.applied()).unwrap().0.has_settled(&deletion));
+}
+
+#[test]
+fn a_copy_that_comes_while_its_deletion_is_in_the_log_is_not_logged_too() {
+    let mut cluster = Cluster::new();
+    let deletion = cluster.deletion(1);
+    cluster.is_cut = true;
+    assert_eq!([0, 1].map(|_| cluster.delete(&deletion)), [None, None]);
+    let tip = cluster.replica().report().tip;
+    cluster.is_cut = false;
+    cluster.wait(SECOND);
+    assert_eq!((cluster.replica().report().tip, cluster.submitted.len()), (tip, 2));
+}
+
+#[test]
+fn a_deletion_that_its_caller_gave_up_on_is_not_applied_after_the_next() {
+    let mut cluster = Cluster::new();
+    let first = cluster.deletion(1);
+    cluster.delete(&Deletion { abandoned: vec![first.ticket.id], ..cluster.deletion(2) });
+    cluster.update(7..8, 1);
+    cluster.delete(&first);
+    assert_eq!(cluster.rows(), 1);
+}
+
+#[test]
+fn a_deletion_that_may_have_been_forgotten_is_refused() {
+    let mut cluster = Cluster::new();
+    let first = cluster.deletion(0);
+    cluster.delete(&first);
+    for call in 1..=20 {
+        let abandoned = (0..256).map(|id| DeletionId(1000 * call + id)).collect();
+        assert_eq!(cluster.delete(&Deletion { abandoned, ..cluster.deletion(call) }), Some(Ok(())));
+    }
+    cluster.update(7..8, 1);
+    assert!(matches!(cluster.delete(&first), Some(Err(Refusal::Invalid(_)))));
+
+    let before_restore = cluster.deletion(99);
+    cluster.change_catalog(|catalog| catalog.history = catalog.history.next());
+    assert_eq!((cluster.delete(&before_restore), cluster.rows()), (Some(Err(Refusal::HistoryChanged)), 1));
+}

@@ -1,0 +1,56 @@
+//! For how long the hosts of a synchronous job may have been holding a row's gradients.
+//!
+//! Other hosts send what they hold by the clock. These go by steps alone, or a job would not repeat. So a row that they
+//! train in every step can look idle for as long as a lease takes, and a `ttl` has to allow for that.
+
+use embank_wire::{JobId, LogIndex, Step};
+use serde::{Deserialize, Serialize};
+
+use crate::ages::Timeline;
+
+/// A table remembers so many jobs. It is rare for more than one to train it at a time.
+const MAX_JOBS: usize = 4;
+/// So many rounds are marked in the longest lease.
+const MARKS_A_LEASE: u64 = 8;
+/// A lease is given for a step that is up to so many ahead.
+const STEPS_AHEAD: u64 = 2;
+
+/// The recent rounds of each job that has trained one table. The latest job comes last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holds(Vec<JobRounds>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct JobRounds {
+    job: JobId,
+    /// Oldest first. No gradient that is still held is from before the first.
+    marks: Vec<(Step, LogIndex)>,
+    latest: (Step, LogIndex),
+}
+
+impl Holds {
+    /// Notes that the entry `index` is a job's round of `step`.
+    pub fn record(&mut self, job: JobId, step: Step, index: LogIndex, longest_lease: u32) {
+        let known = self.0.iter().position(|it| it.job == job).map(|place| self.0.remove(place));
+        // A job that has started again holds nothing.
+        let mut marks = known.filter(|it| it.latest.0 < step).map(|it| it.marks).unwrap_or_default();
+        let held = u64::from(longest_lease) + STEPS_AHEAD;
+        if marks.last().is_none_or(|(marked, _)| step.0 - marked.0 >= held.div_ceil(MARKS_A_LEASE)) {
+            marks.push((step, index));
+        }
+        let outdated = marks.partition_point(|(marked, _)| step.0 - marked.0 >= held);
+        marks.drain(..outdated.saturating_sub(1));
+        self.0.push(JobRounds { job, marks, latest: (step, index) });
+        self.0.drain(..self.0.len().saturating_sub(MAX_JOBS));
+    }
+
+    /// The most time by which a leased row's last update can be later than its last change.
+    ///
+    /// A job that has had no round within `ttl_ms` does not count. Whatever it still holds is at least that old.
+    pub fn longest_ms(&self, timeline: &Timeline, ttl_ms: u64) -> u64 {
+        let held_ms = |JobRounds { marks, latest, .. }: &JobRounds| {
+            let (from, until) = (timeline.span_ms(marks.first()?.1).0, timeline.span_ms(latest.1).1);
+            (timeline.now_ms() - until <= ttl_ms).then(|| until.saturating_sub(from))
+        };
+        self.0.iter().filter_map(held_ms).max().unwrap_or(0)
+    }
+}
