@@ -48,6 +48,8 @@ pub enum Mode {
     OldMap,
     /// The servers have too little memory for most copies.
     LittleMemory,
+    /// As `retention`, but tables get theirs late and lose it again, also while their shards are out of service.
+    LateRetention,
 }
 
 impl Mode {
@@ -82,7 +84,7 @@ impl Mode {
                     training => Plan::draw_scripted(seed, training).with_penalties(),
                 }
             }
-            Self::TableChanges | Self::RemovalsInUse => {
+            Self::TableChanges | Self::RemovalsInUse | Self::LateRetention => {
                 Plan::draw_job(seed, one_of(&[Undeclared, OneHostJobs, Synchronous, FreeRunning]))
             }
             Self::Retention => {
@@ -107,6 +109,7 @@ impl Mode {
             Self::Removals => nemesis::attack_with_removals(&mut world, false),
             Self::RemovalsInUse => nemesis::attack_with_removals(&mut world, true),
             Self::Retention => nemesis::attack_with_retention(&mut world),
+            Self::LateRetention => nemesis::attack_with_late_retention(&mut world),
             Self::OldMap => old_map::attack(&mut world),
             Self::LittleMemory => nemesis::attack_with_little_memory(&mut world),
             _ => nemesis::attack(&mut world),

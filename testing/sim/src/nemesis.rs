@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embank_placement::{Change, Durability};
 use embank_replica::Headroom;
-use embank_wire::{Staleness, TableInfo};
+use embank_wire::{Retention, Staleness, TableInfo};
 use rand::Rng;
 
 use crate::env::Event;
@@ -104,11 +104,21 @@ pub(crate) fn attack_with_removals(world: &mut World, in_use: bool) {
 
 /// The same, while the workers' tables admit, expire and evict rows, are checkpointed, and have their retention changed.
 pub(crate) fn attack_with_retention(world: &mut World) {
+    watch_retention(world);
+    let is_job = world.env.plan.training != Training::Undeclared;
+    attack_with(world, if is_job { &[change_retention, kill_trainer] } else { &[change_retention] });
+}
+
+/// The same for tables that keep all rows at first, and whose retention is also lifted, and changed during outages.
+pub(crate) fn attack_with_late_retention(world: &mut World) {
+    watch_retention(world);
+    attack_with(world, &[change_retention, change_retention, lift_retention, change_retention_in_outage]);
+}
+
+fn watch_retention(world: &mut World) {
     world.env.oracle.forgetful_tables.extend(world.map.catalog.tables.iter().map(|table| table.id));
     world.env.retention = Some(RetentionWatch::default());
     begin_removals(world, true);
-    let is_job = world.env.plan.training != Training::Undeclared;
-    attack_with(world, if is_job { &[change_retention, kill_trainer] } else { &[change_retention] });
 }
 
 fn begin_removals(world: &mut World, in_use: bool) {
@@ -325,6 +335,22 @@ fn change_retention(world: &mut World, _: usize) {
     let Some(TableInfo { name, spec, .. }) = table else { return };
     let retention = Some(retention::draw(world.env.plan.rows, &mut world.env.rng));
     world.inject(Fault::Change(Change::OpenTable { name, spec, staleness: None, retention }));
+}
+
+fn lift_retention(world: &mut World, _: usize) {
+    for TableInfo { name, spec, .. } in world.map.catalog.tables.clone() {
+        let retention = Some(Retention::default());
+        world.inject(Fault::Change(Change::OpenTable { name, spec, staleness: None, retention }));
+    }
+}
+
+/// Sets a retention, and changes or lifts it just after a server has stopped, so that a sweep may be waiting.
+fn change_retention_in_outage(world: &mut World, victim: usize) {
+    change_retention(world, victim);
+    let moment = world.env.up_to(world.env.plan.latency * 32);
+    world.run_for(moment);
+    pick(&mut world.env.rng, &[crash, pause, hang, isolate])(world, victim);
+    pick(&mut world.env.rng, &[change_retention, lift_retention])(world, victim);
 }
 
 /// The step of a restore that workers see: a new history, in which one table is replaced and the others stay.

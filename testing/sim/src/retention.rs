@@ -1,11 +1,12 @@
 //! Watches the workers' tables while rows are admitted, expire and return, and takes checkpoints of them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use embank_replica::Replica;
 use embank_rows::{RowId, ShardId, TableId, Version, mix};
 use embank_shard::Shard;
-use embank_wire::{History, LogIndex, Retention, Time};
+use embank_wire::{History, LogIndex, Retention, RetentionCounts, TableInfo, Time};
 use rand::rngs::SmallRng;
 
 use crate::oracle::{Oracle, read_row};
@@ -14,6 +15,8 @@ use crate::workload::row;
 
 /// A checkpoint is taken after about one entry in this many.
 const CHECKPOINT_ONE_IN: u64 = 16;
+/// No server's clock runs faster than this.
+const FASTEST_CLOCK: f64 = 1.1;
 
 /// Each row's version and floats.
 type SavedRows = BTreeMap<RowId, (Version, Vec<u8>)>;
@@ -24,6 +27,10 @@ pub(crate) struct RetentionWatch {
     seen: BTreeMap<(History, TableId, RowId), BTreeMap<LogIndex, Version>>,
     /// Where the latest checkpoint was taken, and what a restore of it and all earlier ones would give.
     chains: BTreeMap<(History, ShardId, TableId), (LogIndex, SavedRows)>,
+    /// When a primary of each shard was last seen to serve, and for how long one has in all.
+    service: BTreeMap<ShardId, (Time, Duration)>,
+    /// What each table had removed after each entry, with the revision of the catalog there.
+    counts: BTreeMap<(History, ShardId, TableId), BTreeMap<LogIndex, (u64, RetentionCounts)>>,
 }
 
 /// Limits that a table of so many `rows` reaches within seconds.
@@ -36,6 +43,15 @@ pub(crate) fn draw(rows: u64, rng: &mut SmallRng) -> Retention {
 }
 
 impl RetentionWatch {
+    /// Notes that a shard serves. A short break may go unnoticed.
+    pub fn note_service(&mut self, shard: ShardId, now: Time, plan: &Plan) {
+        let (seen, in_service) = self.service.entry(shard).or_insert((now, Duration::ZERO));
+        let gap = now - std::mem::replace(seen, now);
+        if gap <= plan.settings.failure_timeout.mul_f64(2.0 * FASTEST_CLOCK) {
+            *in_service += gap;
+        }
+    }
+
     /// Checks a replica that has applied more of its log. Returns how many checkpoints of changes it took.
     pub fn check(
         &mut self,
@@ -48,6 +64,8 @@ impl RetentionWatch {
         let (is_serving, mut checkpoints) = (replica.is_serving(), 0);
         let Some(state) = replica.shard_mut() else { return 0 };
         for table in state.catalog().tables.clone() {
+            self.check_age(shard, state, table.id);
+            self.check_causes(shard, state, &table);
             if oracle.is_forgetful(table.id) {
                 let is_here = |id: &RowId| id.shard(table.shard_salt(), plan.settings.shards) == shard;
                 for id in (0..plan.rows).map(row).filter(is_here) {
@@ -64,6 +82,28 @@ impl RetentionWatch {
             }
         }
         checkpoints
+    }
+
+    fn check_age(&self, shard: ShardId, state: &Shard, table: TableId) {
+        let in_service = self.service.get(&shard).map_or(Duration::ZERO, |it| it.1);
+        let age = Duration::from_millis(state.time_ms(table));
+        assert!(age <= in_service.mul_f64(FASTEST_CLOCK), "aged: by {age:?} in {in_service:?} of service");
+    }
+
+    /// Rows go only for a reason that the table's present retention gives.
+    fn check_causes(&mut self, shard: ShardId, state: &Shard, table: &TableInfo) {
+        let seen = self.counts.entry((state.catalog().history, shard, table.id)).or_default();
+        let now = (state.catalog().revision, state.table_stats(table.id).expect("it is listed").retention);
+        seen.insert(state.applied(), now);
+        let Some((_, before)) = seen.range(..state.applied()).next_back().filter(|it| it.1.0 == now.0) else {
+            return;
+        };
+        let Retention { ttl, max_rows, .. } = table.retention;
+        assert!(ttl.is_some() || now.1.rows_expired == before.1.rows_expired, "lifted: rows still expire");
+        assert!(
+            max_rows.is_some() || now.1.rows_evicted == before.1.rows_evicted,
+            "lifted: rows are still evicted"
+        );
     }
 
     fn check_row(&mut self, state: &Shard, table: TableId, id: RowId) -> Version {

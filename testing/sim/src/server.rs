@@ -421,7 +421,13 @@ impl Hosted {
                     }
                     self.queue.push(command);
                 }
-                Output::Submitted(..) => {}
+                Output::Submitted(place, outcome) => {
+                    if let (Some(removals), Some(state), Ok(())) =
+                        (&mut env.removals, self.replica.shard(), outcome)
+                    {
+                        removals.handle_deleted(place, state.applied());
+                    }
+                }
                 Output::Retire => {
                     env.trace(format_args!("server {me} deletes shard {shard}"));
                     self.add_counters(env);
@@ -438,6 +444,9 @@ impl Hosted {
             env.oracle.expects_rot || self.replica.stats().files_damaged == 0,
             "a sound file was condemned"
         );
+        if let Some(watch) = env.retention.as_mut().filter(|_| self.replica.is_serving()) {
+            watch.note_service(shard, env.now, &env.plan);
+        }
         let Some(state) = self.replica.shard().filter(|state| state.is_consistent()) else { return };
         let applied = state.applied();
         if std::mem::replace(&mut self.checked, applied) != applied {

@@ -147,3 +147,13 @@ fn a_copy_that_outlives_its_row_is_caught() {
 fn a_removed_row_that_is_back_at_version_zero_is_caught() {
     assert_caught_in(Mode::Retention, Bug::RemovedRowLosesVersion, &["version fell:"]);
 }
+
+#[test]
+fn a_late_copy_of_a_deletion_that_is_applied_again_is_caught() {
+    assert_caught_in(Mode::Removals, Bug::BlindDeletion, &["deleted twice:"]);
+}
+
+#[test]
+fn an_outage_that_ages_rows_is_caught() {
+    assert_caught_in(Mode::LateRetention, Bug::OutageAgesRows, &["aged:"]);
+}

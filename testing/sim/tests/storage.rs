@@ -135,6 +135,15 @@ fn every_promise_holds_while_rows_are_admitted_expire_and_return() {
 }
 
 #[test]
+fn every_promise_holds_while_a_retention_is_set_changed_and_lifted_also_in_outages() {
+    let run = |seed| Mode::LateRetention.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    let runs = Vec::from_iter((0..50).map(run));
+    for event in ["rows expired", "rows evicted by shards"] {
+        assert!(runs.iter().filter_map(|counters| counters.get(event)).sum::<u64>() > 100, "{event}");
+    }
+}
+
+#[test]
 fn a_synchronous_job_admits_the_same_rows_through_any_fault() {
     let run = |seed| Mode::Admission.run(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     assert!(
