@@ -76,3 +76,24 @@ def test_rows_keep_their_ages_through_a_failover_and_a_restore(tmp_path):
             line for page in pages for line in page.splitlines() if line.startswith("embank_rows_expired")
         ]
         assert sum(float(line.split()[-1]) for line in lines) >= 1000
+
+
+def test_ages_outlive_a_chain_of_checkpoints_of_shards_whose_times_differ_and_of_a_table_with_no_retention(
+    tmp_path,
+):
+    old, fresh = [0], list(range(1, 16))
+    with embank.local(shards=4) as client:
+        # A shard's time begins with its first row, so the others fall behind, as after an outage or an accepted loss.
+        table = open_table(client)
+        update(table, old)
+        time.sleep(3)
+        update(table, old)
+        client.checkpoint(tmp_path)
+        time.sleep(2)
+        update(table, fresh + fresh)
+        client.checkpoint(tmp_path)
+    with embank.local(shards=1) as client:
+        client.restore(tmp_path)
+        table = open_table(client, max_rows=len(fresh))
+        wait_until(lambda: table.stats(shards=True).shards.rows_evicted, "a row is evicted")
+        assert np.flatnonzero(table.read(old + fresh)[0][:, 0]).tolist() == fresh
