@@ -1,0 +1,9 @@
+# Lifting `max_rows` did not stop an eviction
+
+**How it showed.** A limit that was too low was taken back as soon as rows began to go. Of 11 million rows, 938 were left.
+
+**The cause.** A sweep fixed how many rows to evict when it began. Nor did it look at the `ttl` again before it logged the rows that it had chosen.
+
+**The fix.** A sweep ends, and its chosen rows stay, once the table's retention or staleness is not the one that it began with. It also takes no more rows than are still in excess, since a deletion may have made room.
+
+**The tests.** `a_sweep_ends_when_its_retention_is_raised_or_lifted` and `an_eviction_takes_no_rows_for_which_...` in `crates/shard/tests/shard/retention.rs`.

@@ -1,0 +1,13 @@
+# An outage longer than `ttl` emptied shards
+
+**How it showed.** One of two servers was down for longer than `ttl`. When it came back, every shard that the other had led was empty.
+
+**The cause.** The primary logged all the time since its last tick, whether or not anything could be committed meanwhile.
+
+**The fix.** `ServiceTime` adds up only the time between two turns in both of which the shard was open, had its lease, and had not waited two failure timeouts for a commit. A longer gap between
+turns means that the process was stopped, and is left out too. An outage shows late, so the time just before it shows is taken back, and no tick is logged while another is not yet applied.
+
+**The cost.** Each outage makes rows up to two failure timeouts younger. About one failure timeout of it may still be counted, if a tick is logged just as it begins.
+
+**The tests.** `no_kind_of_outage_ages_rows` and `the_time_in_which_a_disk_saves_nothing_...` in `crates/replica/tests/rounds/retention.rs`.
+The simulator holds each shard's time to its true time in service, and catches the planted bug `outage-ages-rows`.

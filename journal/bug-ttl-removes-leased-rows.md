@@ -1,0 +1,14 @@
+# A `ttl` shorter than a lease removed rows that were trained in every step
+
+**How it showed.** In a slow synchronous job the most popular rows expired again and again.
+
+**The cause.** Hosts hold a mature row's gradients until its lease ends, and a synchronous job cannot flush by the clock without losing its repeatability. The shard took the row for idle.
+
+**The fix.** A table remembers when each job's last lease of steps began (`crates/shard/src/holds.rs`). A row that may have a lease expires only that much later than its `ttl`. A job that has had no round
+within `ttl` does not count, so a pause still empties the table.
+
+Sparing only the rows that moved within their last period would not do. A row that is used every 75 steps may reach its shard 124 steps apart. Nor does a row's present period tell what is held, since it shrinks when one host pushes early.
+
+**The cost.** In a synchronous job with leases, mature rows go later by the time of about 72 steps, at the default bounds.
+
+**The tests.** `a_row_that_a_synchronous_job_updates_within_every_ttl_...` and `a_leased_row_that_falls_out_of_use_...` in `crates/shard/tests/shard/retention.rs`.
