@@ -1,5 +1,7 @@
 //! A coordinator among servers that do at once whatever the map says. Faults are the simulator's job.
 
+mod known_issues;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;

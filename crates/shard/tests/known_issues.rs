@@ -1,0 +1,44 @@
+//! Open bugs of the README's known issues. Each test asserts the right behaviour, and so panics.
+
+use embank_rows::{Init, Optimizer, ShardId, TableId, TableSpec};
+use embank_shard::{LogEntry, Round, Shard, ShardConfig};
+use embank_wire::transfer::{ResumedTable, RoundHistory};
+use embank_wire::{Catalog, Staleness, Step, TableInfo, frame};
+
+#[test]
+#[should_panic(expected = "known issue: A worker can make a shard impossible to copy")]
+fn every_block_of_a_copy_fits_a_frame_however_many_rates_its_tables_have_had() {
+    let ids = || (1..=4096).map(TableId);
+    let table = |id| TableInfo {
+        id,
+        name: format!("{id}"),
+        spec: TableSpec { dim: 1, optimizer: Optimizer::sgd(1.0), init: Init::Zeros },
+        staleness: Staleness { read_bound: 1024, write_bound: 2048, adaptive: false, ..Staleness::default() },
+        revision: 1,
+        loading: false,
+        retention: Default::default(),
+    };
+    let catalog = |revision, loading| {
+        let tables = ids().map(|id| TableInfo { loading, ..table(id) }).collect();
+        LogEntry::Catalog(Catalog { revision, tables, ..Catalog::default() })
+    };
+    // A thousand rounds, each with a new rate for every table, leave the same as this restore. They take long.
+    let step = |number| Step((1 << 63) + u64::from(number));
+    let rates = (0..Staleness::MAX_LEASE_STEPS).map(|it| (step(it), 1.0 / (2 + it) as f32)).collect();
+    let next_step = step(Staleness::MAX_LEASE_STEPS);
+    let history = RoundHistory { rates, next_step, ..RoundHistory::default() };
+    let resumed = ids().map(|table| ResumedTable { table, history: history.clone(), ..Default::default() });
+    let rates = ids().map(|id| (id, 1.0)).collect();
+    let round = LogEntry::Round(Round { rates, ..Round::new(Some(next_step), 1, Vec::new()) });
+    let mut shard = Shard::new(ShardConfig::new(ShardId(0), 1, 0));
+    for entry in [catalog(1, true), LogEntry::Resume(resumed.collect()), catalog(2, false), round] {
+        shard.apply(shard.applied().next(), &entry);
+    }
+    let mut scan = shard.scan();
+    while let Some(block) = shard.next_block(&mut scan, 1 << 20) {
+        assert!(
+            block.len() < frame::MAX_BODY_BYTES,
+            "known issue: A worker can make a shard impossible to copy"
+        );
+    }
+}

@@ -1,0 +1,185 @@
+"""Open bugs in `embank.torch`."""
+
+import os
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+import embank
+import embank.torch
+from known_issues import expect, known_issue
+from tests.pytorch.ranks import on_ranks
+
+
+@pytest.fixture
+def client() -> Iterator[embank.Client]:
+    torch.set_num_threads(1)
+    with embank.local(shards=2) as client:
+        yield client
+
+
+class Towers(nn.Module):
+    def __init__(self) -> None:
+        super().__init__()
+        torch.manual_seed(0)
+        self.users, self.items, self.top = nn.Embedding(30, 4), nn.Embedding(30, 4), nn.Linear(4, 1)
+
+    def forward(self, unused: object, ids: torch.Tensor) -> torch.Tensor:
+        return self.top((self.users(ids[:, 0]) * self.items(ids[:, 1])).tanh())
+
+
+def batch(seed: int) -> torch.Tensor:
+    return torch.randint(30, (16, 2), generator=torch.Generator().manual_seed(seed))
+
+
+def as_a_host(table: embank.Table, rank: int) -> embank.Client:
+    return embank.connect(table.client.address, cache=embank.CacheConfig(shared=f"host-{rank}"))
+
+
+@known_issue("A thread that evaluates while another trains can get a false `WeightError`")
+def test_a_thread_may_evaluate_in_the_middle_of_a_step(client: embank.Client) -> None:
+    model, errors = embank.torch.convert(Towers(), client, optimizer=embank.Sgd(0.1)), []
+
+    @torch.no_grad()
+    def evaluate() -> None:
+        try:
+            model(None, batch(0))
+        except embank.torch.WeightError as error:
+            errors.append(error)
+
+    evaluator = threading.Thread(target=evaluate)
+
+    class Interrupted(torch.optim.AdamW):
+        def step(self, closure=None):
+            super().step(closure)
+            evaluator.start()
+            evaluator.join(40)
+
+    optimizer = embank.torch.Optimizer(model, dense=Interrupted(model.parameters()))
+    model(None, batch(1)).sum().backward()
+    optimizer.step()
+    evaluator.join()
+    expect(not errors, errors)
+
+
+@dataclass
+class Unset:
+    later: object = field(init=False)
+
+
+def cycle() -> dict:
+    node: dict = {}
+    node["parent"] = node
+    return node
+
+
+@known_issue("A converted model of several tables fails on some arguments that are not ids")
+@pytest.mark.parametrize(
+    "argument", [lambda: torch.eye(4).long().to_sparse(), Unset, cycle], ids=["sparse", "unset", "cycle"]
+)
+def test_forward_takes_any_argument_beside_its_ids(client: embank.Client, argument) -> None:
+    expected = Towers()(argument(), batch(0))
+    model = embank.torch.convert(Towers(), client, optimizer=embank.Sgd(0.1))
+    try:
+        found = model(argument(), batch(0))
+    except (AttributeError, RecursionError, TypeError) as error:
+        expect(False, repr(error))
+    torch.testing.assert_close(found, expected)
+
+
+def step_all_of_39_mib(table: embank.Table, rank: int) -> str:
+    model = nn.Sequential(nn.Embedding.from_pretrained(torch.ones(160_000, 64), freeze=False))
+    client = as_a_host(table, rank)
+    try:
+        embank.torch.convert(model, client, optimizer=embank.Sgd(0.1, weight_decay=0.1), step_all_rows=True)
+        optimizer = embank.torch.Optimizer(model)
+    except ValueError:
+        return "refused"
+    try:
+        with client:
+            for _ in range(2):
+                optimizer.zero_grad()
+                model(torch.tensor([rank])).sum().backward()
+                optimizer.step()
+            optimizer.drain()
+    except (embank.JobEnded, embank.UpdatesLost) as error:
+        return repr(error)
+    return "trained"
+
+
+@known_issue("`step_all_rows` can end a job of several hosts in its first step")
+def test_step_all_rows_trains_or_is_refused_before_any_step(client: embank.Client, tmp_path: Path) -> None:
+    outcomes = on_ranks(2, step_all_of_39_mib, client.table("unused", 1), tmp_path)
+    expect(set(outcomes) in ({"trained"}, {"refused"}), outcomes)
+
+
+def two_trials(table: embank.Table, rank: int) -> list[torch.Tensor]:
+    ends = []
+    with as_a_host(table, rank) as client:
+        for _ in range(2):
+            model = embank.torch.convert(Towers(), client, optimizer=embank.Adagrad(0.1), if_exists="replace")
+            optimizer = embank.torch.Optimizer(model, dense=torch.optim.SGD(model.parameters(), 0.1))
+            parallel = nn.parallel.DistributedDataParallel(model)
+            for seed in range(rank, 40, 2):
+                optimizer.zero_grad()
+                parallel(None, batch(seed)).square().mean().backward()
+                optimizer.step()
+            optimizer.drain()
+            ends.append(torch.from_numpy(model.users.table.read(range(30))[0]))
+    return ends
+
+
+@known_issue("A second, identical trial in the same processes gives other bits")
+def test_a_trial_on_replaced_tables_repeats_the_first(client: embank.Client, tmp_path: Path) -> None:
+    (first, second), _ = on_ranks(2, two_trials, client.table("unused", 1), tmp_path)
+    expect(torch.equal(first, second), f"they differ by {(first - second).abs().max():.2g}")
+
+
+@known_issue("Any damaged manifest at `tables_url` blocks the resume of a sound save")
+def test_resume_needs_only_its_own_manifest(client: embank.Client, tmp_path: Path) -> None:
+    state, url = {"model": embank.torch.Embedding(client.table("ads", dim=4))}, tmp_path / "tables"
+    for step in range(2):
+        embank.torch.save(tmp_path / "run", state | {"step": step}, tables_url=str(url))
+    os.truncate(url / "checkpoint-000001.json", 100)
+    embank.verify_checkpoint(url, 2)
+    try:
+        assert embank.torch.resume(tmp_path / "run", state, tables="roll back") == {"step": 1}
+    except embank.FileDamaged as error:
+        expect(False, error)
+
+
+@known_issue("After a roll-back and a power cut, `resume` may refuse the job's own rows")
+def test_a_roll_back_is_remembered_through_a_power_cut(
+    client: embank.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = embank.torch.Embedding(client.table("ads", dim=4))
+    state, optimizer = {"model": model}, embank.torch.Optimizer(model)
+
+    def step() -> None:
+        model(torch.arange(10)).sum().backward()
+        optimizer.step()
+        client.flush()
+
+    step()
+    embank.torch.save(tmp_path, state | {"step": 1})
+    on_disk, fsync = {file.stat().st_ino for file in tmp_path.rglob("*")}, os.fsync
+
+    def note_and_sync(descriptor) -> None:
+        fsync(descriptor)
+        on_disk.add(os.fstat(descriptor if isinstance(descriptor, int) else descriptor.fileno()).st_ino)
+
+    monkeypatch.setattr(os, "fsync", note_and_sync)
+    embank.torch.resume(tmp_path, state, tables="roll back")
+    step()
+    for file in list(tmp_path.rglob("*")):  # The power cut.
+        if file.is_file() and file.stat().st_ino not in on_disk:
+            file.unlink()
+    try:
+        assert embank.torch.resume(tmp_path, state, tables="keep going") == {"step": 1}
+    except embank.torch.RowsMismatch as error:
+        expect(False, error)
