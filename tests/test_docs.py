@@ -1,5 +1,6 @@
 """The documents keep up with the code and with each other. test_wheel.py runs their examples."""
 
+import ast
 import re
 import subprocess
 import sys
@@ -50,3 +51,22 @@ def test_every_link_leads_somewhere() -> None:
 def test_the_readme_links_every_page_of_the_docs() -> None:
     linked = {target for target, _ in links(ROOT / "README.md")}
     assert not {page.resolve() for page in (ROOT / "docs").glob("*.md")} - linked
+
+
+def expected_failures() -> set[str]:
+    """The title of each `known_issue`, `xfail` and `should_panic(expected = "known issue: ...")`."""
+    titles = set()
+    for file in [*ROOT.glob("tests/**/*.py"), *ROOT.glob("testing/audit/tests/*.py")]:
+        for call in ast.walk(ast.parse(file.read_text())):
+            if isinstance(call, ast.Call) and ast.unparse(call.func) in ("known_issue", "pytest.mark.xfail"):
+                words = [*call.args, *(it.value for it in call.keywords if it.arg == "reason")]
+                titles |= {it.value for it in words if isinstance(it, ast.Constant)}
+    for file in [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("testing/sim/**/*.rs")]:
+        titles |= set(re.findall(r'expected = "known issue: (.*)"', file.read_text()))
+    return titles
+
+
+def test_the_readmes_known_issues_are_the_tests_that_are_expected_to_fail() -> None:
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    listed = re.findall(r"^- \*\*(.*?)[.,:]?\*\*", section, re.MULTILINE)
+    assert set(listed) == expected_failures()

@@ -32,6 +32,8 @@ T = TypeVar("T")
 
 IDS = np.arange(1000)
 OWN_NETWORK = ("unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh")
+# So that a busy machine causes no failover that the test did not ask for.
+STEADY = ("--failure-timeout", 10)
 _SHOWED_SYMPTOM = 86
 
 
@@ -96,6 +98,17 @@ def running(*command: object, **options) -> Iterator[subprocess.Popen[str]]:
 
 def exits_within(seconds: float, process: subprocess.Popen[str]) -> bool:
     return within(seconds, lambda: process.poll() is not None)
+
+
+def tried_thrice(test: Callable[[Path], None]) -> Callable[[Path], None]:
+    """For a test of `tmp_path` whose bug a stall of the machine can hide. It has to be right every time."""
+
+    @functools.wraps(test)
+    def run(tmp_path: Path) -> None:
+        for attempt in range(3):
+            test(tmp_path / f"attempt-{attempt}")
+
+    return run
 
 
 def in_own_process(*launcher: str) -> Callable[[Callable[[Path], None]], Callable[[Path], None]]:

@@ -175,6 +175,17 @@ def test_a_job_with_many_lookups_in_a_step_repeats(cluster: Cluster, name: str) 
         expect(again == first or events + more_events, "other rows were served, and no event was counted")
 
 
+@known_issue("Under `int8` a row with one dominant column errs by several percent")
+def test_an_int8_lookup_is_within_about_a_hundredth_of_any_row(cluster: Cluster, name: str) -> None:
+    rows = np.full((len(IDS), 64), 0.004, np.float32)
+    rows[:, 0] = 1
+    with embank.connect(cluster.address) as client:
+        counting_table(client, name, 64).overwrite(IDS, rows)
+    with embank.connect(cluster.address, cache=embank.CacheConfig(wire="int8")) as client:
+        error = np.linalg.norm(client.table(name).lookup(IDS) - rows) / np.linalg.norm(rows)
+    expect(error < 0.02, f"it errs by {error:.1%}")
+
+
 @known_issue("An oversized step of a free-running host brings no warning")
 def test_a_free_running_host_is_warned_of_a_step_beyond_its_share(cluster: Cluster, name: str) -> None:
     rows = 20_000  # 1.3 MB for each shard, where one of 64 hosts has 512 KiB.
@@ -211,7 +222,7 @@ def test_close_waits_for_one_timeout_in_all(tmp_path: Path) -> None:
             patiently(lambda table=table: table.lookup([1]))
         cluster.servers[0].pause()
         for table in tables:
-            table.job.step([(table, [1], ones(1, 1))])
+            patiently(lambda table=table: table.job.step([(table, [1], ones(1, 1))]))
         began = time.monotonic()
         with contextlib.suppress(embank.UpdatesLost):
             client.close()

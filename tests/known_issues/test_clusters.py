@@ -19,6 +19,7 @@ from harness import NO_CACHE, Cluster, Node, free_port, run_embank, wait_until
 from harness.disk import FaultyDisk
 from known_issues import (
     IDS,
+    STEADY,
     add_one,
     begin,
     counting_table,
@@ -30,6 +31,7 @@ from known_issues import (
     many_tables,
     ones,
     running,
+    tried_thrice,
     within,
 )
 
@@ -59,6 +61,7 @@ def counts(cluster: Cluster, name: str = "counts") -> set[float]:
 
 
 @known_issue("A shard stays lost after `rewrite-map`, if the power went just after a failover")
+@tried_thrice
 def test_rewrite_map_mends_a_shard_whose_last_epoch_no_server_had_saved(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=3, shards=1) as cluster:
         add_one(cluster.address)
@@ -85,6 +88,7 @@ def test_rewrite_map_mends_a_shard_whose_last_epoch_no_server_had_saved(tmp_path
 
 
 @known_issue("A shard waits for ever if a server from before an accepted loss returns")
+@tried_thrice
 def test_a_shard_that_is_lost_again_recovers_from_a_holder_of_the_earlier_history(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=1, server_flags=["--copy-rate", "64KiB"]) as cluster:
         returning, old = cluster.servers
@@ -120,6 +124,7 @@ def test_a_shard_that_is_lost_again_recovers_from_a_holder_of_the_earlier_histor
 
 
 @known_issue("An empty server that starts first after a lost map is shut out")
+@tried_thrice
 def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=2, shards=2) as cluster:
         add_one(cluster.address)
@@ -143,7 +148,7 @@ def test_an_empty_server_joins_though_it_started_under_a_blank_map(tmp_path: Pat
 
 @known_issue("A trainer that stale DNS sends to the wrong server stays there")
 def test_a_trainer_looks_a_name_up_again_if_another_server_answers(tmp_path: Path) -> None:
-    cluster, port = Cluster(tmp_path, servers=2, shards=2), free_port()
+    cluster, port = Cluster(tmp_path, servers=2, shards=2, coordinator_flags=STEADY), free_port()
     named, other = cluster.servers
     named.args += ["--listen", f"127.0.0.1:{port}", "--advertise", "localhost"]
     other.args += ["--listen", f"127.0.0.2:{port}"]
@@ -223,7 +228,7 @@ def test_a_copy_rate_of_zero_is_refused_or_copies(tmp_path: Path) -> None:
         pass
     if "--copy-rate" in (tmp_path / "probe.log").read_text():
         return
-    with Cluster(tmp_path, servers=2, shards=1, server_flags=["--copy-rate", 0]) as cluster:
+    with Cluster(tmp_path, 2, 1, coordinator_flags=STEADY, server_flags=["--copy-rate", 0]) as cluster:
         add_one(cluster.address)
         backup = cluster.holders()[1]
         cluster.id_of(cluster.new_server().start())
@@ -258,6 +263,7 @@ def test_eviction_keeps_up_with_clients_that_push_flat_out(tmp_path: Path) -> No
 
 
 @known_issue("Dropping many small tables can kill both holders of a shard")
+@tried_thrice
 def test_dropped_tables_do_not_use_up_the_kernels_mappings(tmp_path: Path) -> None:
     """A server dies at `vm.max_map_count`, usually 65,530. That takes forty times as many copies."""
     shards = 16

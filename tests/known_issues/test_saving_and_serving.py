@@ -11,12 +11,14 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import embank
 import embank.serving
 from harness import Cluster, embank_command, wait_until
 from harness.process import PATIENCE_S, pause
 from known_issues import (
+    STEADY,
     add_one,
     begin,
     counting_table,
@@ -28,19 +30,22 @@ from known_issues import (
     ones,
     patiently,
     running,
+    tried_thrice,
 )
 from known_issues.wire import crc32c
 
 
 def follower(address: str, name: str, folder: Path, timeout: float = 60):
-    flags = ["--follow", "--every", 0.2, "--timeout", timeout]
+    flags = ["--follow", "--every", 2, "--timeout", timeout]
     return running(*embank_command(), "export", address, name, folder, *flags, stdout=subprocess.DEVNULL)
 
 
 @known_issue("A restore that the servers read themselves never times out")
+@tried_thrice
 def test_a_direct_restore_gives_up_when_its_shard_cannot_commit(tmp_path: Path) -> None:
     saved = tmp_path / "saved"
-    with Cluster(tmp_path, servers=2, shards=1, server_flags=["--checkpoint-root", saved]) as cluster:
+    flags = ["--checkpoint-root", saved]
+    with Cluster(tmp_path, servers=2, shards=1, coordinator_flags=STEADY, server_flags=flags) as cluster:
         add_one(cluster.address)
         with embank.connect(cluster.address) as client:
             client.checkpoint(saved)
@@ -48,15 +53,23 @@ def test_a_direct_restore_gives_up_when_its_shard_cannot_commit(tmp_path: Path) 
         (rows,) = saved.rglob("*.rows")
         command = [*embank_command(), "restore", cluster.address, saved, "--overwrite", "--timeout", 4]
         with rows.open("rb") as file:
+
+            def is_being_opened() -> bool:
+                return fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK
+
             # With this lease, the server's `open` waits until the backup is dead.
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            with running(*command) as restore:
-                wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the rows are read")
-                backup.kill()
-                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-                expect(exits_within(10, restore), "it still waits, 10 s into a timeout of 4 s")
-                assert restore.returncode != 0
+            for _ in range(10):  # On a busy machine it may time out before it gets that far.
+                with running(*command) as restore:
+                    wait_until(lambda it=restore: is_being_opened() or it.poll() is not None, "it begins")
+                    if is_being_opened():
+                        backup.kill()
+                        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+                        expect(exits_within(10, restore), "it still waits, 10 s into a timeout of 4 s")
+                        assert restore.returncode != 0
+                        return
+    pytest.fail("no server opened the rows")
 
 
 @known_issue("A follower that is killed in its first export never starts again")
@@ -85,6 +98,7 @@ def test_a_follower_waits_for_a_cluster_that_is_not_up_yet(tmp_path: Path) -> No
 
 
 @known_issue("A follower waits for ever once its cluster has been replaced")
+@tried_thrice
 def test_a_follower_ends_when_another_cluster_takes_the_address(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=1, shards=1) as cluster:
         add_one(cluster.address)
@@ -160,6 +174,7 @@ def test_as_many_tables_as_a_cluster_takes_can_be_restored_over_themselves(tmp_p
 
 
 @known_issue("An operator's call waits 10 s for a paused server that has been replaced")
+@tried_thrice
 def test_a_checkpoint_follows_the_failover_of_a_paused_primary(tmp_path: Path) -> None:
     with Cluster(tmp_path, servers=3, shards=1, coordinator_flags=["--failure-timeout", 3]) as cluster:
         add_one(cluster.address)
