@@ -275,10 +275,10 @@ def test_dropped_tables_do_not_use_up_the_kernels_mappings(tmp_path: Path) -> No
         def mappings() -> int:
             return Path(f"/proc/{cluster.servers[0].pid}/maps").read_text().count("\n")
 
-        tables, ids = many_tables(client, 128), np.arange(10 * shards)
-        for table in tables:
-            table.update(ids, ones(len(ids), 1))
-            table.flush()
+        many_tables(client, 256)
+        tables, ids = [client.table(it.name) for it in client.tables()], np.arange(10 * shards)
+        client.update_many([(table, ids, ones(len(ids), 1)) for table in tables])
+        client.flush()
         before = mappings()
         with ThreadPoolExecutor(64) as pool:
             list(pool.map(client.drop_table, [table.name for table in tables[::2]]))
