@@ -55,7 +55,11 @@ impl LockedDir {
         let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(LockedDir { path, _lock: lock }),
+                Ok(()) => {
+                    // The folder may be new, and its last owner may have been killed between a rename and its sync.
+                    embank_store::sync_folder_and_parents(&path).with_context(context)?;
+                    return Ok(LockedDir { path, _lock: lock });
+                }
                 Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
                     std::thread::sleep(Duration::from_millis(20));
                 }
@@ -110,11 +114,7 @@ impl LockedDir {
             file.write_all(contents)?;
             file.sync_all()?;
             std::fs::rename(&draft, self.path.join(name))?;
-            // The folder itself may be as new as the file.
-            self.path.ancestors().take(2).try_for_each(|folder| match File::open(folder) {
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
-                opened => opened?.sync_all(),
-            })
+            File::open(&self.path)?.sync_all()
         };
         steps().with_context(|| format!("cannot write {:?}", self.path.join(name)))
     }

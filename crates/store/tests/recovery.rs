@@ -367,3 +367,70 @@ fn a_power_cut_at_any_step_keeps_all_that_was_synced_and_revives_nothing() {
         }
     }
 }
+
+#[test]
+fn records_whose_sync_failed_are_durable_once_a_restart_has_found_them() {
+    for is_full in [false, true] {
+        let (mut disk, _) = reopen(fill(SimFs::default()));
+        disk.run(append(2, 12..=14, 11)).unwrap();
+        // The process ends in its failing sync, and the records stay in the page cache.
+        disk.fs_mut().fail_after(0);
+        assert!(disk.run(SYNC).is_err());
+        let mut fs = disk.into_fs();
+        fs.fail_after(u64::MAX);
+        fs.set_capacity(is_full.then_some(0));
+
+        let (mut disk, found) = reopen(fs);
+        assert_eq!(found.recovered.last.1, LogIndex(14));
+        disk.fs_mut().set_capacity(None);
+        disk.run_batch([append(2, [15], 14), SYNC]).unwrap();
+        for seed in 0..20 {
+            let mut fs = disk.fs_mut().clone();
+            fs.crash(seed);
+            let Recovered { damage, last, .. } = reopen(fs).1.recovered;
+            assert_eq!((damage, last.1), (None, LogIndex(15)));
+        }
+    }
+}
+
+#[test]
+fn a_failed_sync_leaves_nothing_in_the_log_that_cannot_be_read() {
+    let (mut disk, before) = reopen(fill(SimFs::default()));
+    disk.run(append(2, 12..=14, 11)).unwrap();
+    disk.fs_mut().fail_next_sync();
+    assert!(disk.run(SYNC).is_err());
+    disk.fs_mut().evict_pages();
+    let (_, found) = reopen(disk.into_fs());
+    assert_eq!((found.recovered.damage, found.records, found.blocks), (None, before.records, before.blocks));
+}
+
+#[test]
+fn no_error_in_a_restart_costs_a_synced_record_whose_seal_was_lost() {
+    let mut intact = fill(SimFs::default());
+    let (_, whole) = reopen(intact.clone());
+    let newest = intact.list().unwrap().into_iter().filter(|name| name.starts_with("log")).max().unwrap();
+    let unsealed_bytes = intact.size(&newest).unwrap() - 1;
+    intact.truncate(&newest, unsealed_bytes).unwrap();
+    for seed in 0..400 {
+        let mut fs = intact.clone();
+        fs.set_capacity((seed % 2 == 0).then_some(0));
+        match seed / 2 % 20 {
+            0 => fs.fail_next_sync(),
+            changes => fs.fail_after(changes),
+        }
+        let _ = Disk::open(&mut fs, SMALL);
+        fs.crash(seed);
+        assert_eq!(reopen(fs).1.records, whole.records, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_replica_that_had_no_log_yet_opens_on_a_full_disk() {
+    let mut fs = SimFs::default();
+    fs.set_capacity(Some(0));
+    let (mut disk, found) = reopen(fs);
+    assert_eq!(found.recovered, Recovered::default());
+    disk.fs_mut().set_capacity(None);
+    disk.run_batch([append(1, [1], 0), SYNC]).unwrap();
+    assert_eq!(reopen(disk.into_fs()).1.records, [record(1, 1)]);
+}

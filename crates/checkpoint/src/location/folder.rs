@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use embank_store::{create_folder, sync_folder_and_parents};
 
 use super::{Backend, FileInfo, FileWriter};
 
@@ -31,7 +32,7 @@ impl Backend for Folder {
             Ok(()) => {}
         }
         drop(draft);
-        sync_name(&path)
+        path.parent().map_or(Ok(()), sync_folder_and_parents)
     }
 
     fn size(&self, name: &str) -> io::Result<u64> {
@@ -73,7 +74,10 @@ impl Backend for Folder {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.0.join(name))
+        let path = self.0.join(name);
+        fs::remove_file(&path)?;
+        // Or a power cut could bring back a manifest, and not the files that were removed after it.
+        sync_name(&path)
     }
 
     fn read_ahead_bytes(&self) -> u64 {
@@ -91,11 +95,7 @@ struct NewFile {
 impl NewFile {
     /// Never replaces a file, nor follows a link that is in its place.
     fn create(path: PathBuf) -> io::Result<Self> {
-        let missing: Vec<&Path> = path.ancestors().skip(1).take_while(|folder| !folder.exists()).collect();
-        if let Some(deepest) = missing.first() {
-            fs::create_dir_all(deepest)?;
-        }
-        missing.into_iter().try_for_each(sync_name)?;
+        path.parent().filter(|folder| !folder.exists()).map_or(Ok(()), create_folder)?;
         Ok(Self { file: File::create_new(&path)?, path, unsynced_bytes: 0, is_finished: false })
     }
 }

@@ -144,7 +144,7 @@ impl Location {
         Ok(files)
     }
 
-    /// Removes a file, if it exists.
+    /// Removes a file durably, if it exists.
     pub fn remove(&self, name: &str) -> Result<()> {
         self.attempt("remove", name, |backend| match backend.remove(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

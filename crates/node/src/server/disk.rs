@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use embank_rows::ShardId;
 use embank_store::{Command, Completion, Disk, DiskConfig, RealFs};
@@ -15,19 +15,31 @@ use super::Server;
 use super::disk_queue::{DiskQueue, DiskRequest, Shutdown};
 use super::hosted::HostedReplica;
 
+/// How long a server whose disk has failed waits for its other replicas' syncs, which are likely to fail too.
+const LAST_BATCH_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// Opens the replica of `shard`, or makes an empty one, and lists it with the server.
 pub(super) fn start(server: Arc<Server>, shard: ShardId) {
     let work = move || {
-        if let Err(error) = run_disk(&server, shard) {
+        // Other threads send requests until the process has ended.
+        let (queue, requests) = channel();
+        if let Err(error) = run_disk(&server, shard, DiskQueue(queue), &requests) {
             let folder = server.data_dir.replica_path(shard);
             tracing::error!(%error, ?folder, "the disk failed, so the server stops");
+            // Each cuts from its log what it could not sync.
+            let _idle = server.disk_batches.try_write_for(LAST_BATCH_TIMEOUT);
             std::process::exit(1);
         }
     };
     std::thread::Builder::new().name(format!("disk-{shard}")).spawn(work).expect("a thread can be had");
 }
 
-fn run_disk(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
+fn run_disk(
+    server: &Arc<Server>,
+    shard: ShardId,
+    queue: DiskQueue,
+    requests: &Receiver<DiskRequest>,
+) -> io::Result<()> {
     let fs = RealFs::open(server.data_dir.replica_path(shard))?;
     let settings = DiskConfig { reserve_bytes: server.capacity.extent_reserve_bytes(), ..Default::default() };
     let (mut disk, found) = Disk::open(fs, settings)?;
@@ -35,13 +47,12 @@ fn run_disk(server: &Arc<Server>, shard: ShardId) -> io::Result<()> {
         Some(damage) => tracing::error!(shard = shard.0, damage, "a replica is damaged, and counts as empty"),
         None => tracing::info!(shard = shard.0, last = found.last.1.0, found.log_bytes, "opened a replica"),
     }
-    let (queue, requests) = channel();
-    let hosted = HostedReplica::start(server.clone(), shard, found, DiskQueue(queue));
+    let hosted = HostedReplica::start(server.clone(), shard, found, queue);
     server.replicas.write().insert(shard, Some(hosted.clone()));
     server.opened.notify_waiters();
     server.report_due.notify_one();
 
-    match run_requests(server, &hosted, &mut disk, &requests)? {
+    match run_requests(server, &hosted, &mut disk, requests)? {
         Shutdown::Stop(done) => {
             disk.run(Command::Sync { ticket: 0 })?;
             let _ = done.send(());
@@ -76,7 +87,9 @@ fn run_requests(
             }
         }
         let began = Instant::now();
+        let batch = server.disk_batches.read();
         let completions = disk.run_batch(commands)?;
+        drop(batch);
         if completions.iter().any(|completion| matches!(completion, Completion::Synced { .. })) {
             server.metrics.sync_seconds.observe(began.elapsed().as_secs_f64());
         }

@@ -99,6 +99,8 @@ struct Server {
     map: watch::Sender<Option<Arc<ClusterMap>>>,
     /// `None` for a replica whose disk is being opened.
     replicas: RwLock<BTreeMap<ShardId, Option<Arc<HostedReplica>>>>,
+    /// Shared by the disk threads while they write, and taken by one that is about to end the process.
+    disk_batches: RwLock<()>,
     /// Notified when a replica has been opened.
     opened: Notify,
     /// Notified when a replica has something new to tell the coordinators.
@@ -169,6 +171,7 @@ pub async fn run(
         data_threads: runtime.handle().clone(),
         map: watch::Sender::new(None),
         replicas: RwLock::default(),
+        disk_batches: RwLock::default(),
         opened: Notify::new(),
         report_due: Notify::new(),
         workers: ReplyQueues::new(buffers.clone()),

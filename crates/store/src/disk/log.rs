@@ -32,27 +32,29 @@ pub(super) struct DiskLog {
 }
 
 impl DiskLog {
-    /// Checks every record, cuts off a torn tail and syncs the rest.
+    /// Checks every record, cuts off a torn tail and makes the rest durable.
     pub fn open(fs: &mut impl Fs) -> io::Result<(Self, Recovered)> {
         let serials = serials(fs)?;
         let run_start = serials.windows(2).rposition(|pair| pair[0] + 1 != pair[1]).map_or(0, |gap| gap + 1);
         let (leftovers, run) = serials.split_at(run_start);
 
-        let mut committed = LogIndex::default();
+        let mut found = Watermarks::default();
         let mut closed = VecDeque::<LogFile>::new();
         for &serial in run {
-            let file = LogFile::open(fs, serial, &mut committed)?;
+            let file = LogFile::open(fs, serial, &mut found)?;
             if let Some(before) = closed.back().filter(|before| before.last() != file.base()) {
                 return Err(damage(format_args!("{} ends before {} begins", before.name, file.name)));
             }
             closed.push_back(file);
         }
-        let newest =
-            closed.pop_back().map_or_else(|| LogFile::create(fs, 0, Default::default(), None), Ok)?;
+        let newest = match closed.pop_back() {
+            Some(newest) => newest.write_again(fs, found.synced)?,
+            None => LogFile::create(fs, 0, Default::default(), None)?,
+        };
         let (spares, watermarks, trimmed) = Default::default();
         let mut log = Self { closed, newest, spares, watermarks, trimmed };
         let (base, last) = (log.base(), log.newest.last());
-        log.watermarks.committed = committed.clamp(base.1, last.1);
+        log.watermarks.committed = found.committed.clamp(base.1, last.1);
         log.cut_newest(fs)?;
         remove_all(fs, leftovers)?;
 
@@ -114,7 +116,11 @@ impl DiskLog {
         if self.watermarks.synced == self.last() {
             return Ok(());
         }
-        self.sync_and_seal(fs)
+        self.sync_and_seal(fs).inspect_err(|_| {
+            // Once the kernel forgets the pages that it could not write, reading them may fail, which is damage.
+            self.newest.cut(self.watermarks.synced);
+            let _ = fs.truncate(&self.newest.name, self.newest.bytes());
+        })
     }
 
     pub fn truncate(&mut self, fs: &mut impl Fs, after: LogIndex) -> io::Result<()> {
@@ -221,11 +227,8 @@ impl DiskLog {
         fs.sync(&self.newest.name)?;
         self.watermarks.synced = self.last();
         let seal = self.newest.seal(self.watermarks);
-        match fs.write(&self.newest.name, self.newest.bytes(), &mut [IoSlice::new(seal.as_bytes())]) {
-            // A server must be able to start on a full disk, and nothing rests on a seal being there.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
-            result => result,
-        }
+        // A server must be able to start on a full disk, and nothing rests on a seal being there.
+        fs.write_if_room(&self.newest.name, self.newest.bytes(), seal.as_bytes()).map(drop)
     }
 }
 

@@ -95,8 +95,8 @@ impl LogFile {
     }
 
     /// Reads a file up to the first record that fails its checks, which must not have been synced.
-    /// Raises `committed` to the highest that the file mentions.
-    pub fn open(fs: &mut impl Fs, serial: u64, committed: &mut LogIndex) -> io::Result<Self> {
+    /// Raises `marks` to the highest that the file mentions.
+    pub fn open(fs: &mut impl Fs, serial: u64, marks: &mut Watermarks) -> io::Result<Self> {
         let name = Self::name(serial);
         let bytes = fs.read(&name, 0, usize::MAX)?;
         let header = checked::unwrap(&name, &bytes[..FILE_HEADER_BYTES.min(bytes.len())])?;
@@ -106,7 +106,8 @@ impl LogFile {
         }
         let mut file = Self::empty(&header);
         while let Some(header) = file.parse(file.boundaries.len() - 1, &bytes[file.bytes() as usize..]) {
-            *committed = LogIndex(header.committed.get()).max(*committed);
+            marks.committed = LogIndex(header.committed.get()).max(marks.committed);
+            marks.synced = LogIndex(header.synced.get()).max(marks.synced);
             if header.length.get() == SEAL {
                 break;
             }
@@ -122,6 +123,32 @@ impl LogFile {
             return Err(damage(format_args!("record {} in {name} was synced but is corrupt", last + 1)));
         }
         Ok(file)
+    }
+
+    /// Makes the records after `synced` durable, and returns the file as the disk then holds it.
+    ///
+    /// A sync would not do. If one has failed, they are in the page cache alone, and no later sync writes them. Nor may
+    /// they be cut off, since they may have been synced and acknowledged, with only their seal lost.
+    pub fn write_again(self, fs: &mut impl Fs, synced: LogIndex) -> io::Result<Self> {
+        if synced >= self.last().1 || self.last() == self.base() {
+            return Ok(self);
+        }
+        // Into new blocks if possible, since ext4 goes on counting those of a failed write as unwritten.
+        let bytes = fs.read(&self.name, 0, self.bytes() as usize)?;
+        let draft = format!("{}{DRAFT_SUFFIX}", self.name);
+        if fs.free_bytes()? >= 2 * self.bytes() {
+            fs.create(&draft)?;
+            if fs.write_if_room(&draft, 0, &bytes)? {
+                fs.publish(&draft, &self.name)?;
+                return Self::open(fs, self.serial, &mut Watermarks::default());
+            }
+            fs.remove(&draft)?;
+        }
+        let offset = self.boundaries[synced.0.saturating_sub(self.base.0) as usize].offset;
+        fs.write_if_room(&self.name, offset, bytes.get(offset as usize..).unwrap_or_default())?;
+        fs.sync(&self.name)?;
+        fs.write_behind(&self.name)?;
+        Self::open(fs, self.serial, &mut Watermarks::default())
     }
 
     pub fn name(serial: u64) -> String {

@@ -164,7 +164,7 @@ impl Default for DiskConfig {
 pub struct Disk<F> {
     fs: F,
     config: DiskConfig,
-    /// `None` while the files are damaged.
+    /// `None` while the files are damaged, or until a disk that was full takes its first record.
     log: Option<DiskLog>,
     extents: ExtentSet,
     scrub: Scrub,
@@ -174,6 +174,12 @@ impl<F: Fs> Disk<F> {
     /// Finds what the last process left, cutting off a torn write. The extents' blocks are checked as
     /// they are loaded.
     pub fn open(mut fs: F, config: DiskConfig) -> io::Result<(Self, Recovered)> {
+        let is_new = fs.list()?.iter().all(|name| name.ends_with(checked::DRAFT_SUFFIX));
+        if is_new && fs.free_bytes()? < config.log_file_bytes {
+            // Making a log might wait for room, and a server reports nothing until all its replicas are open.
+            let (extents, scrub) = Default::default();
+            return Ok((Self { fs, config, log: None, extents, scrub }, Recovered::default()));
+        }
         let (log, extents, recovered) = match recover(&mut fs) {
             Ok((log, extents, recovered)) => (Some(log), extents, recovered),
             Err(error) if is_damage(&error) => (

@@ -1,11 +1,13 @@
 //! The few file operations that a replica needs, so that the same recovery code runs on a real disk
 //! and on a simulated one that tears writes.
 
+mod folders;
 mod real;
 mod simulated;
 
 use std::io::{self, IoSlice};
 
+pub use folders::{create_folder, sync_folder_and_parents};
 pub use real::RealFs;
 pub use simulated::SimFs;
 
@@ -29,13 +31,19 @@ pub trait Fs {
     /// as lost as those that fail a checksum, and are repaired in the same way.
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Writes `parts` one after the other, starting at `offset`.
+    /// Writes `parts` one after the other, starting at `offset`. On a full disk it may wait for room.
     fn write(&mut self, name: &str, offset: u64, parts: &mut [IoSlice<'_>]) -> io::Result<()>;
+
+    /// Writes `bytes` at `offset`, and never waits for room. Returns false if there was none for some of them.
+    fn write_if_room(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<bool>;
 
     /// Cuts a file to `length` bytes.
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()>;
 
     /// Makes a file's contents durable.
+    ///
+    /// If it fails, what was written since the last one may still be read, even by another process. But no later
+    /// sync makes it durable.
     fn sync(&mut self, name: &str) -> io::Result<()>;
 
     /// Starts writing a file out without waiting, and forgets what is written. It promises nothing.
@@ -83,6 +91,10 @@ impl<F: Fs> Fs for &mut F {
         (**self).write(name, offset, parts)
     }
 
+    fn write_if_room(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        (**self).write_if_room(name, offset, bytes)
+    }
+
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
         (**self).truncate(name, length)
     }
@@ -110,4 +122,16 @@ impl<F: Fs> Fs for &mut F {
     fn free_bytes(&mut self) -> io::Result<u64> {
         (**self).free_bytes()
     }
+}
+
+/// Whether a write found room, unless it failed for another reason.
+fn found_room(written: io::Result<()>) -> io::Result<bool> {
+    match written {
+        Err(error) if is_full(&error) => Ok(false),
+        written => written.map(|()| true),
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::Fs;
+use super::{Fs, create_folder, found_room, is_full};
 
 /// A replica has a log file and an extent open for writing, and reads a few more at most.
 const MAX_OPEN_FILES: usize = 4;
@@ -26,11 +27,7 @@ impl RealFs {
     /// Opens `folder`, making it if need be.
     pub fn open(folder: impl AsRef<Path>) -> io::Result<Self> {
         let folder = std::path::absolute(folder)?;
-        let missing: Vec<&Path> = folder.ancestors().take_while(|path| !path.exists()).collect();
-        fs::create_dir_all(&folder)?;
-        for parent in missing.iter().filter_map(|path| path.parent()) {
-            File::open(parent)?.sync_all()?;
-        }
+        create_folder(&folder)?;
         Ok(Self { folder, open: BTreeMap::new() })
     }
 
@@ -105,15 +102,15 @@ impl Fs for RealFs {
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 // Unlike a failed sync, this leaves no doubt about the file, so it is safe to try again.
-                Err(error)
-                    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
-                {
-                    std::thread::sleep(FULL_DISK_RETRY_DELAY);
-                }
+                Err(error) if is_full(&error) => std::thread::sleep(FULL_DISK_RETRY_DELAY),
                 Err(error) => return Err(error),
             }
         }
         Ok(())
+    }
+
+    fn write_if_room(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        found_room(self.file(name)?.write_all_at(bytes, offset))
     }
 
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
@@ -121,10 +118,7 @@ impl Fs for RealFs {
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        let file = self.file(name)?;
-        // Linux marks pages clean when writing them fails. Dropping them keeps the next process from
-        // reading out of memory what the disk does not hold.
-        file.sync_data().inspect_err(|_| drop_pages(file))
+        self.file(name)?.sync_data()
     }
 
     fn write_behind(&mut self, name: &str) -> io::Result<()> {

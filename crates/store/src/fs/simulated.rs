@@ -1,4 +1,6 @@
 //! A folder in memory that forgets, tears and reorders whatever was not synced.
+//!
+//! A sync fails as it does on Linux: its bytes can still be read, and the next sync succeeds without writing them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
@@ -6,7 +8,7 @@ use std::io::{self, IoSlice};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::Fs;
+use super::{Fs, found_room};
 
 /// Far smaller than a real sector, so that the short records of a test are torn too.
 const SECTOR_BYTES: usize = 32;
@@ -19,6 +21,7 @@ pub struct SimFs {
     names: BTreeMap<String, u64>,
     durable_names: BTreeMap<String, u64>,
     changes_until_failure: Option<u64>,
+    fails_next_sync: bool,
     capacity_bytes: Option<u64>,
 }
 
@@ -26,8 +29,12 @@ pub struct SimFs {
 struct File {
     bytes: Vec<u8>,
     durable: Vec<u8>,
-    /// `bytes` and `durable` agree below this offset.
+    /// A sync writes nothing below this offset.
     clean_bytes: usize,
+    /// Where the bytes begin that a failed sync has left in memory alone.
+    unwritten_from: Option<usize>,
+    /// Those bytes have left the memory too.
+    is_evicted: bool,
 }
 
 impl SimFs {
@@ -53,6 +60,16 @@ impl SimFs {
     /// Lets `changes` more operations change the disk, and fails all later ones until the next crash.
     pub fn fail_after(&mut self, changes: u64) {
         self.changes_until_failure = Some(changes);
+    }
+
+    /// Fails the next sync of a file, and nothing else.
+    pub fn fail_next_sync(&mut self) {
+        self.fails_next_sync = true;
+    }
+
+    /// Empties the page cache. What a failed sync left there is then unreadable until the next crash, as on ext4.
+    pub fn evict_pages(&mut self) {
+        self.files.values_mut().for_each(|file| file.is_evicted = file.unwritten_from.is_some());
     }
 
     /// Makes the disk this large.
@@ -100,6 +117,20 @@ impl File {
         self.clean_bytes = self.bytes.len();
     }
 
+    fn fail_sync(&mut self) {
+        if self.clean_bytes < self.bytes.len() {
+            self.unwritten_from.get_or_insert(self.clean_bytes);
+            self.durable.resize(self.bytes.len(), 0);
+            self.clean_bytes = self.bytes.len();
+        }
+    }
+
+    fn change_from(&mut self, offset: usize) {
+        self.clean_bytes = self.clean_bytes.min(offset);
+        self.unwritten_from.take_if(|from| offset <= *from);
+        self.is_evicted &= self.unwritten_from.is_some();
+    }
+
     fn tear(&mut self, rng: &mut SmallRng, survival: f64) {
         let (old, new) = (self.durable.len(), self.bytes.len());
         let length =
@@ -113,7 +144,7 @@ impl File {
             }
         }
         self.bytes.clone_from(&self.durable);
-        self.clean_bytes = length;
+        (self.clean_bytes, self.unwritten_from, self.is_evicted) = (length, None, false);
     }
 }
 
@@ -135,7 +166,12 @@ impl Fs for SimFs {
     }
 
     fn read(&mut self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let rest = self.file(name)?.bytes.get(offset as usize..).unwrap_or_default();
+        let file = self.file(name)?;
+        let end = length.saturating_add(offset as usize);
+        if file.is_evicted && file.unwritten_from.is_some_and(|from| from < end) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be read")));
+        }
+        let rest = file.bytes.get(offset as usize..).unwrap_or_default();
         Ok(rest[..length.min(rest.len())].to_vec())
     }
 
@@ -147,7 +183,7 @@ impl Fs for SimFs {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let file = self.file(name)?;
-        file.clean_bytes = file.clean_bytes.min(offset);
+        file.change_from(offset);
         file.bytes.resize(end.max(file.bytes.len()), 0);
         for part in parts {
             file.bytes[offset..offset + part.len()].copy_from_slice(part);
@@ -156,16 +192,23 @@ impl Fs for SimFs {
         Ok(())
     }
 
+    fn write_if_room(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        found_room(self.write(name, offset, &mut [IoSlice::new(bytes)]))
+    }
+
     fn truncate(&mut self, name: &str, length: u64) -> io::Result<()> {
         self.begin_change()?;
         let file = self.file(name)?;
         file.bytes.truncate(length as usize);
-        file.clean_bytes = file.clean_bytes.min(length as usize);
+        file.change_from(length as usize);
         Ok(())
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        self.begin_change()?;
+        if std::mem::take(&mut self.fails_next_sync) || self.begin_change().is_err() {
+            self.file(name)?.fail_sync();
+            return Err(io::Error::other("the simulated disk failed"));
+        }
         self.file(name).map(File::sync)
     }
 

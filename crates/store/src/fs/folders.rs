@@ -1,0 +1,34 @@
+//! Makes a real folder durable. Its name is an entry of its parent, which a power cut may take like any other.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Makes `folder` and its parents if need be, durably.
+pub fn create_folder(folder: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    sync_folder_and_parents(folder)
+}
+
+/// Makes the names in `folder` durable, and the whole path to it on its file system.
+///
+/// Nobody can tell which of those folders are new: the user may have just made them, or a process that was killed.
+pub fn sync_folder_and_parents(folder: &Path) -> io::Result<()> {
+    let folder = folder.canonicalize()?;
+    let device = folder.metadata()?.dev();
+    File::open(&folder)?.sync_all()?;
+    let parents = folder.ancestors().skip(1);
+    for parent in parents.take_while(|parent| parent.metadata().is_ok_and(|it| it.dev() == device)) {
+        match File::open(parent).and_then(|parent| parent.sync_all()) {
+            // Such a folder is an administrator's, or lies outside a sandbox.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput
+                ) => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
+}
