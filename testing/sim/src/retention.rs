@@ -20,6 +20,8 @@ const FASTEST_CLOCK: f64 = 1.1;
 
 /// Each row's version and floats.
 type SavedRows = BTreeMap<RowId, (Version, Vec<u8>)>;
+/// What a table had removed after each entry, with the revision of the catalog there.
+type CountsByEntry = BTreeMap<LogIndex, (u64, RetentionCounts)>;
 
 #[derive(Default)]
 pub(crate) struct RetentionWatch {
@@ -29,8 +31,7 @@ pub(crate) struct RetentionWatch {
     chains: BTreeMap<(History, ShardId, TableId), (LogIndex, SavedRows)>,
     /// When a primary of each shard was last seen to serve, and for how long one has in all.
     service: BTreeMap<ShardId, (Time, Duration)>,
-    /// What each table had removed after each entry, with the revision of the catalog there.
-    counts: BTreeMap<(History, ShardId, TableId), BTreeMap<LogIndex, (u64, RetentionCounts)>>,
+    counts: BTreeMap<(History, ShardId, TableId), CountsByEntry>,
 }
 
 /// Limits that a table of so many `rows` reaches within seconds.
