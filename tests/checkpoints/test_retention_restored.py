@@ -78,12 +78,10 @@ def test_rows_keep_their_ages_through_a_failover_and_a_restore(tmp_path):
         assert sum(float(line.split()[-1]) for line in lines) >= 1000
 
 
-def test_ages_outlive_a_chain_of_checkpoints_of_shards_whose_times_differ_and_of_a_table_with_no_retention(
-    tmp_path,
-):
+def test_ages_outlive_a_chain_of_checkpoints_though_shards_differ_in_time_and_have_no_retention(tmp_path):
     old, fresh = [0], list(range(1, 16))
     with embank.local(shards=4) as client:
-        # A shard's time begins with its first row, so the others fall behind, as after an outage or an accepted loss.
+        # A shard's time begins with its first row, so the others fall behind, as in an outage.
         table = open_table(client)
         update(table, old)
         time.sleep(3)

@@ -14,7 +14,7 @@ IDS = np.random.default_rng(0).integers(1 << 62, size=100)
 
 
 class Proxy:
-    """Passes connections on to `port`. Once it is armed, it holds back the next request that is as large as `IDS`."""
+    """Passes connections on to `port`. Once armed, it holds back the next request as large as `IDS`."""
 
     def __init__(self, port):
         self.listener = socket.create_server(("127.0.0.1", 0))
@@ -45,19 +45,22 @@ def test_a_copy_of_a_deletion_that_comes_after_its_retry_removes_nothing(tmp_pat
     port = free_port()
     proxy = Proxy(port)
     flags = ["--listen", f"127.0.0.1:{port}", "--advertise", f"127.0.0.1:{proxy.listener.getsockname()[1]}"]
-    with proxy.listener, Cluster(tmp_path, servers=1, shards=1, server_flags=flags) as cluster:
-        with embank.connect(cluster.address, timeout=60 if retried_by == "the client" else 5) as client:
-            table = client.table("ads", dim=2, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
-            table.update(IDS, np.ones((len(IDS), 2), np.float32))
-            table.flush()
-            proxy.is_armed.set()
-            if retried_by == "its user":
-                with pytest.raises(embank.Unavailable):
-                    table.delete(IDS)
-            table.delete(IDS)
-            table.update(IDS, np.full((len(IDS), 2), 5, np.float32))
-            table.flush()
+    with (
+        proxy.listener,
+        Cluster(tmp_path, servers=1, shards=1, server_flags=flags) as cluster,
+        embank.connect(cluster.address, timeout=60 if retried_by == "the client" else 5) as client,
+    ):
+        table = client.table("ads", dim=2, optimizer=embank.Sgd(lr=1.0), init=embank.Zeros())
+        table.update(IDS, np.ones((len(IDS), 2), np.float32))
+        table.flush()
+        proxy.is_armed.set()
+        if retried_by == "its user":
+            with pytest.raises(embank.Unavailable):
+                table.delete(IDS)
+        table.delete(IDS)
+        table.update(IDS, np.full((len(IDS), 2), 5, np.float32))
+        table.flush()
 
-            proxy.may_pass.set()
-            assert proxy.is_answered.wait(60)
-            np.testing.assert_array_equal(table.read(IDS)[0], np.full((len(IDS), 2), -5))
+        proxy.may_pass.set()
+        assert proxy.is_answered.wait(60)
+        np.testing.assert_array_equal(table.read(IDS)[0], np.full((len(IDS), 2), -5))
