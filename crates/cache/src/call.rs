@@ -39,7 +39,7 @@ pub enum Call {
     /// Forgets a table that was dropped or replaced on purpose, and gives up its updates without reporting them.
     /// The handle of its `successor` is spared, since a restore may keep a table's id.
     Abandon { table: TableId, successor: Option<Handle> },
-    /// Ends the trainer's part in its job, and so the job, and then flushes.
+    /// Ends the trainer's part in its job, and so the job, and then flushes. No more of its updates are accepted.
     Leave,
     /// Gives up on all that is unacknowledged, for this reason, and waits until the shards know that the host has gone.
     Stop(Error),

@@ -116,7 +116,7 @@ impl Group {
 
     /// Notes that a trainer has gone for good. What it had handed over is still delivered, and its job ends.
     pub fn handle_departure(&mut self, now: Time, rank: Rank) {
-        self.steps.depart(rank);
+        self.has_news |= self.steps.depart(rank);
         self.take_step_if_due(now);
     }
 
@@ -354,6 +354,7 @@ impl Group {
         gradients: &mut Vec<Gradients>,
         progress: &mut Progress,
     ) -> Poll<Result<Outcome>> {
+        self.steps.check_present(rank)?;
         let tables = self.tables.all_for_writing(gradients)?;
         let concerned = match self.config.job {
             Some(_) => self.tables.handles(),
@@ -386,6 +387,7 @@ impl Group {
     fn overwrite(&mut self, rank: Rank, rows: &mut Gradients, progress: &mut Progress) -> Poll<Result<()>> {
         let mut batch = None;
         if matches!(progress, Progress::NotBegun) && !self.steps.is_waiting(rank) {
+            self.steps.check_present(rank)?;
             let table = &self.tables.all_for_writing(std::slice::from_ref(rows))?[0];
             self.tables.count_accepted(rows.table, rows.batch.distinct().len());
             batch = Some(self.batches.split(table, &rows.batch));

@@ -158,8 +158,14 @@ impl Steps {
         (self.next - 1, step)
     }
 
-    pub fn depart(&mut self, rank: Rank) {
-        self.trainers[rank.0 as usize].is_gone = true;
+    /// Returns whether the trainer was still there.
+    pub fn depart(&mut self, rank: Rank) -> bool {
+        !std::mem::replace(&mut self.trainers[rank.0 as usize].is_gone, true)
+    }
+
+    /// A trainer's last flush would miss what its other threads gave after it had left.
+    pub fn check_present(&self, rank: Rank) -> Result<()> {
+        if self.trainers[rank.0 as usize].is_gone { Err(Error::Closed) } else { Ok(()) }
     }
 
     /// Names a trainer that has gone without handing the next step over, so that it can never be complete.

@@ -1,9 +1,10 @@
 //! What becomes of updates and copies while shards are silent, busy or full, and when writers expire.
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use embank_cache::{Arena, CacheConfig, Call, PendingCall, Rank};
+use embank_cache::{Arena, CacheConfig, Call, Gradients, PendingCall, Rank};
 use embank_rows::{Optimizer, RowId, ShardId, Version};
 use embank_wire::{Error, Full, History, Lost, Refusal, ServerId, Staleness};
 
@@ -295,4 +296,24 @@ fn a_stalled_shard_takes_only_so_many_updates() {
     assert!(batches.any(|batch| rig.try_update(0, &batch).is_none()));
     rig.holds_pushes = false;
     rig.flush(0);
+}
+
+#[test]
+fn an_update_that_is_still_waiting_when_its_trainer_leaves_is_not_accepted() {
+    let mut rig = Rig::new(SGD, fixed(1000, 1), &[uncached()]);
+    rig.holds_pushes = true;
+    rig.update(0, &batch([1]));
+    let rows = Gradients::new(TABLE, batch([2]), vec![1.0; DIM], 0.0).unwrap();
+    let [mut update, mut leave, mut overwrite] =
+        [rig.tally_step(0, &batch([1])), Call::Leave, Call::Overwrite(rows)]
+            .map(|call| PendingCall::new(rig.now, Rank(0), call));
+    let group = &mut rig.workers[0].group;
+    assert!(group.poll(rig.now, &mut update).is_pending() && group.poll(rig.now, &mut leave).is_pending());
+    rig.holds_pushes = false;
+    rig.settle();
+    let group = &mut rig.workers[0].group;
+    assert!(matches!(group.poll(rig.now, &mut update), Poll::Ready(Err(Error::Closed))));
+    assert!(matches!(group.poll(rig.now, &mut overwrite), Poll::Ready(Err(Error::Closed))));
+    assert!(matches!(group.poll(rig.now, &mut leave), Poll::Ready(Ok(_))));
+    assert_eq!((rig.workers[0].stats().updates_accepted, applied(&rig, 0..3)), (1, 1));
 }
